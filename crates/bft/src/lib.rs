@@ -1,0 +1,1 @@
+//! The low-latency BFT core of the ground ledger and the sequencer.

@@ -1,0 +1,1 @@
+//! Submits entries, reads them and verifies every answer.

@@ -1,0 +1,1 @@
+//! Creates and supervises a local cluster of node processes.

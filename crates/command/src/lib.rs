@@ -1,0 +1,1 @@
+//! The on-board command gate and the delivery of commands and outcomes.

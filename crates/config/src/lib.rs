@@ -1,0 +1,1 @@
+//! Node configuration files, key files and the mission clock.

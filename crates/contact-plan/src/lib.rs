@@ -1,0 +1,1 @@
+//! Contact plan formats and earliest-arrival computation.

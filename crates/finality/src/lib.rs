@@ -1,0 +1,1 @@
+//! Anchors, root heads, entry status and fork detection for one validator.

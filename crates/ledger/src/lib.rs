@@ -1,0 +1,1 @@
+//! Admission, ordering and receipts of a ground ledger.

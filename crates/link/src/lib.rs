@@ -1,0 +1,1 @@
+//! The pass protocol: framing, authentication and retransmission.

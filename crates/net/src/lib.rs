@@ -1,0 +1,1 @@
+//! Mutually authenticated TLS transport and the ground wire messages.

@@ -1,0 +1,1 @@
+//! Keys, entries, certificates, root state and proof verification, without I/O.

@@ -1,0 +1,1 @@
+//! The store-and-forward stack that satellites and gateways share.

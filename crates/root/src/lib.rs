@@ -1,0 +1,1 @@
+//! Root chain voting, view change, proposers and reconciliation.

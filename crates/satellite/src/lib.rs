@@ -1,0 +1,1 @@
+//! The satellite node and its process driver.

@@ -1,0 +1,1 @@
+//! Write-ahead log, entry segments, indexes and scrubbing.

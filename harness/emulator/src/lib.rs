@@ -1,0 +1,1 @@
+//! Replays a contact plan with delay, loss, bit errors and bandwidth caps.

@@ -1,0 +1,1 @@
+//! Scenario files, reports and invariant checks.

@@ -1,0 +1,1 @@
+//! Runs scenarios and the demo on real processes.

@@ -1,0 +1,1 @@
+//! Generates ground load, injects faults and checks every answer.
