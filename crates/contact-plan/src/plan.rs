@@ -1,0 +1,148 @@
+//! A fleet's contact plan and its canonical encoding.
+
+use crate::file::{MAX_TIME_MS, ParseError, PlanFile, ScheduledContact};
+use crate::{MissionTime, NodeId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use sha2::{Digest, Sha256};
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The value of [`Contact::bytes_per_s`] for a contact without a rate limit.
+pub const UNLIMITED_RATE: u32 = u32::MAX;
+
+/// `sender` can transmit to `receiver` in the half-open interval from `start` to `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Contact {
+    pub start: MissionTime,
+    pub end: MissionTime,
+    pub sender: NodeId,
+    pub receiver: NodeId,
+    pub bytes_per_s: u32,
+}
+
+/// Contacts that can carry data, sorted by start and without duplicates. Contacts of one pair may overlap.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ContactPlan {
+    contacts: Vec<Contact>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum PlanError {
+    #[error(transparent)]
+    Parse(#[from] ParseError),
+    #[error("cannot read contact plan {}", path.display())]
+    Read { path: PathBuf, source: std::io::Error },
+    #[error("invalid contact plan {}", path.display())]
+    File { path: PathBuf, source: Box<PlanError> },
+    #[error("the plan has absolute times but no epoch; write times as +SECONDS from the mission start")]
+    MissingEpoch,
+    #[error("node number {0} is greater than the maximum {max}", max = u16::MAX)]
+    NodeOutOfRange(u64),
+    #[error("plan encoding has format version {0}, expected {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error("malformed plan encoding: {0}")]
+    Malformed(std::io::Error),
+    #[error("plan encoding is not canonical: contacts are unsorted, duplicated, empty or out of range")]
+    NotCanonical,
+}
+
+impl Contact {
+    fn can_carry_data(&self) -> bool {
+        self.start < self.end && self.end.0 <= MAX_TIME_MS && self.sender != self.receiver && self.bytes_per_s > 0
+    }
+}
+
+impl TryFrom<&ScheduledContact> for Contact {
+    type Error = PlanError;
+
+    fn try_from(contact: &ScheduledContact) -> Result<Self, PlanError> {
+        let convert_node = |node: u64| u16::try_from(node).map(NodeId).map_err(|_| PlanError::NodeOutOfRange(node));
+        Ok(Self {
+            start: MissionTime(contact.start_ms),
+            end: MissionTime(contact.end_ms),
+            sender: convert_node(contact.sender)?,
+            receiver: convert_node(contact.receiver)?,
+            // The cast saturates at UNLIMITED_RATE.
+            bytes_per_s: contact.bytes_per_s.ceil() as u32,
+        })
+    }
+}
+
+impl ContactPlan {
+    /// Drops loopback contacts and those without duration or rate.
+    pub fn new(contacts: impl IntoIterator<Item = Contact>) -> Self {
+        let mut contacts: Vec<Contact> = contacts.into_iter().filter(Contact::can_carry_data).collect();
+        contacts.sort_unstable();
+        contacts.dedup();
+        Self { contacts }
+    }
+
+    /// Parses ION `ionrc` text or HDTN JSON whose times are relative to the mission start.
+    pub fn parse(text: &str) -> Result<Self, PlanError> {
+        let file = PlanFile::parse(text, None)?;
+        if file.has_unpinned_times {
+            return Err(PlanError::MissingEpoch);
+        }
+        Self::from_file(&file)
+    }
+
+    /// Reads a file that [`Self::parse`] accepts.
+    pub fn read(path: &Path) -> Result<Self, PlanError> {
+        let bytes = std::fs::read(path).map_err(|source| PlanError::Read { path: path.into(), source })?;
+        Self::parse(&String::from_utf8_lossy(&bytes))
+            .map_err(|source| PlanError::File { path: path.into(), source: Box::new(source) })
+    }
+
+    pub fn from_file(file: &PlanFile) -> Result<Self, PlanError> {
+        Ok(Self::new(file.contacts.iter().map(Contact::try_from).collect::<Result<Vec<_>, _>>()?))
+    }
+
+    /// Formats the plan as `ionrc` text that [`Self::parse`] reads back to an equal plan.
+    pub fn format_ionrc(&self) -> String {
+        let format_contact = |contact: &Contact| {
+            let [start_s, end_s] = [contact.start, contact.end].map(|time| time.0 as f64 / 1000.0);
+            let Contact { sender, receiver, bytes_per_s, .. } = contact;
+            format!("a contact +{start_s} +{end_s} {} {} {bytes_per_s}\n", sender.0, receiver.0)
+        };
+        self.contacts.iter().map(format_contact).collect()
+    }
+
+    /// Returns the canonical encoding: a version byte and the borsh list of contacts.
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&(FORMAT_VERSION, &self.contacts)).expect("a plan has fewer than 2^32 contacts")
+    }
+
+    /// Accepts only the output of [`Self::encode`], so that one plan has one digest.
+    pub fn decode(bytes: &[u8]) -> Result<Self, PlanError> {
+        if let Some(&version) = bytes.first().filter(|&&version| version != FORMAT_VERSION) {
+            return Err(PlanError::UnsupportedVersion(version));
+        }
+        let (_, contacts): (u8, Vec<Contact>) = borsh::from_slice(bytes).map_err(PlanError::Malformed)?;
+        let is_canonical = contacts.is_sorted_by(|a, b| a < b) && contacts.iter().all(Contact::can_carry_data);
+        if is_canonical { Ok(Self { contacts }) } else { Err(PlanError::NotCanonical) }
+    }
+
+    /// Returns the SHA-256 digest of the canonical encoding.
+    pub fn compute_digest(&self) -> [u8; 32] {
+        Sha256::digest(self.encode()).into()
+    }
+
+    pub fn get_contacts(&self) -> &[Contact] {
+        &self.contacts
+    }
+
+    /// Returns the contacts that start at or after `time`.
+    pub fn get_contacts_from(&self, time: MissionTime) -> &[Contact] {
+        &self.contacts[self.contacts.partition_point(|contact| contact.start < time)..]
+    }
+
+    pub fn get_last_end(&self) -> Option<MissionTime> {
+        self.contacts.iter().map(|contact| contact.end).max()
+    }
+
+    pub fn collect_nodes(&self) -> BTreeSet<NodeId> {
+        self.contacts.iter().flat_map(|contact| [contact.sender, contact.receiver]).collect()
+    }
+}

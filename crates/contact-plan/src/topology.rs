@@ -1,0 +1,227 @@
+//! Lower bounds on the spread of news and votes: flooding with no delay, no loss and unlimited bandwidth.
+//!
+//! Every query floods forward from its start and stops at its answer, so its cost is proportional to the
+//! contacts in that interval, not to the length of the plan.
+
+use crate::{ContactPlan, MissionTime, NodeId};
+use fixedbitset::FixedBitSet;
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+/// The earliest time for each node that is ever reached.
+pub type NodeTimes = BTreeMap<NodeId, MissionTime>;
+
+/// A contact plan indexed for earliest-arrival queries. A result of `None` means "not before the plan ends".
+#[derive(Clone, Debug)]
+pub struct Topology {
+    nodes: Vec<NodeId>,
+    indexes: BTreeMap<NodeId, usize>,
+    /// Nodes with an index below this value vote.
+    satellite_count: usize,
+    /// Sorted by start.
+    edges: Vec<Edge>,
+    /// `latest_ends[i]` is the greatest end among `edges[..=i]`.
+    latest_ends: Vec<MissionTime>,
+    /// Permanent edges, from the first center to each other center and back.
+    wan_edges: Vec<Edge>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Edge {
+    start: MissionTime,
+    end: MissionTime,
+    sender: usize,
+    receiver: usize,
+}
+
+impl Topology {
+    /// `satellites` vote and relay. `centers` relay, and reach each other at all times if `has_wan`.
+    /// Contacts of other nodes are ignored, so leaving a node out models its failure.
+    pub fn new(
+        plan: &ContactPlan,
+        satellites: impl IntoIterator<Item = NodeId>,
+        centers: impl IntoIterator<Item = NodeId>,
+        has_wan: bool,
+    ) -> Self {
+        let mut nodes: Vec<NodeId> = satellites.into_iter().collect();
+        let satellite_count = nodes.len();
+        nodes.extend(centers);
+        let indexes: BTreeMap<NodeId, usize> = nodes.iter().copied().zip(0..).collect();
+        let edges: Vec<Edge> = (plan.get_contacts().iter())
+            .filter_map(|contact| {
+                let (sender, receiver) = (*indexes.get(&contact.sender)?, *indexes.get(&contact.receiver)?);
+                Some(Edge { start: contact.start, end: contact.end, sender, receiver })
+            })
+            .collect();
+        let latest_ends = (edges.iter())
+            .scan(MissionTime(0), |latest_end, edge| {
+                *latest_end = edge.end.max(*latest_end);
+                Some(*latest_end)
+            })
+            .collect();
+        let wan_edges = (satellite_count + 1..nodes.len())
+            .filter(|_| has_wan)
+            .flat_map(|center| [(satellite_count, center), (center, satellite_count)])
+            .map(|(sender, receiver)| Edge { start: MissionTime(0), end: MissionTime(u64::MAX), sender, receiver })
+            .collect();
+        Self { nodes, indexes, satellite_count, edges, latest_ends, wan_edges }
+    }
+
+    /// Returns when news that `origin` has at `start` can reach each node.
+    pub fn compute_arrivals(&self, origin: NodeId, start: MissionTime) -> NodeTimes {
+        self.compute_quorum_times(origin, start, 0, 0)
+    }
+
+    /// Returns when news that `origin` has at `start` can reach `destination`.
+    pub fn compute_arrival(&self, origin: NodeId, destination: NodeId, start: MissionTime) -> Option<MissionTime> {
+        self.compute_quorum_time(origin, destination, start, 0, 0)
+    }
+
+    /// Returns when news that `origin` has at `start` can have reached `satellite_count` satellites.
+    pub fn compute_reach_time(
+        &self,
+        origin: NodeId,
+        start: MissionTime,
+        satellite_count: usize,
+    ) -> Option<MissionTime> {
+        let mut reached_count = 0;
+        self.flood(origin, start, 0, 0, |node, time| {
+            reached_count += usize::from(node < self.satellite_count);
+            if reached_count >= satellite_count { ControlFlow::Break(time) } else { ControlFlow::Continue(()) }
+        })
+    }
+
+    /// Returns when `observer` can hold `quorum_size` votes of the last of `phase_count` voting phases on news
+    /// that `origin` has at `start`.
+    ///
+    /// A satellite votes in the first phase when it has the news, and in a later phase when it holds a quorum of
+    /// the phase before. One phase is a *sweep*; two phases are the *floor* of root finality.
+    pub fn compute_quorum_time(
+        &self,
+        origin: NodeId,
+        observer: NodeId,
+        start: MissionTime,
+        quorum_size: usize,
+        phase_count: usize,
+    ) -> Option<MissionTime> {
+        let observer = *self.indexes.get(&observer)?;
+        self.flood(origin, start, quorum_size, phase_count, |node, time| {
+            if node == observer { ControlFlow::Break(time) } else { ControlFlow::Continue(()) }
+        })
+    }
+
+    /// Computes [`Self::compute_quorum_time`] for every observer in one flood.
+    pub fn compute_quorum_times(
+        &self,
+        origin: NodeId,
+        start: MissionTime,
+        quorum_size: usize,
+        phase_count: usize,
+    ) -> NodeTimes {
+        let mut times = NodeTimes::new();
+        self.flood(origin, start, quorum_size, phase_count, |node, time| {
+            times.insert(self.nodes[node], time);
+            if times.len() == self.nodes.len() { ControlFlow::Break(time) } else { ControlFlow::Continue(()) }
+        });
+        times
+    }
+
+    /// Calls `visit_node` once per node, in time order, when the node completes the last phase.
+    fn flood(
+        &self,
+        origin: NodeId,
+        start: MissionTime,
+        quorum_size: usize,
+        phase_count: usize,
+        mut visit_node: impl FnMut(usize, MissionTime) -> ControlFlow<MissionTime>,
+    ) -> Option<MissionTime> {
+        let origin = *self.indexes.get(&origin)?;
+        let mut flood = Flood::new(self, quorum_size, phase_count);
+        let news_bit = flood.get_news_bit();
+        flood.knowledge[origin].insert(news_bit);
+        flood.changed_nodes.push(origin);
+        for edge in &self.wan_edges {
+            flood.open_edge(edge);
+        }
+        let first_index = self.latest_ends.partition_point(|&end| end <= start);
+        let mut edges = self.edges[first_index..].iter().filter(|edge| edge.end > start).peekable();
+        let mut now = start;
+        loop {
+            while let Some(edge) = edges.next_if(|edge| edge.start <= now) {
+                flood.open_edge(edge);
+            }
+            while let Some(node) = flood.changed_nodes.pop() {
+                if flood.add_own_votes(node)
+                    && !flood.completed_nodes.put(node)
+                    && let ControlFlow::Break(time) = visit_node(node, now)
+                {
+                    return Some(time);
+                }
+                flood.forward_knowledge(node, now);
+            }
+            now = edges.peek()?.start;
+        }
+    }
+}
+
+/// The state of one query.
+struct Flood {
+    satellite_count: usize,
+    quorum_size: usize,
+    phase_count: usize,
+    /// Per node: bit `phase * satellite_count + satellite` for each vote that it holds, then one bit for the news.
+    knowledge: Vec<FixedBitSet>,
+    /// Per sender: the edges that have started. Ended ones are removed when the sender next forwards.
+    open_edges: Vec<Vec<Edge>>,
+    changed_nodes: Vec<usize>,
+    completed_nodes: FixedBitSet,
+}
+
+impl Flood {
+    fn new(topology: &Topology, quorum_size: usize, phase_count: usize) -> Self {
+        let (node_count, satellite_count) = (topology.nodes.len(), topology.satellite_count);
+        Self {
+            satellite_count,
+            quorum_size,
+            phase_count,
+            knowledge: vec![FixedBitSet::with_capacity(phase_count * satellite_count + 1); node_count],
+            open_edges: vec![Vec::new(); node_count],
+            changed_nodes: Vec::new(),
+            completed_nodes: FixedBitSet::with_capacity(node_count),
+        }
+    }
+
+    fn get_news_bit(&self) -> usize {
+        self.phase_count * self.satellite_count
+    }
+
+    fn open_edge(&mut self, edge: &Edge) {
+        self.open_edges[edge.sender].push(*edge);
+        if self.knowledge[edge.sender].contains(self.get_news_bit()) {
+            self.changed_nodes.push(edge.sender);
+        }
+    }
+
+    /// Returns whether `node`, which has the news, holds a quorum in every phase.
+    fn add_own_votes(&mut self, node: usize) -> bool {
+        (0..self.phase_count).all(|phase| {
+            let first_bit = phase * self.satellite_count;
+            if node < self.satellite_count {
+                self.knowledge[node].insert(first_bit + node);
+            }
+            self.knowledge[node].count_ones(first_bit..first_bit + self.satellite_count) >= self.quorum_size
+        })
+    }
+
+    fn forward_knowledge(&mut self, node: usize, now: MissionTime) {
+        self.open_edges[node].retain(|edge| edge.end > now);
+        for edge in &self.open_edges[node] {
+            if let Ok([sender, receiver]) = self.knowledge.get_disjoint_mut([node, edge.receiver])
+                && !sender.is_subset(receiver)
+            {
+                receiver.union_with(sender);
+                self.changed_nodes.push(edge.receiver);
+            }
+        }
+    }
+}
