@@ -1,1 +1,25 @@
-//! Write-ahead log, entry segments, indexes and scrubbing.
+//! Durable state of a node. `docs/storage.md` specifies the formats and the recovery rules.
+//!
+//! | Type | Holds |
+//! |---|---|
+//! | [`StateStore`] | one small value in three checksummed copies, replaced atomically |
+//! | [`Wal`] | consensus records in preallocated, recycled files with group commit |
+//!
+//! All I/O goes through the [`disk::Disk`] trait, so that tests can inject faults.
+
+mod checksum;
+mod directory;
+pub mod disk;
+mod error;
+mod lock;
+mod state_store;
+pub mod wal;
+
+pub use directory::Directory;
+pub use error::StorageError;
+pub use lock::DirectoryLock;
+pub use state_store::{StateCopies, StateStore, StoredState};
+pub use wal::{Wal, WalOptions, WalRecord, WalRecovery};
+
+/// Version of every disk format of this crate.
+pub const FORMAT_VERSION: u8 = 1;

@@ -1,0 +1,142 @@
+//! The file system interface of this crate and its operating-system implementation.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+/// Alignment of the offset and the length of every write to a file opened with [`Caching::Direct`].
+pub const PAGE_BYTES: usize = 4096;
+
+/// Whether a file's data goes through the page cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caching {
+    Buffered,
+    /// `O_DIRECT` where the file system supports it. Reads need no alignment.
+    Direct,
+}
+
+/// A file system. Data is durable only after [`DiskFile::sync_data`], names only after [`Disk::sync_directory`].
+pub trait Disk: Send + Sync {
+    /// Opens a file for reading and writing. With `create`, a missing file is created empty.
+    fn open_file(&self, path: &Path, caching: Caching, create: bool) -> io::Result<Box<dyn DiskFile>>;
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Creates a directory and its missing ancestors, durably.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+}
+
+/// An open file of a [`Disk`].
+pub trait DiskFile: Send + Sync {
+    /// Reads `length` bytes, or fewer if the file ends before them.
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn get_length(&self) -> io::Result<u64>;
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    fn sync_data(&self) -> io::Result<()>;
+}
+
+/// The operating system's file system.
+pub struct SystemDisk;
+
+impl Disk for SystemDisk {
+    fn open_file(&self, path: &Path, caching: Caching, create: bool) -> io::Result<Box<dyn DiskFile>> {
+        let mut options = fs::OpenOptions::new();
+        options.read(true).write(true).create(create).truncate(false).mode(0o600);
+        let file = options.open(path)?;
+        let is_direct = caching == Caching::Direct && enable_direct_io(&file);
+        Ok(Box::new(SystemFile { file, is_direct }))
+    }
+
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(&path)?;
+        path.ancestors().skip(1).take(missing_count).try_for_each(|parent| self.sync_directory(parent))
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        fs::File::open(path)?.sync_all()
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn enable_direct_io(file: &fs::File) -> bool {
+    rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT).is_ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn enable_direct_io(_file: &fs::File) -> bool {
+    false
+}
+
+struct SystemFile {
+    file: fs::File,
+    is_direct: bool,
+}
+
+impl SystemFile {
+    /// Fills `buffer` up to the end of the file and returns the byte count.
+    fn fill_buffer(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut filled_bytes = 0;
+        while filled_bytes < buffer.len() {
+            match self.file.read_at(&mut buffer[filled_bytes..], offset + filled_bytes as u64) {
+                Ok(0) => break,
+                Ok(byte_count) => filled_bytes += byte_count,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                Err(error) => return Err(error),
+            }
+            // A direct read stops inside a page only at the end of the file, and cannot resume there.
+            if self.is_direct && filled_bytes % PAGE_BYTES != 0 {
+                break;
+            }
+        }
+        Ok(filled_bytes)
+    }
+}
+
+impl DiskFile for SystemFile {
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let alignment = if self.is_direct { PAGE_BYTES } else { 1 };
+        let skipped_bytes = (offset % alignment as u64) as usize;
+        let aligned_length = (skipped_bytes + length).next_multiple_of(alignment);
+        let mut buffer = vec![0; aligned_length + alignment - 1];
+        let start = buffer.as_ptr().align_offset(alignment);
+        let filled_bytes = self.fill_buffer(offset - skipped_bytes as u64, &mut buffer[start..][..aligned_length])?;
+        buffer.truncate(start + filled_bytes.clamp(skipped_bytes, skipped_bytes + length));
+        buffer.drain(..start + skipped_bytes);
+        Ok(buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if !self.is_direct {
+            return self.file.write_all_at(bytes, offset);
+        }
+        let mut buffer = Vec::<u8>::with_capacity(bytes.len() + PAGE_BYTES);
+        let start = buffer.as_ptr().align_offset(PAGE_BYTES);
+        buffer.resize(start, 0);
+        buffer.extend_from_slice(bytes);
+        self.file.write_all_at(&buffer[start..], offset)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}

@@ -1,0 +1,63 @@
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Why a storage operation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// Retryable: nothing was acknowledged and the store remains usable.
+    #[error("no space left on the device that holds {path}")]
+    DiskFull { path: PathBuf },
+    /// Retryable after [`crate::Wal::release_before`].
+    #[error("the write-ahead log holds {used_bytes} unreleased bytes and max_bytes is {max_bytes}")]
+    WalFull { used_bytes: u64, max_bytes: u64 },
+    #[error("record size {record_bytes} exceeds the limit of {max_bytes} bytes")]
+    RecordTooLarge { record_bytes: usize, max_bytes: usize },
+    /// Fatal: the kernel may have discarded the pages, and a second fsync could report success for them.
+    #[error("fsync of {path} failed: {source}")]
+    SyncFailed { path: PathBuf, source: io::Error },
+    #[error("{path} refuses all writes after a failed write or fsync; restart the node")]
+    Poisoned { path: PathBuf },
+    #[error("{path} is locked by another process")]
+    Locked { path: PathBuf },
+    #[error("{path} has format version {version}; this build reads version {}", crate::FORMAT_VERSION)]
+    UnsupportedVersion { path: PathBuf, version: u8 },
+    #[error("{path} is corrupt at byte {offset}")]
+    Corrupt { path: PathBuf, offset: u64 },
+    #[error("I/O on {path} failed: {source}")]
+    Io { path: PathBuf, source: io::Error },
+}
+
+impl StorageError {
+    /// Whether the same call may succeed later without a restart.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::DiskFull { .. } | Self::WalFull { .. })
+    }
+
+    pub(crate) fn from_io(path: &Path, source: io::Error) -> Self {
+        match source.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull { path: path.into() },
+            _ => Self::Io { path: path.into(), source },
+        }
+    }
+}
+
+/// Refuses every write after the first non-retryable failure.
+#[derive(Debug, Default)]
+pub(crate) struct PoisonFlag(std::sync::atomic::AtomicBool);
+
+impl PoisonFlag {
+    pub fn check_usable(&self, path: &Path) -> Result<(), StorageError> {
+        match self.0.load(std::sync::atomic::Ordering::Acquire) {
+            true => Err(StorageError::Poisoned { path: path.into() }),
+            false => Ok(()),
+        }
+    }
+
+    /// Passes `result` through, and sets the flag if it is a non-retryable error.
+    pub fn record_result<T>(&self, result: Result<T, StorageError>) -> Result<T, StorageError> {
+        if result.as_ref().is_err_and(|error| !error.is_retryable()) {
+            self.0.store(true, std::sync::atomic::Ordering::Release);
+        }
+        result
+    }
+}

@@ -1,0 +1,162 @@
+//! One small value in three checksummed copies.
+//!
+//! A copy is `version: u8 | generation: u64 | payload | crc32c`. An update is acknowledged only after all copies
+//! hold it, so any one intact copy is at least as new as the last acknowledged update.
+
+use crate::checksum::{append_checksum, strip_checksum};
+use crate::disk::Caching;
+use crate::error::PoisonFlag;
+use crate::{Directory, FORMAT_VERSION, StorageError};
+
+const COPY_COUNT: usize = 3;
+
+/// What a store held when it was loaded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoredState {
+    /// Nothing was ever written, or the disk was wiped.
+    Empty,
+    /// Something was written, and neither a copy nor the bitwise majority of the copies is valid.
+    Corrupt,
+    /// The newest value. `repaired_copy_count` copies were damaged or stale and have been rewritten.
+    Intact { payload: Vec<u8>, repaired_copy_count: usize },
+}
+
+/// The format logic of [`StateStore`] over bytes in memory. A simulator may alter `copies` freely.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StateCopies {
+    pub copies: [Vec<u8>; COPY_COUNT],
+    generation: u64,
+}
+
+impl StateCopies {
+    /// Replaces the value in every copy.
+    pub fn write_state(&mut self, payload: &[u8]) {
+        self.generation += 1;
+        let mut copy = [&[FORMAT_VERSION][..], &self.generation.to_le_bytes(), payload].concat();
+        append_checksum(&mut copy, 0, 0);
+        self.copies.fill(copy);
+    }
+
+    /// Returns the newest valid value and repairs the other copies from it.
+    pub fn load_state(&mut self) -> StoredState {
+        if self.copies.iter().all(Vec::is_empty) {
+            return StoredState::Empty;
+        }
+        let majority = self.compute_bitwise_majority();
+        let candidates = self.copies.iter().chain([&majority]);
+        let newest = candidates.filter_map(|copy| Some((decode_copy(copy)?, copy))).max_by_key(|(value, _)| value.0);
+        let Some(((generation, payload), copy)) = newest else { return StoredState::Corrupt };
+        let (payload, copy) = (payload.to_vec(), copy.clone());
+        let repaired_copy_count = self.copies.iter().filter(|other| **other != copy).count();
+        self.generation = generation;
+        self.copies.fill(copy);
+        StoredState::Intact { payload, repaired_copy_count }
+    }
+
+    /// Number of stored bits over all copies.
+    pub fn get_bit_count(&self) -> u64 {
+        self.copies.iter().map(|copy| copy.len() as u64 * 8).sum()
+    }
+
+    /// Inverts one stored bit, if `bit_index` is less than [`Self::get_bit_count`].
+    pub fn flip_bit(&mut self, bit_index: u64) {
+        if let Some(byte) = self.copies.iter_mut().flatten().nth((bit_index / 8) as usize) {
+            *byte ^= 1 << (bit_index % 8);
+        }
+    }
+
+    fn compute_bitwise_majority(&self) -> Vec<u8> {
+        let [first, second, third] = &self.copies;
+        first.iter().zip(second).zip(third).map(|((a, b), c)| (a & b) | (a & c) | (b & c)).collect()
+    }
+
+    fn find_unsupported_version(&self) -> Option<u8> {
+        let mut versions = self.copies.iter().filter_map(|copy| strip_checksum(copy, 0)?.first().copied());
+        versions.find(|version| *version != FORMAT_VERSION)
+    }
+}
+
+/// Returns the generation and the payload of a valid copy.
+fn decode_copy(copy: &[u8]) -> Option<(u64, &[u8])> {
+    let (generation, payload) = strip_checksum(copy, 0)?.strip_prefix(&[FORMAT_VERSION])?.split_first_chunk()?;
+    Some((u64::from_le_bytes(*generation), payload))
+}
+
+/// A [`StateCopies`] in the files `NAME.0`, `NAME.1` and `NAME.2` of a directory.
+pub struct StateStore {
+    directory: Directory,
+    name: String,
+    current: StateCopies,
+    poison: PoisonFlag,
+}
+
+impl StateStore {
+    /// Loads the store. An intact value is durable in every copy when this returns.
+    pub fn open(directory: &Directory, name: &str) -> Result<(Self, StoredState), StorageError> {
+        let (directory, name) = (directory.clone(), name.to_owned());
+        let mut store = Self { directory, name, current: StateCopies::default(), poison: PoisonFlag::default() };
+        store.current.copies = store.read_copies()?;
+        if let Some(version) = store.current.find_unsupported_version() {
+            let path = store.directory.get_path().join(&store.name);
+            return Err(StorageError::UnsupportedVersion { path, version });
+        }
+        let state = store.current.load_state();
+        match state {
+            StoredState::Intact { repaired_copy_count: 1.., .. } => store.write_copies()?,
+            // The previous process may have ended between its renames and its directory sync.
+            _ => store.directory.sync_names()?,
+        }
+        Ok((store, state))
+    }
+
+    /// Replaces the value, durably. After an error or a crash, the next load returns the old or the new value.
+    pub fn write_state(&mut self, payload: &[u8]) -> Result<(), StorageError> {
+        self.poison.check_usable(self.directory.get_path())?;
+        self.current.write_state(payload);
+        self.poison.record_result(self.write_copies())
+    }
+
+    /// Rewrites the files if they differ from the value in memory, and returns how many differed.
+    /// Call it periodically so that bit flips do not accumulate between updates.
+    pub fn scrub_copies(&mut self) -> Result<usize, StorageError> {
+        self.poison.check_usable(self.directory.get_path())?;
+        let stored = self.read_copies()?;
+        let damaged_count = stored.iter().zip(&self.current.copies).filter(|(actual, expected)| actual != expected);
+        let damaged_count = damaged_count.count();
+        if damaged_count > 0 {
+            self.poison.record_result(self.write_copies())?;
+        }
+        Ok(damaged_count)
+    }
+
+    fn read_copies(&self) -> Result<[Vec<u8>; COPY_COUNT], StorageError> {
+        let mut copies: [Vec<u8>; COPY_COUNT] = Default::default();
+        for (copy_index, copy) in copies.iter_mut().enumerate() {
+            if let Some(file) = self.directory.find_file(&self.get_file_name(copy_index), Caching::Buffered)? {
+                *copy = file.read_all()?;
+            }
+        }
+        Ok(copies)
+    }
+
+    /// Writes every temporary file before the first rename, so that a full disk leaves the old value in all copies.
+    fn write_copies(&self) -> Result<(), StorageError> {
+        let get_temporary_name = |copy_index| format!("{}.new", self.get_file_name(copy_index));
+        let mut files = Vec::new();
+        for (copy_index, copy) in self.current.copies.iter().enumerate() {
+            let file = self.directory.create_file(&get_temporary_name(copy_index), Caching::Buffered)?;
+            file.write_at(0, copy)?;
+            file.set_length(copy.len() as u64)?;
+            files.push(file);
+        }
+        files.iter().try_for_each(|file| file.sync_data())?;
+        for copy_index in 0..COPY_COUNT {
+            self.directory.rename_file(&get_temporary_name(copy_index), &self.get_file_name(copy_index))?;
+        }
+        self.directory.sync_names()
+    }
+
+    fn get_file_name(&self, copy_index: usize) -> String {
+        format!("{}.{copy_index}", self.name)
+    }
+}

@@ -1,0 +1,187 @@
+//! A bounded write-ahead log with group commit.
+//!
+//! One commit is one direct write and one `fdatasync` into a file that was filled with zeros beforehand, so the file
+//! system has no metadata to journal. Frames carry their own numbers: a file is reused without a rename or an erase.
+
+mod frame;
+mod recovery;
+
+pub use frame::{Frame, decode_frames};
+pub use recovery::{WalRecord, WalRecovery};
+
+use crate::directory::File;
+use crate::disk::{Caching, PAGE_BYTES};
+use crate::error::PoisonFlag;
+use crate::{Directory, StorageError};
+use frame::{LENGTH_PREFIX_BYTES, encode_frame};
+
+/// Size limits of a [`Wal`].
+#[derive(Clone, Copy, Debug)]
+pub struct WalOptions {
+    /// Preallocated size of each file. A larger commit extends its file.
+    pub file_bytes: u64,
+    /// Files are added on demand until their total size reaches this value.
+    pub max_bytes: u64,
+    /// Limit on the records of one commit, and therefore on one record.
+    pub max_commit_bytes: usize,
+}
+
+impl Default for WalOptions {
+    fn default() -> Self {
+        Self { file_bytes: 8 << 20, max_bytes: 256 << 20, max_commit_bytes: 64 << 20 }
+    }
+}
+
+struct Slot {
+    file: File,
+    length: u64,
+    /// Every record in the file has a lower number.
+    end_record_number: u64,
+}
+
+/// The write-ahead log in one directory. Records are opaque and numbered consecutively.
+pub struct Wal {
+    directory: Directory,
+    options: WalOptions,
+    salt: u64,
+    slots: Vec<Slot>,
+    slot_index: usize,
+    write_offset: u64,
+    next_frame_number: u64,
+    /// Length-prefixed records from `durable_record_number` to `next_record_number`.
+    pending: Vec<u8>,
+    durable_record_number: u64,
+    next_record_number: u64,
+    released_before: u64,
+    /// A file is reused only below this value. Otherwise a torn first write into it would look like lost records.
+    durable_released_before: u64,
+    poison: PoisonFlag,
+}
+
+impl Wal {
+    /// Opens or creates the log and returns its unreleased records, all of which are durable.
+    pub fn open(directory: &Directory, options: WalOptions) -> Result<(Self, WalRecovery), StorageError> {
+        recovery::recover_wal(directory, options)
+    }
+
+    /// Buffers a record and returns its number. It is durable after the next successful [`Self::commit_records`].
+    pub fn append_record(&mut self, record: &[u8]) -> Result<u64, StorageError> {
+        self.poison.check_usable(self.directory.get_path())?;
+        let max_bytes = self.options.max_commit_bytes.min(u32::MAX as usize);
+        let record_bytes = LENGTH_PREFIX_BYTES + record.len();
+        if record_bytes > max_bytes {
+            return Err(StorageError::RecordTooLarge { record_bytes, max_bytes });
+        }
+        if self.pending.len() + record_bytes > max_bytes {
+            self.commit_records()?;
+        }
+        self.pending.extend_from_slice(&(record.len() as u32).to_le_bytes());
+        self.pending.extend_from_slice(record);
+        self.next_record_number += 1;
+        Ok(self.next_record_number - 1)
+    }
+
+    /// Makes all buffered records durable, atomically, with one write and one sync.
+    ///
+    /// After a [retryable](StorageError::is_retryable) error the records stay buffered. After any other error the
+    /// log refuses every call.
+    pub fn commit_records(&mut self) -> Result<(), StorageError> {
+        self.poison.check_usable(self.directory.get_path())?;
+        if self.pending.is_empty() {
+            return Ok(());
+        }
+        let result = self.write_pending_records();
+        self.poison.record_result(result)
+    }
+
+    /// Declares that records with a number below `record_number` are no longer needed. Performs no I/O: the next
+    /// commit persists the boundary, and until then a restart may return released records again.
+    pub fn release_before(&mut self, record_number: u64) {
+        self.released_before = self.released_before.max(record_number.min(self.durable_record_number));
+    }
+
+    /// Number of the next record to be appended.
+    pub fn get_next_record_number(&self) -> u64 {
+        self.next_record_number
+    }
+
+    /// Total size of the files that hold unreleased records.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.slots.iter().filter(|slot| slot.end_record_number > self.released_before).map(|slot| slot.length).sum()
+    }
+
+    fn write_pending_records(&mut self) -> Result<(), StorageError> {
+        // The last page of a file is reserved for a frame without records that persists the release boundary.
+        let required_bytes = (frame::HEADER_BYTES + self.pending.len() + PAGE_BYTES) as u64;
+        if self.write_offset > 0 && self.write_offset + required_bytes > self.slots[self.slot_index].length {
+            self.switch_slot()?;
+        }
+        self.write_frame(true)?;
+        self.pending.clear();
+        Ok(())
+    }
+
+    fn write_frame(&mut self, has_records: bool) -> Result<(), StorageError> {
+        let (payload, end_record_number) = match has_records {
+            true => (&self.pending[..], self.next_record_number),
+            false => (&[][..], self.durable_record_number),
+        };
+        let first_record_number = self.durable_record_number;
+        let frame = encode_frame(self.salt, self.next_frame_number, first_record_number, self.released_before, payload);
+        let slot = &mut self.slots[self.slot_index];
+        slot.file.write_at(self.write_offset, &frame)?;
+        slot.file.sync_data()?;
+        self.write_offset += frame.len() as u64;
+        slot.length = slot.length.max(self.write_offset);
+        slot.end_record_number = end_record_number;
+        self.next_frame_number += 1;
+        self.durable_record_number = end_record_number;
+        self.durable_released_before = self.released_before;
+        Ok(())
+    }
+
+    fn switch_slot(&mut self) -> Result<(), StorageError> {
+        if self.find_free_slot(self.durable_released_before).is_none()
+            && self.find_free_slot(self.released_before).is_some()
+        {
+            self.write_frame(false)?;
+        }
+        self.slot_index = match self.find_free_slot(self.durable_released_before) {
+            Some(slot_index) => slot_index,
+            None => self.add_slot()?,
+        };
+        self.write_offset = 0;
+        Ok(())
+    }
+
+    /// The current file is never free: it holds the newest frame, from which recovery takes the record numbers.
+    fn find_free_slot(&self, released_before: u64) -> Option<usize> {
+        (0..self.slots.len())
+            .find(|&index| index != self.slot_index && self.slots[index].end_record_number <= released_before)
+    }
+
+    fn add_slot(&mut self) -> Result<usize, StorageError> {
+        let length = self.options.file_bytes.next_multiple_of(PAGE_BYTES as u64);
+        let used_bytes = self.slots.iter().map(|slot| slot.length).sum::<u64>();
+        if self.slots.len() >= MIN_SLOT_COUNT && used_bytes + length > self.options.max_bytes {
+            return Err(StorageError::WalFull { used_bytes, max_bytes: self.options.max_bytes });
+        }
+        let name = get_slot_name(self.slots.len());
+        let file = self.directory.create_file(&name, Caching::Direct)?;
+        if let Err(error) = file.write_at(0, &vec![0; length as usize]) {
+            self.directory.remove_file(&name)?;
+            return Err(error);
+        }
+        file.sync_data()?;
+        self.directory.sync_names()?;
+        self.slots.push(Slot { file, length, end_record_number: 0 });
+        Ok(self.slots.len() - 1)
+    }
+}
+
+/// Recycling needs a second file while the first one holds the newest frame.
+const MIN_SLOT_COUNT: usize = 2;
+
+fn get_slot_name(slot_index: usize) -> String {
+    format!("wal-{slot_index:04}")
+}
