@@ -1,1 +1,29 @@
-//! Mutually authenticated TLS transport and the ground wire messages.
+//! The ground transport: mutually authenticated TLS 1.3 over TCP, carrying length-prefixed borsh frames.
+//!
+//! Both sides authenticate with raw Ed25519 public keys (RFC 7250), so there is no certificate authority: the
+//! dialer names the key that it expects, and the listener maps the dialer's key to a role through the current
+//! registry. A handshake inside TLS then compares the wire version and the genesis hash and names the [`Service`].
+//!
+//! | Type | Use |
+//! |---|---|
+//! | [`Endpoint`] | a key and a genesis hash; dials and accepts [`Connection`]s |
+//! | [`FrameReader`], [`FrameWriter`] | the two halves of a connection |
+//! | [`FrameSender`] | a queue, bounded in bytes, that any thread can write frames to |
+//! | [`PeerConnection`] | a connection that redials by itself and reports [`PeerEvent`]s |
+
+mod endpoint;
+mod error;
+mod frame;
+mod peer;
+mod queue;
+mod tls;
+
+pub use endpoint::{Connection, Endpoint, RemotePeer, Service, WIRE_VERSION, bind_listener};
+pub use error::NetError;
+pub use frame::{Frame, FrameReader, FrameWriter, MAX_FRAME_BYTES, decode_message};
+pub use peer::{PeerConnection, PeerEvent, PeerOptions};
+pub use queue::{FrameSender, SendError};
+pub use tls::Identity;
+
+/// A raw Ed25519 public key.
+pub type PeerKey = [u8; 32];

@@ -1,0 +1,224 @@
+//! Dialing and accepting connections, and the handshake inside TLS.
+
+use crate::{FrameReader, FrameWriter, Identity, MAX_FRAME_BYTES, NetError, PeerKey, decode_message, tls};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustls::pki_types::ServerName;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+/// The version of the framing and of every ground message.
+pub const WIRE_VERSION: u16 = 1;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_HANDSHAKE_FRAME_BYTES: usize = 4096;
+/// Further connections wait in the listen backlog.
+const MAX_PENDING_HANDSHAKES: usize = 512;
+const LISTEN_BACKLOG: u32 = 4096;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The message types that a connection carries. One key may use several: a gateway is also a ledger client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Service {
+    /// Client to validator.
+    Ledger,
+    /// Validator to validator: latency-critical messages.
+    Consensus,
+    /// Validator to validator: bulk transfers, on their own connection so that they do not delay votes.
+    CatchUp,
+    /// Validator to gateway.
+    Anchoring,
+    /// Gateway to gateway.
+    Wan,
+    /// Client to gateway.
+    GatewayClient,
+}
+
+impl Service {
+    /// Returns the largest frame that a listener accepts by default.
+    pub fn get_max_request_bytes(self) -> usize {
+        match self {
+            Self::Ledger | Self::GatewayClient => 4 << 20,
+            Self::Consensus | Self::CatchUp | Self::Anchoring | Self::Wan => MAX_FRAME_BYTES,
+        }
+    }
+}
+
+/// A node to dial.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RemotePeer {
+    /// `host:port`.
+    pub address: String,
+    /// The key that the node must authenticate with.
+    pub key: PeerKey,
+}
+
+/// An authenticated connection. It closes when both halves are dropped.
+pub struct Connection {
+    pub peer_key: PeerKey,
+    pub service: Service,
+    pub reader: FrameReader,
+    pub writer: FrameWriter,
+}
+
+/// The first frame in each direction. Every wire version starts it with `version`.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Hello<T> {
+    version: u16,
+    genesis_hash: [u8; 32],
+    body: T,
+}
+
+/// A node's or client's key and genesis hash. Cloning is cheap.
+#[derive(Clone)]
+pub struct Endpoint {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    genesis_hash: [u8; 32],
+}
+
+impl Endpoint {
+    pub fn new(identity: Identity, genesis_hash: [u8; 32]) -> Self {
+        let (client_config, server_config) = tls::build_configs(identity);
+        Self { connector: Arc::new(client_config).into(), acceptor: Arc::new(server_config).into(), genesis_hash }
+    }
+
+    /// Dials `peer` and returns once it has accepted this endpoint's key for `service`.
+    pub async fn connect_peer(&self, peer: &RemotePeer, service: Service) -> Result<Connection, NetError> {
+        limit_handshake(async {
+            let socket = TcpStream::connect(&peer.address).await?;
+            socket.set_nodelay(true)?;
+            let server_name = ServerName::from(socket.peer_addr()?.ip());
+            let (peer_key, mut reader, mut writer) =
+                split_stream(self.connector.connect(server_name, socket).await?.into())?;
+            if peer_key != peer.key {
+                let (expected_key, actual_key) = (hex::encode(peer.key), hex::encode(peer_key));
+                return Err(NetError::UnexpectedKey { expected_key, actual_key });
+            }
+            self.write_hello(&mut writer, service).await?;
+            let verdict: Result<(), String> = self.parse_hello(&reader.read_frame().await?)?;
+            verdict.map_err(|reason| NetError::Refused { reason })?;
+            reader.set_max_frame_bytes(MAX_FRAME_BYTES);
+            Ok(Connection { peer_key, service, reader, writer })
+        })
+        .await
+    }
+
+    /// Runs the listener's side of the handshake. `authorize_peer` maps the dialer's proven key to a role, or
+    /// returns the reason for a refusal, which the dialer receives.
+    pub async fn accept_peer<Role>(
+        &self,
+        socket: TcpStream,
+        authorize_peer: impl FnOnce(&PeerKey, Service) -> Result<Role, String>,
+    ) -> Result<(Connection, Role), NetError> {
+        limit_handshake(async {
+            socket.set_nodelay(true)?;
+            let (peer_key, mut reader, mut writer) = split_stream(self.acceptor.accept(socket).await?.into())?;
+            let admission = self.parse_hello(&reader.read_frame().await?).and_then(|service| {
+                Ok((service, authorize_peer(&peer_key, service).map_err(|reason| NetError::Refused { reason })?))
+            });
+            let verdict = match &admission {
+                Ok(_) => Ok(()),
+                Err(NetError::Refused { reason }) => Err(reason.clone()),
+                Err(error) => Err(error.to_string()),
+            };
+            self.write_hello(&mut writer, verdict).await?;
+            let (service, role) = admission?;
+            reader.set_max_frame_bytes(service.get_max_request_bytes());
+            Ok((Connection { peer_key, service, reader, writer }, role))
+        })
+        .await
+    }
+
+    /// Accepts connections until the future is dropped, which also ends every handler. Each authorized connection
+    /// runs `handle_connection` in its own task. `authorize_peer` is called once per connection: a handler must
+    /// end by itself when its peer's key is revoked.
+    pub async fn serve_connections<Role, Authorizer, Handler, HandlerFuture>(
+        self,
+        listener: TcpListener,
+        authorize_peer: Authorizer,
+        handle_connection: Handler,
+    ) where
+        Role: Send + 'static,
+        Authorizer: Fn(&PeerKey, Service) -> Result<Role, String> + Send + Sync + 'static,
+        Handler: Fn(Connection, Role) -> HandlerFuture + Send + Sync + 'static,
+        HandlerFuture: Future<Output = ()> + Send + 'static,
+    {
+        let server = Arc::new((self, authorize_peer, handle_connection));
+        let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
+        let mut tasks = JoinSet::new();
+        while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+            while tasks.try_join_next().is_some() {}
+            let (socket, address) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "accept failed");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let server = server.clone();
+            tasks.spawn(async move {
+                let (endpoint, authorize_peer, handle_connection) = &*server;
+                let accepted = endpoint.accept_peer(socket, authorize_peer).await;
+                drop(permit);
+                match accepted {
+                    Ok((connection, role)) => handle_connection(connection, role).await,
+                    Err(error) => tracing::debug!(%address, %error, "handshake failed"),
+                }
+            });
+        }
+    }
+
+    async fn write_hello(&self, writer: &mut FrameWriter, body: impl BorshSerialize) -> Result<(), NetError> {
+        writer.write_message(&Hello { version: WIRE_VERSION, genesis_hash: self.genesis_hash, body }).await
+    }
+
+    fn parse_hello<T: BorshDeserialize>(&self, payload: &[u8]) -> Result<T, NetError> {
+        let peer_version = u16::deserialize(&mut &*payload).map_err(NetError::InvalidMessage)?;
+        if peer_version != WIRE_VERSION {
+            return Err(NetError::VersionMismatch { local_version: WIRE_VERSION, peer_version });
+        }
+        let hello: Hello<T> = decode_message(payload)?;
+        if hello.genesis_hash != self.genesis_hash {
+            let (local_hash, peer_hash) = (hex::encode(self.genesis_hash), hex::encode(hello.genesis_hash));
+            return Err(NetError::GenesisMismatch { local_hash, peer_hash });
+        }
+        Ok(hello.body)
+    }
+}
+
+/// Binds a listener that a restarted node can rebind at once, with a backlog for a center's clients failing over
+/// together. Must be called inside a tokio runtime.
+pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+fn split_stream(stream: TlsStream<TcpStream>) -> Result<(PeerKey, FrameReader, FrameWriter), NetError> {
+    let peer_key = tls::get_peer_key(stream.get_ref().1)?;
+    let (read_half, write_half) = tokio::io::split(stream);
+    Ok((peer_key, FrameReader::new(read_half, MAX_HANDSHAKE_FRAME_BYTES), FrameWriter::new(write_half)))
+}
+
+async fn limit_handshake<T>(handshake: impl Future<Output = Result<T, NetError>>) -> Result<T, NetError> {
+    let timeout_error = NetError::HandshakeTimeout { timeout_ms: HANDSHAKE_TIMEOUT.as_millis() };
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| timeout_error)?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reject_hello_of_another_wire_version() {
+        let endpoint = Endpoint::new(Identity::new([1; 32], |_| [0; 64]), [7; 32]);
+        let result = endpoint.parse_hello::<Service>(&[2, 0, 0xff]);
+        assert!(matches!(result, Err(NetError::VersionMismatch { local_version: 1, peer_version: 2 })));
+    }
+}
