@@ -25,6 +25,7 @@ pub struct Frame<'a> {
     pub released_before: u64,
     /// `None` if the payload is torn or corrupt.
     pub records: Option<Vec<&'a [u8]>>,
+    pub start_offset: u64,
     /// Offset of the first page after the frame.
     pub end_offset: u64,
 }
@@ -65,14 +66,16 @@ pub fn decode_frames(salt: u64, bytes: &[u8]) -> Vec<Frame<'_>> {
 fn decode_frame(salt: u64, bytes: &[u8], offset: usize) -> Option<Frame<'_>> {
     let (header, rest) = bytes[offset..].split_at_checked(HEADER_BYTES)?;
     let header = Header::try_from_slice(strip_checksum(header, salt)?).ok()?;
-    let payload = rest.get(..header.payload_bytes as usize);
+    let end_offset = (offset + HEADER_BYTES + header.payload_bytes as usize).next_multiple_of(PAGE_BYTES);
+    let payload = rest.get(..header.payload_bytes as usize).filter(|_| end_offset <= bytes.len());
     let payload = payload.filter(|payload| compute_checksum(salt, payload) == header.payload_checksum);
     Some(Frame {
         frame_number: header.frame_number,
         first_record_number: header.first_record_number,
         released_before: header.released_before,
         records: payload.and_then(split_records),
-        end_offset: (offset + HEADER_BYTES + header.payload_bytes as usize).next_multiple_of(PAGE_BYTES) as u64,
+        start_offset: offset as u64,
+        end_offset: end_offset as u64,
     })
 }
 

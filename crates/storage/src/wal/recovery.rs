@@ -35,6 +35,7 @@ struct Tail {
     next_record_number: u64,
     released_before: u64,
     slot_index: usize,
+    start_offset: u64,
     write_offset: u64,
 }
 
@@ -45,8 +46,6 @@ pub(super) fn recover_wal(directory: &Directory, options: WalOptions) -> Result<
     let mut tail = Tail::default();
     let mut newest_damaged_frame = None;
     while let Some(file) = directory.find_file(&get_slot_name(slots.len()), Caching::Direct)? {
-        // The previous process may have ended between a write and its sync.
-        file.sync_data()?;
         let bytes = file.read_all()?;
         let mut end_record_number = 0;
         for frame in decode_frames(salt, &bytes) {
@@ -62,6 +61,7 @@ pub(super) fn recover_wal(directory: &Directory, options: WalOptions) -> Result<
                     next_record_number,
                     released_before: frame.released_before,
                     slot_index: slots.len(),
+                    start_offset: frame.start_offset,
                     write_offset: frame.end_offset,
                 };
             }
@@ -71,6 +71,13 @@ pub(super) fn recover_wal(directory: &Directory, options: WalOptions) -> Result<
         slots.push(Slot { file, length: bytes.len() as u64, end_record_number });
     }
     directory.sync_names()?;
+    if let Some(Slot { file, .. }) = slots.get(tail.slot_index) {
+        // The sync of the newest frame may have been skipped or may have failed. In the second case its pages are
+        // readable and marked clean, so only a new write makes them durable.
+        let frame = file.read_at(tail.start_offset, (tail.write_offset - tail.start_offset) as usize)?;
+        file.write_at(tail.start_offset, &frame)?;
+        file.sync_data()?;
+    }
 
     // Only the frame directly after the newest intact one can be torn; a later one proves that it was committed.
     let is_corrupt = records.len() as u64 != tail.next_record_number - tail.released_before
