@@ -1,1 +1,60 @@
 //! Keys, entries, certificates, root state and proof verification, without I/O.
+//!
+//! Everything that is hashed, signed, stored or sent has one canonical encoding ([`codec`]). Trust starts at a
+//! [`Genesis`]: a [`RootVerifier`] follows committee changes from there and checks root heads, and an [`EntryProof`]
+//! ties one entry to such a head.
+
+mod anchor;
+mod bitmap;
+mod block;
+mod checkpoint;
+pub mod codec;
+mod command;
+mod crypto;
+mod entry;
+mod evidence;
+mod fleet;
+mod gateway_message;
+mod genesis;
+mod governance;
+mod hazard;
+mod identifier;
+mod parameters;
+mod proof;
+mod registry;
+mod snapshot;
+mod standard_scheme;
+mod state;
+mod time;
+mod vote;
+
+pub use anchor::*;
+pub use bitmap::*;
+pub use block::*;
+pub use checkpoint::*;
+pub use codec::Hashed;
+pub use command::*;
+pub use crypto::*;
+pub use entry::*;
+pub use evidence::*;
+pub use fleet::*;
+pub use gateway_message::*;
+pub use genesis::*;
+pub use governance::*;
+pub use hazard::*;
+pub use identifier::*;
+pub use orbital_merkle::Hash;
+pub use parameters::*;
+pub use proof::*;
+pub use registry::*;
+pub use snapshot::*;
+pub use standard_scheme::*;
+pub use state::*;
+pub use time::*;
+pub use vote::*;
+
+/// The derive macros that the types of this crate share.
+mod derive {
+    pub use borsh::{BorshDeserialize, BorshSerialize};
+    pub use serde::{Deserialize, Serialize};
+}

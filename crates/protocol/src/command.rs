@@ -1,0 +1,294 @@
+//! Commands, their authorization, their proofs and their outcomes.
+
+use crate::{codec::Statement, derive::*, *};
+use orbital_merkle::MerkleError;
+use std::sync::Arc;
+
+pub const MAX_COMMAND_PACKET_BYTES: usize = 4096;
+pub const MAX_COMMAND_SIGNATURE_COUNT: usize = 4;
+
+/// The hash of a [`CommandOrder`].
+pub type CommandId = Hash;
+
+/// Names a software image or a contact plan, which travels apart from whatever refers to it.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct BlobId {
+    /// The SHA-256 digest of the bytes.
+    pub digest: Hash,
+    pub size: u32,
+}
+
+impl BlobId {
+    /// Returns `None` from 4 GiB on.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        Some(Self { digest: Hash::compute(bytes), size: bytes.len().try_into().ok()? })
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+pub enum CommandAction {
+    /// One CCSDS space packet for the flight software.
+    Packet {
+        #[serde(with = "hex")]
+        bytes: Vec<u8>,
+    },
+    SoftwareLoad {
+        image: BlobId,
+    },
+    Cancel {
+        command: CommandId,
+    },
+}
+
+/// What operators sign.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct CommandOrder {
+    /// Random, so that two orders with equal fields are two commands.
+    #[serde(with = "hex")]
+    pub nonce: [u8; 16],
+    pub satellite: NodeId,
+    /// A wiped satellite has forgotten what it ran, and gets a new incarnation.
+    pub incarnation: u32,
+    pub not_before: MissionTime,
+    pub not_after: MissionTime,
+    /// `None`: as soon as accepted.
+    pub execute_at: Option<MissionTime>,
+    /// A command that must have been executed first.
+    pub predecessor: Option<CommandId>,
+    pub action: CommandAction,
+}
+
+impl Statement for CommandOrder {
+    const DOMAIN: &'static str = "orbital/1/command";
+}
+
+impl CommandOrder {
+    pub fn compute_id(&self) -> CommandId {
+        self.compute_hash()
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct SignedCommand {
+    pub order: CommandOrder,
+    pub signatures: Vec<(PrincipalId, Ed25519Signature)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum CommandError {
+    #[error("satellite {0} is not in the fleet")]
+    UnknownSatellite(NodeId),
+    #[error("packet has {0} bytes, expected 1..={MAX_COMMAND_PACKET_BYTES}")]
+    InvalidPacketSize(usize),
+    #[error("validity window from {not_before} to {not_after} is empty or longer than {max_validity_ms} ms")]
+    InvalidWindow { not_before: MissionTime, not_after: MissionTime, max_validity_ms: u64 },
+    #[error("execute_at {0} is outside the validity window")]
+    ExecutionOutsideWindow(MissionTime),
+    #[error("signature_count {0} is above {MAX_COMMAND_SIGNATURE_COUNT}")]
+    TooManySignatures(usize),
+    #[error("command has no valid signature of an operator")]
+    MissingOperator,
+    #[error("hazardous command needs a valid signature of an approver other than its operator")]
+    MissingApprover,
+    #[error("hazardous command needs a root-final proof")]
+    NotRootFinal,
+    #[error("entry is not a command")]
+    NotACommand,
+    #[error("{0} is unknown or accepts no more receipts")]
+    EpochNotOpen(LogId),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Merkle(#[from] MerkleError),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+}
+
+impl SignedCommand {
+    pub fn create_unsigned(order: CommandOrder) -> Self {
+        Self { order, signatures: Vec::new() }
+    }
+
+    /// Adds the signature of `principal`, replacing any earlier one.
+    pub fn add_signature(&mut self, context: &CryptoContext, principal: PrincipalId, signer: &dyn Signer) {
+        self.signatures.retain(|signature| signature.0 != principal);
+        self.signatures.push((principal, context.sign_ed25519(signer, &self.order)));
+    }
+
+    /// Checks the order's limits and that it has the signatures that its class needs under `registry`.
+    /// Invalid signatures and those of revoked principals do not count.
+    pub fn authorize(&self, context: &CryptoContext, registry: &Registry) -> Result<CommandClass, CommandError> {
+        self.check_limits(registry)?;
+        let signers: Vec<_> = self
+            .signatures
+            .iter()
+            .filter_map(|(id, signature)| {
+                let principal = registry.principals.get(id)?;
+                context.verify_ed25519(&principal.key, &self.order, signature).then_some(principal)
+            })
+            .collect();
+        let list_signers = |role: Role| signers.iter().filter(move |principal| principal.roles.contains(&role));
+        if list_signers(Role::Operator).next().is_none() {
+            return Err(CommandError::MissingOperator);
+        }
+        let class = registry.hazard_table.classify_action(&self.order.action);
+        let has_two_signers = list_signers(Role::Operator)
+            .any(|operator| list_signers(Role::Approver).any(|approver| approver.key != operator.key));
+        if class == CommandClass::Hazardous && !has_two_signers {
+            return Err(CommandError::MissingApprover);
+        }
+        Ok(class)
+    }
+
+    fn check_limits(&self, registry: &Registry) -> Result<(), CommandError> {
+        let CommandOrder { satellite, not_before, not_after, execute_at, ref action, .. } = self.order;
+        let max_validity_ms = registry.parameters.max_command_validity_ms;
+        if registry.committee.get_index(satellite).is_none() {
+            return Err(CommandError::UnknownSatellite(satellite));
+        }
+        if not_after <= not_before || not_after.get_ms_since(not_before) > max_validity_ms {
+            return Err(CommandError::InvalidWindow { not_before, not_after, max_validity_ms });
+        }
+        if let Some(time) = execute_at.filter(|time| !(not_before..=not_after).contains(time)) {
+            return Err(CommandError::ExecutionOutsideWindow(time));
+        }
+        if let CommandAction::Packet { bytes } = action
+            && !(1..=MAX_COMMAND_PACKET_BYTES).contains(&bytes.len())
+        {
+            return Err(CommandError::InvalidPacketSize(bytes.len()));
+        }
+        if self.signatures.len() > MAX_COMMAND_SIGNATURE_COUNT {
+            return Err(CommandError::TooManySignatures(self.signatures.len()));
+        }
+        Ok(())
+    }
+}
+
+/// Certifies the checkpoint that holds a command.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CommandFinality {
+    GroundFinal(Receipt),
+    /// All commands of one log that become final under one head share this proof.
+    RootFinal(Arc<RecordProof>),
+}
+
+/// A logged command with the proof that its class needs.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommandBundle {
+    pub leaf: Leaf,
+    pub index: u64,
+    pub inclusion: Vec<Hash>,
+    pub finality: CommandFinality,
+}
+
+impl CommandBundle {
+    pub fn get_command(&self) -> Result<&SignedCommand, CommandError> {
+        match &self.leaf.entry {
+            Entry::Command(command) => Ok(command),
+            _ => Err(CommandError::NotACommand),
+        }
+    }
+
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        match &self.finality {
+            CommandFinality::GroundFinal(receipt) => &receipt.checkpoint,
+            CommandFinality::RootFinal(proof) => &proof.record.checkpoint,
+        }
+    }
+
+    /// Checks inclusion, signatures and finality. Keys, epochs and classes come from `state`, the newest that the
+    /// caller knows. The validity window, incarnation and at-most-once rule are the gate's concern.
+    pub fn verify(&self, verifier: &RootVerifier, state: &RootState) -> Result<CommandClass, CommandError> {
+        let checkpoint = self.get_checkpoint();
+        checkpoint.verify_inclusion(self.leaf.compute_hash(), self.index, &self.inclusion)?;
+        let class = self.get_command()?.authorize(verifier.get_context(), &state.registry)?;
+        match &self.finality {
+            CommandFinality::RootFinal(proof) => proof.verify(verifier)?,
+            CommandFinality::GroundFinal(_) if class == CommandClass::Hazardous => {
+                return Err(CommandError::NotRootFinal);
+            }
+            CommandFinality::GroundFinal(receipt) => {
+                let validators = state.get_active_validators(checkpoint.log);
+                receipt
+                    .verify(verifier.get_context(), validators.ok_or(CommandError::EpochNotOpen(checkpoint.log))?)?;
+            }
+        }
+        Ok(class)
+    }
+}
+
+/// A gateway's own account of a command. Only an [`Outcome`] shows what the satellite did.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Delivery {
+    pub command: CommandId,
+    pub event: DeliveryEvent,
+    pub time: MissionTime,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DeliveryEvent {
+    /// The gateway sent the bundle to `satellite`: the target, or one that carries it there.
+    Uplinked { satellite: NodeId },
+    /// The validity window ended, and no outcome had arrived.
+    Expired,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum OutcomeKind {
+    /// The gate holds the command until its execution time, predecessor or image arrives.
+    Accepted,
+    Executed,
+    /// Execution started, and failed or was interrupted by a restart. It is not repeated.
+    Failed,
+    Expired,
+    Cancelled,
+    /// For a cancellation: its target command had already started.
+    CancelledTooLate,
+    WrongIncarnation,
+    PredecessorFailed,
+    /// A key was revoked or the class changed between acceptance and execution.
+    Unauthorized,
+}
+
+impl OutcomeKind {
+    pub fn is_terminal(self) -> bool {
+        self != Self::Accepted
+    }
+}
+
+/// What the target did with a command.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Outcome {
+    pub command: CommandId,
+    /// The center that logged the command.
+    pub center: NodeId,
+    pub satellite: NodeId,
+    pub kind: OutcomeKind,
+    /// By the satellite's clock.
+    pub time: MissionTime,
+}
+
+impl Statement for Outcome {
+    const DOMAIN: &'static str = "orbital/1/outcome";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct SignedOutcome {
+    pub outcome: Outcome,
+    pub signature: Ed25519Signature,
+}
+
+impl SignedOutcome {
+    pub fn verify(&self, context: &CryptoContext, registry: &Registry) -> Result<(), CommandError> {
+        let satellite = self.outcome.satellite;
+        let keys = registry.committee.get_keys(satellite).ok_or(CommandError::UnknownSatellite(satellite))?;
+        let is_valid = context.verify_ed25519(&keys.ed25519, &self.outcome, &self.signature);
+        is_valid.then_some(()).ok_or(CertificateError::InvalidSignature.into())
+    }
+}

@@ -1,0 +1,187 @@
+//! Entries, the submissions that carry them and the leaves that record them.
+
+use crate::{
+    codec::{self, Statement},
+    derive::*,
+    *,
+};
+use orbital_merkle::{NodeSource, SourceError, hash_leaf};
+
+pub const MAX_SUBMISSION_ENTRY_COUNT: usize = 4096;
+pub const MAX_SUBMISSION_BYTES: usize = 256 * 1024;
+/// Keeps every leaf under the 65,536 bytes that a C2SP entry bundle allows.
+pub const MAX_ENTRY_BYTES: usize = 65_000;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+pub enum Entry {
+    /// The SHA-256 digest of a telemetry packet.
+    Telemetry {
+        satellite: NodeId,
+        digest: Hash,
+    },
+    /// A command that reached the satellite by other means. It is recorded and never uplinked.
+    CommandRecord {
+        satellite: NodeId,
+        #[serde(with = "hex")]
+        bytes: Vec<u8>,
+    },
+    OperatorAction {
+        #[serde(with = "hex")]
+        bytes: Vec<u8>,
+    },
+    /// A command to deliver to the on-board gate once it has the signatures and the finality that its class needs.
+    Command(Box<SignedCommand>),
+    /// What a gateway did with a command.
+    Delivery(Box<Delivery>),
+    /// What the target did with a command.
+    Outcome(Box<SignedOutcome>),
+    Governance(Box<SignedGovernance>),
+    /// The last entry of an epoch that ends as planned.
+    Closing,
+}
+
+impl Entry {
+    /// Returns whether validators act on the entry besides storing it. Stores index these entries.
+    pub fn is_control(&self) -> bool {
+        !matches!(self, Self::Telemetry { .. } | Self::CommandRecord { .. } | Self::OperatorAction { .. })
+    }
+
+    /// Returns the roles of which the entry's submitter needs one.
+    pub fn get_permitted_roles(&self) -> &'static [Role] {
+        match self {
+            Self::Telemetry { .. } | Self::CommandRecord { .. } | Self::OperatorAction { .. } => {
+                &[Role::Submitter, Role::Operator]
+            }
+            Self::Command(_) | Self::Governance(_) => &[Role::Operator, Role::Approver],
+            Self::Delivery(_) | Self::Outcome(_) => &[Role::Gateway],
+            Self::Closing => &[],
+        }
+    }
+}
+
+/// Entries that one client signs together. `(log, client, sequence)` identifies it for good.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Submission {
+    pub log: LogId,
+    pub client: PrincipalId,
+    /// Consecutive per log and client, from 0.
+    pub sequence: u64,
+    pub entries: Vec<Entry>,
+}
+
+impl Statement for Submission {
+    const DOMAIN: &'static str = "orbital/1/submission";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SubmissionError {
+    #[error("entry_count {0} is outside 1..={MAX_SUBMISSION_ENTRY_COUNT}")]
+    InvalidEntryCount(usize),
+    #[error("submission has {0} bytes; the limit is {MAX_SUBMISSION_BYTES}")]
+    SubmissionTooLarge(usize),
+    #[error("entry at position {position} has {size} bytes; the limit is {MAX_ENTRY_BYTES}")]
+    EntryTooLarge { position: usize, size: usize },
+    #[error("client {0} is not registered or was revoked")]
+    UnknownClient(PrincipalId),
+    #[error("client {client} has none of the roles {roles:?} that the entry at position {position} requires")]
+    MissingRole { client: PrincipalId, position: usize, roles: &'static [Role] },
+}
+
+impl Submission {
+    pub fn sign(self, context: &CryptoContext, signer: &dyn Signer) -> SignedSubmission {
+        SignedSubmission { signature: context.sign_ed25519(signer, &self), submission: self }
+    }
+
+    pub fn check_limits(&self) -> Result<(), SubmissionError> {
+        if !(1..=MAX_SUBMISSION_ENTRY_COUNT).contains(&self.entries.len()) {
+            return Err(SubmissionError::InvalidEntryCount(self.entries.len()));
+        }
+        let mut total_size = 0;
+        for (position, entry) in self.entries.iter().enumerate() {
+            let size = codec::get_encoded_size(entry);
+            if size > MAX_ENTRY_BYTES {
+                return Err(SubmissionError::EntryTooLarge { position, size });
+            }
+            total_size += size;
+        }
+        if total_size > MAX_SUBMISSION_BYTES {
+            return Err(SubmissionError::SubmissionTooLarge(total_size));
+        }
+        Ok(())
+    }
+
+    /// Returns the leaf of the entry at `position`, as ordered at `time`.
+    pub fn create_leaf(&self, time: MissionTime, position: u16) -> Option<Leaf> {
+        let entry = self.entries.get(usize::from(position))?.clone();
+        Some(Leaf { time, client: self.client, sequence: self.sequence, position, entry })
+    }
+
+    /// Returns the hash of each leaf, as ordered at `time`, without building the leaves.
+    pub fn hash_leaves(&self, time: MissionTime) -> impl Iterator<Item = Hash> + '_ {
+        let mut buffer = Vec::with_capacity(128);
+        self.entries.iter().zip(0..=u16::MAX).map(move |(entry, position)| {
+            buffer.clear();
+            borsh::to_writer(&mut buffer, &(time, self.client, self.sequence, position, entry))
+                .expect("encoding to memory does not fail");
+            hash_leaf(&buffer)
+        })
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedSubmission {
+    pub submission: Submission,
+    pub signature: Ed25519Signature,
+}
+
+impl SignedSubmission {
+    /// Returns the unsigned submission that ends `log`. Validators vote for it only once the root has replaced them.
+    pub fn create_closing(log: LogId) -> Self {
+        let submission = Submission { log, client: PrincipalId::LEDGER, sequence: 0, entries: vec![Entry::Closing] };
+        Self { submission, signature: Ed25519Signature([0; 64]) }
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.submission.client == PrincipalId::LEDGER && *self == Self::create_closing(self.submission.log)
+    }
+
+    /// Checks limits and roles, and returns the signature claim, which the caller must still verify.
+    pub fn authorize(&self, context: &CryptoContext, registry: &Registry) -> Result<Ed25519Claim, SubmissionError> {
+        self.submission.check_limits()?;
+        let client = self.submission.client;
+        let (key, client_roles) = registry.get_client(client).ok_or(SubmissionError::UnknownClient(client))?;
+        for (position, entry) in self.submission.entries.iter().enumerate() {
+            let roles = entry.get_permitted_roles();
+            if !roles.iter().any(|role| client_roles.contains(role)) {
+                return Err(SubmissionError::MissingRole { client, position, roles });
+            }
+        }
+        Ok(context.create_claim(key, &self.submission, &self.signature))
+    }
+}
+
+/// An entry as the tree records it. Its encoding is the RFC 6962 leaf input.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Leaf {
+    /// The mission time of the ground block. It never decreases along a log.
+    #[serde(rename = "time_ms")]
+    pub time: MissionTime,
+    pub client: PrincipalId,
+    pub sequence: u64,
+    /// The entry's index within its submission.
+    pub position: u16,
+    pub entry: Entry,
+}
+
+impl Leaf {
+    pub fn compute_hash(&self) -> Hash {
+        hash_leaf(&codec::encode(self))
+    }
+}
+
+/// Read access to the committed entries of one log.
+pub trait LogView: NodeSource {
+    fn get_size(&self) -> u64;
+    fn read_leaf(&self, index: u64) -> Result<Leaf, SourceError>;
+}

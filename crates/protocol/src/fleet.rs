@@ -1,0 +1,141 @@
+//! Derives a whole fleet's keys and genesis from one seed, for fleets that one person operates.
+
+use crate::{codec::hash_value, derive::*, *};
+use std::sync::Arc;
+
+/// The only APID that [`FleetSpec::new`] classifies as routine.
+pub const HOUSEKEEPING_APID: u16 = 0x010;
+pub const BURN_APID: u16 = 0x100;
+pub const KEY_ROTATION_APID: u16 = 0x101;
+
+/// Whose key to derive.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+pub enum KeyOwner {
+    Satellite(NodeId),
+    Gateway(NodeId),
+    Validator(LogId, ValidatorId),
+    Principal(PrincipalId),
+    /// By index, from 0.
+    Governance(u8),
+}
+
+#[derive(Debug, Clone)]
+pub struct FleetSpec {
+    pub satellite_count: u16,
+    pub center_count: u16,
+    pub validator_count: u8,
+    /// Names and roles of the principals 1, 2 and so on.
+    pub principals: Vec<(String, Vec<Role>)>,
+    pub governance_key_count: u8,
+    pub governance_threshold: u8,
+    pub hazard_table: HazardTable,
+    pub contact_plan: BlobId,
+    pub proposers: Vec<NodeId>,
+    pub parameters: Parameters,
+    pub mission_start_unix_ms: u64,
+}
+
+impl FleetSpec {
+    pub const FIRST_OPERATOR: PrincipalId = PrincipalId(1);
+    pub const SECOND_OPERATOR: PrincipalId = PrincipalId(2);
+    pub const AUDITOR: PrincipalId = PrincipalId(3);
+
+    /// Returns a fleet with 7 validators per center, two operators who can approve each other's commands, an auditor,
+    /// 2-of-3 governance, an empty contact plan and the satellites as proposers.
+    pub fn new(satellite_count: u16, center_count: u16) -> Self {
+        let operator_roles = vec![Role::Operator, Role::Approver];
+        Self {
+            satellite_count,
+            center_count,
+            validator_count: 7,
+            principals: vec![
+                ("operator-1".into(), operator_roles.clone()),
+                ("operator-2".into(), operator_roles),
+                ("auditor".into(), vec![Role::Auditor]),
+            ],
+            governance_key_count: 3,
+            governance_threshold: 2,
+            hazard_table: HazardTable {
+                routine: vec![RoutineRule { apid: HOUSEKEEPING_APID, offset: 0, pattern: Vec::new() }],
+            },
+            contact_plan: BlobId { digest: Hash::compute(&[]), size: 0 },
+            proposers: (1..=satellite_count).map(NodeId).collect(),
+            parameters: Parameters::default(),
+            mission_start_unix_ms: 0,
+        }
+    }
+
+    pub fn add_principal(&mut self, name: String, roles: Vec<Role>) -> PrincipalId {
+        self.principals.push((name, roles));
+        PrincipalId(self.principals.len().try_into().expect("principal_count fits in u32"))
+    }
+}
+
+/// Creates the keys of a signature scheme from a seed.
+pub type SignerFactory = fn([u8; 32]) -> Arc<dyn Signer>;
+
+pub fn create_standard_signer(seed: [u8; 32]) -> Arc<dyn Signer> {
+    Arc::new(SecretKeys::from_seed(seed))
+}
+
+/// Derives every secret key from one seed.
+#[derive(Clone, Copy)]
+pub struct Fleet {
+    seed: [u8; 32],
+    signer_factory: SignerFactory,
+}
+
+impl Fleet {
+    pub fn new(seed: [u8; 32], signer_factory: SignerFactory) -> Self {
+        Self { seed, signer_factory }
+    }
+
+    pub fn derive_seed(&self, owner: KeyOwner) -> [u8; 32] {
+        hash_value("orbital/1/fleet-key", &(self.seed, owner)).0
+    }
+
+    pub fn create_signer(&self, owner: KeyOwner) -> Arc<dyn Signer> {
+        (self.signer_factory)(self.derive_seed(owner))
+    }
+
+    pub fn create_validator_set(&self, log: LogId, validator_count: u8) -> ValidatorSet {
+        let create_keys = |number| self.create_signer(KeyOwner::Validator(log, ValidatorId(number))).get_node_keys();
+        ValidatorSet { members: (1..=validator_count).map(create_keys).collect() }
+    }
+
+    /// The result is not validated; see [`Genesis::validate`].
+    pub fn create_genesis(&self, spec: &FleetSpec) -> Genesis {
+        let get_node_keys = |owner| self.create_signer(owner).get_node_keys();
+        let get_key = |owner| self.create_signer(owner).get_ed25519_key();
+        let satellites = (1..=spec.satellite_count).map(NodeId);
+        let members = satellites.map(|id| Satellite { id, keys: get_node_keys(KeyOwner::Satellite(id)) }).collect();
+        let centers = (NodeId::FIRST_CENTER.0..=u16::MAX).take(spec.center_count.into()).map(NodeId).map(|center| {
+            let validators = self.create_validator_set(LogId { center, epoch: 0 }, spec.validator_count);
+            (
+                center,
+                Center { gateway: get_node_keys(KeyOwner::Gateway(center)), epochs: vec![Hashed::new(validators)] },
+            )
+        });
+        let principals = (1..).map(PrincipalId).zip(spec.principals.clone());
+        let principals = principals
+            .map(|(id, (name, roles))| (id, Principal { name, key: get_key(KeyOwner::Principal(id)), roles }));
+        let governance_keys =
+            (0..spec.governance_key_count).map(|index| get_key(KeyOwner::Governance(index))).collect();
+        let registry = Registry {
+            committee: Hashed::new(Committee { epoch: 0, members }),
+            centers: centers.collect(),
+            principals: principals.collect(),
+            hazard_table: spec.hazard_table.clone(),
+            contact_plan: spec.contact_plan,
+            proposers: spec.proposers.clone(),
+            governance_keys: GovernanceKeys { threshold: spec.governance_threshold, keys: governance_keys },
+            governance_sequence: 0,
+            parameters: spec.parameters.clone(),
+        };
+        Genesis {
+            format_version: GENESIS_FORMAT_VERSION,
+            mission_start_unix_ms: spec.mission_start_unix_ms,
+            registry: Hashed::new(registry),
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! Messages between validators and gateways. Each one verifies on its own, so neither side trusts the other.
+
+use crate::{derive::*, *};
+
+/// Validators repeat a message on each new connection until the root or an outcome has made it obsolete.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToGateway {
+    Anchor(Anchor),
+    Evidence(Box<ForkEvidence>),
+    Governance(SignedGovernance),
+    Command(Box<CommandBundle>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FromGateway {
+    /// Sent on connection, with the registry, and for each new final head.
+    Head(Box<RootUpdate>),
+    /// Evidence about the validator's center that is not final yet.
+    Evidence(Box<ForkEvidence>),
+    /// A pending anchor certificate of the validator's center, to compare with its own log.
+    Certificate(CheckpointCertificate),
+}

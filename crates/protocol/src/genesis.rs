@@ -1,0 +1,75 @@
+//! The trust root of a fleet.
+
+use crate::{
+    codec::{self, DecodeError, Statement},
+    derive::*,
+    *,
+};
+use orbital_merkle::CompactRange;
+use std::{collections::BTreeMap, sync::Arc};
+
+pub const GENESIS_FORMAT_VERSION: u32 = 1;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    pub format_version: u32,
+    /// The Unix time of mission time 0.
+    pub mission_start_unix_ms: u64,
+    pub registry: Hashed<Registry>,
+}
+
+impl Statement for Genesis {
+    const DOMAIN: &'static str = "orbital/1/genesis";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("genesis must have committee epoch 0 and exactly one validator set per center")]
+    InvalidEpoch,
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Registry(#[from] RegistryError),
+}
+
+impl Genesis {
+    /// Parses a genesis file and verifies every key in it.
+    pub fn from_json(text: &str, scheme: &dyn SignatureScheme) -> Result<Self, GenesisError> {
+        let genesis: Self = codec::parse_versioned_json(GENESIS_FORMAT_VERSION, text)?;
+        genesis.validate(scheme)?;
+        Ok(genesis)
+    }
+
+    pub fn to_json(&self) -> String {
+        codec::format_json(self)
+    }
+
+    pub fn validate(&self, scheme: &dyn SignatureScheme) -> Result<(), GenesisError> {
+        if self.registry.committee.epoch != 0 || self.registry.centers.values().any(|center| center.epochs.len() != 1) {
+            return Err(GenesisError::InvalidEpoch);
+        }
+        Ok(self.registry.validate(scheme, None)?)
+    }
+
+    pub fn create_context(&self, scheme: Arc<dyn SignatureScheme>) -> CryptoContext {
+        CryptoContext { genesis_hash: self.compute_hash(), scheme }
+    }
+
+    /// Returns the block at height 0 and its state.
+    pub fn create_snapshot(&self) -> RootSnapshot {
+        let logs =
+            self.registry.centers.keys().map(|&center| (LogId { center, epoch: 0 }, LogState::default())).collect();
+        let chain = ChainState { logs, rejoins: BTreeMap::new(), history: CompactRange::default() };
+        let state = RootState { registry: self.registry.clone(), chain };
+        let header = BlockHeader {
+            committee_epoch: 0,
+            view: View::default(),
+            height: 0,
+            parent_hash: Hash::default(),
+            body_hash: self.compute_hash(),
+            state: state.compute_digest(),
+        };
+        RootSnapshot { handovers: Vec::new(), head: CertifiedHeader { header, certificate: None }, state }
+    }
+}

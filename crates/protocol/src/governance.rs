@@ -1,0 +1,231 @@
+//! Governance operations: m-of-n signed changes to the registry.
+
+use crate::{codec::Statement, derive::*, *};
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(tag = "action", rename_all = "kebab-case", deny_unknown_fields)]
+pub enum GovernanceAction {
+    /// Adds a principal, or replaces its key and roles.
+    SetPrincipal {
+        id: PrincipalId,
+        principal: Principal,
+    },
+    RevokePrincipal {
+        id: PrincipalId,
+    },
+    /// Adds a satellite, or replaces its keys.
+    SetSatellite {
+        id: NodeId,
+        keys: NodeKeys,
+    },
+    RetireSatellite {
+        id: NodeId,
+    },
+    SetGateway {
+        center: NodeId,
+        keys: NodeKeys,
+    },
+    AddCenter {
+        center: NodeId,
+        gateway: NodeKeys,
+        validators: ValidatorSet,
+    },
+    /// Opens the center's next epoch at once. The previous one stays open for its closing entry.
+    ReplaceValidators {
+        center: NodeId,
+        validators: ValidatorSet,
+    },
+    /// Closes an epoch at its last anchor, for validators that are dead or compromised. Later entries are orphaned.
+    CloseEpoch {
+        log: LogId,
+    },
+    SetHazardTable {
+        table: HazardTable,
+    },
+    SetContactPlan {
+        plan: BlobId,
+        proposers: Vec<NodeId>,
+    },
+    SetGovernanceKeys {
+        keys: GovernanceKeys,
+    },
+    SetParameters {
+        parameters: Parameters,
+    },
+}
+
+/// Actions that take effect together or not at all.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GovernanceOperation {
+    /// Must equal [`Registry::governance_sequence`], so an operation applies at most once.
+    pub sequence: u64,
+    pub actions: Vec<GovernanceAction>,
+}
+
+impl Statement for GovernanceOperation {
+    const DOMAIN: &'static str = "orbital/1/governance";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedGovernance {
+    pub operation: GovernanceOperation,
+    /// In strictly ascending order of key.
+    pub signatures: Vec<(Ed25519PublicKey, Ed25519Signature)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum GovernanceError {
+    #[error("operation has sequence {sequence}, expected {expected_sequence}")]
+    WrongSequence { sequence: u64, expected_sequence: u64 },
+    #[error("operation has {0} bytes; the limit is {MAX_ENTRY_BYTES}")]
+    TooLarge(usize),
+    #[error("{0} does not exist")]
+    NotFound(String),
+    #[error("center {0} already exists")]
+    CenterExists(NodeId),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Registry(#[from] RegistryError),
+}
+
+impl SignedGovernance {
+    pub fn create_unsigned(operation: GovernanceOperation) -> Self {
+        Self { operation, signatures: Vec::new() }
+    }
+
+    pub fn add_signature(&mut self, context: &CryptoContext, signer: &dyn Signer) {
+        let key = signer.get_ed25519_key();
+        self.signatures.retain(|signature| signature.0 != key);
+        self.signatures.push((key, context.sign_ed25519(signer, &self.operation)));
+        self.signatures.sort_unstable();
+    }
+
+    /// Checks the size and the signatures, but not the sequence number or the actions.
+    pub fn verify(&self, context: &CryptoContext, keys: &GovernanceKeys) -> Result<(), GovernanceError> {
+        let size = codec::get_encoded_size(self);
+        if size >= MAX_ENTRY_BYTES {
+            return Err(GovernanceError::TooLarge(size));
+        }
+        if !self.signatures.is_sorted_by(|left, right| left.0 < right.0)
+            || !self.signatures.iter().all(|signature| keys.keys.contains(&signature.0))
+        {
+            return Err(CertificateError::InvalidSigner.into());
+        }
+        let (signer_count, quorum_size) = (self.signatures.len(), keys.threshold.into());
+        if signer_count < quorum_size {
+            return Err(CertificateError::InsufficientSigners { signer_count, quorum_size }.into());
+        }
+        let message = context.compute_message(&self.operation);
+        let claims: Vec<_> =
+            self.signatures.iter().map(|&(key, signature)| SignatureClaim { key, message, signature }).collect();
+        context.scheme.verify_ed25519(&claims).then_some(()).ok_or(CertificateError::InvalidSignature.into())
+    }
+}
+
+impl GovernanceOperation {
+    /// Returns the state after this operation. Ignores signatures.
+    pub fn compute_next_state(
+        &self,
+        scheme: &dyn SignatureScheme,
+        state: &RootState,
+    ) -> Result<RootState, GovernanceError> {
+        let expected_sequence = state.registry.governance_sequence;
+        if self.sequence != expected_sequence {
+            return Err(GovernanceError::WrongSequence { sequence: self.sequence, expected_sequence });
+        }
+        let mut draft = Draft {
+            registry: (*state.registry).clone(),
+            members: state.registry.committee.members.clone(),
+            chain: state.chain.clone(),
+        };
+        self.actions.iter().try_for_each(|action| draft.apply_action(action.clone()))?;
+        let Draft { mut registry, members, chain } = draft;
+        if members != registry.committee.members {
+            registry.committee = Hashed::new(Committee { epoch: registry.committee.epoch + 1, members });
+        }
+        registry.governance_sequence += 1;
+        registry.validate(scheme, Some(&state.registry))?;
+        Ok(RootState { registry: Hashed::new(registry), chain })
+    }
+}
+
+/// A state in the middle of an operation.
+struct Draft {
+    registry: Registry,
+    members: Vec<Satellite>,
+    chain: ChainState,
+}
+
+impl Draft {
+    fn apply_action(&mut self, action: GovernanceAction) -> Result<(), GovernanceError> {
+        match action {
+            GovernanceAction::SetPrincipal { id, principal } => {
+                self.registry.principals.insert(id, principal);
+            }
+            GovernanceAction::RevokePrincipal { id } => {
+                self.registry
+                    .principals
+                    .remove(&id)
+                    .ok_or_else(|| GovernanceError::NotFound(format!("principal {id}")))?;
+            }
+            GovernanceAction::SetSatellite { id, keys } => match self.find_member(id) {
+                Ok(index) => self.members[index].keys = keys,
+                Err(index) => {
+                    self.members.insert(index, Satellite { id, keys });
+                    self.registry.proposers.push(id);
+                }
+            },
+            GovernanceAction::RetireSatellite { id } => {
+                let index = self.find_member(id).map_err(|_| GovernanceError::NotFound(format!("satellite {id}")))?;
+                self.members.remove(index);
+                self.registry.proposers.retain(|&proposer| proposer != id);
+            }
+            GovernanceAction::SetGateway { center, keys } => self.get_center(center)?.gateway = keys,
+            GovernanceAction::AddCenter { center, gateway, validators } => {
+                if self.registry.centers.insert(center, Center { gateway, epochs: Vec::new() }).is_some() {
+                    return Err(GovernanceError::CenterExists(center));
+                }
+                self.open_epoch(center, validators)?;
+            }
+            GovernanceAction::ReplaceValidators { center, validators } => self.open_epoch(center, validators)?,
+            GovernanceAction::CloseEpoch { log } => {
+                let state = self.chain.logs.get_mut(&log).ok_or_else(|| GovernanceError::NotFound(log.to_string()))?;
+                if state.status.is_active() {
+                    state.status = EpochStatus::Closed;
+                }
+            }
+            GovernanceAction::SetHazardTable { table } => self.registry.hazard_table = table,
+            GovernanceAction::SetContactPlan { plan, proposers } => {
+                self.registry.contact_plan = plan;
+                self.registry.proposers = proposers;
+            }
+            GovernanceAction::SetGovernanceKeys { keys } => self.registry.governance_keys = keys,
+            GovernanceAction::SetParameters { parameters } => self.registry.parameters = parameters,
+        }
+        Ok(())
+    }
+
+    fn find_member(&self, id: NodeId) -> Result<usize, usize> {
+        self.members.binary_search_by_key(&id, |member| member.id)
+    }
+
+    fn get_center(&mut self, center: NodeId) -> Result<&mut Center, GovernanceError> {
+        self.registry.centers.get_mut(&center).ok_or_else(|| GovernanceError::NotFound(format!("center {center}")))
+    }
+
+    fn open_epoch(&mut self, center: NodeId, validators: ValidatorSet) -> Result<(), GovernanceError> {
+        let previous_log = self.registry.get_current_log(center);
+        if let Some(previous) = previous_log.and_then(|log| self.chain.logs.get_mut(&log))
+            && previous.status == EpochStatus::Open
+        {
+            previous.status = EpochStatus::Closing;
+        }
+        self.get_center(center)?.epochs.push(Hashed::new(validators));
+        let epoch = previous_log.map_or(0, |log| log.epoch + 1);
+        self.chain.logs.insert(LogId { center, epoch }, LogState::default());
+        Ok(())
+    }
+}

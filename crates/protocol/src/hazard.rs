@@ -1,0 +1,61 @@
+//! Classification of commands from their bytes.
+
+use crate::{derive::*, *};
+
+const PRIMARY_HEADER_BYTES: usize = 6;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CommandClass {
+    Routine,
+    Hazardous,
+}
+
+/// Lists what is routine. Everything else is hazardous, including wrappers and malformed packets.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HazardTable {
+    pub routine: Vec<RoutineRule>,
+}
+
+/// Matches CCSDS telecommand packets.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RoutineRule {
+    pub apid: u16,
+    /// The position of `pattern` within the packet data field.
+    pub offset: u16,
+    /// Bytes that identify the command, such as a function code. Empty: every command of the APID.
+    #[serde(with = "hex", rename = "pattern_hex")]
+    pub pattern: Vec<u8>,
+}
+
+impl HazardTable {
+    pub fn classify_action(&self, action: &CommandAction) -> CommandClass {
+        match action {
+            CommandAction::Cancel { .. } => CommandClass::Routine,
+            CommandAction::Packet { bytes } if self.is_routine_packet(bytes) => CommandClass::Routine,
+            CommandAction::Packet { .. } | CommandAction::SoftwareLoad { .. } => CommandClass::Hazardous,
+        }
+    }
+
+    fn is_routine_packet(&self, bytes: &[u8]) -> bool {
+        let Some((header, data)) = bytes.split_first_chunk::<PRIMARY_HEADER_BYTES>() else { return false };
+        // CCSDS 133.0-B-2 section 4.1.3: version 0, type 1, unsegmented, and a length field of data bytes minus 1.
+        // Trailing bytes or further segments could hide a second command.
+        let is_whole_telecommand = header[0] >> 4 == 0b0001
+            && header[2] >> 6 == 0b11
+            && usize::from(u16::from_be_bytes([header[4], header[5]])) + 1 == data.len();
+        let apid = u16::from_be_bytes([header[0], header[1]]) & 0x07ff;
+        is_whole_telecommand
+            && self.routine.iter().any(|rule| {
+                rule.apid == apid && data.get(rule.offset.into()..).is_some_and(|rest| rest.starts_with(&rule.pattern))
+            })
+    }
+}
+
+/// Returns an unsegmented CCSDS telecommand packet, or `None` unless `apid` has 11 bits and `data` 1 to 65,536 bytes.
+pub fn create_telecommand_packet(apid: u16, data: &[u8]) -> Option<Vec<u8>> {
+    let length_field = u16::try_from(data.len().checked_sub(1)?).ok()?;
+    (apid < 0x0800).then(|| [&(0x1000 | apid).to_be_bytes(), &[0xc0, 0], &length_field.to_be_bytes(), data].concat())
+}

@@ -1,0 +1,258 @@
+//! The state that the root chain agrees on, and the items that change it.
+
+use crate::{
+    codec::{self, Statement},
+    derive::*,
+    *,
+};
+use orbital_merkle::{CompactRange, MemoryTree, MerkleError, hash_leaf};
+use std::collections::BTreeMap;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum EpochStatus {
+    #[default]
+    Open,
+    /// Governance has opened the next epoch. This one waits for the anchor of its closing entry.
+    Closing,
+    Closed,
+    /// Closed by evidence.
+    Forked {
+        culprits: Vec<ValidatorId>,
+    },
+}
+
+impl EpochStatus {
+    /// Returns whether further entries can become root-final.
+    pub fn is_active(&self) -> bool {
+        matches!(self, Self::Open | Self::Closing)
+    }
+}
+
+/// What the root knows about one log.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogState {
+    pub status: EpochStatus,
+    /// The last anchor's tree. Empty before the first anchor.
+    pub frontier: CompactRange,
+    /// The last anchor's certificate, from which a validator on another branch builds evidence.
+    pub certificate: Option<AnchorCertificate>,
+}
+
+impl LogState {
+    pub fn get_size(&self) -> u64 {
+        self.frontier.get_end()
+    }
+
+    pub fn get_checkpoint(&self, log: LogId) -> Checkpoint {
+        match &self.certificate {
+            Some(certificate) => certificate.statement.checkpoint,
+            None => Checkpoint { log, size: 0, root: Hash::compute(&[]) },
+        }
+    }
+}
+
+/// The root's verdict on one log: a leaf of [`StateDigest::records_root`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EpochRecord {
+    /// The last anchor.
+    pub checkpoint: Checkpoint,
+    pub status: EpochStatus,
+    pub validators_hash: Hash,
+}
+
+impl EpochRecord {
+    pub fn compute_leaf_hash(&self) -> Hash {
+        hash_leaf(&codec::encode(self))
+    }
+}
+
+/// The part of the root state that changes without governance.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainState {
+    /// Every log that ever existed.
+    pub logs: BTreeMap<LogId, LogState>,
+    /// The last rejoin of each satellite that has rejoined.
+    pub rejoins: BTreeMap<NodeId, RejoinRequest>,
+    /// The frontier of the tree over the hashes of all earlier blocks.
+    pub history: CompactRange,
+}
+
+/// The state after a block. Each `apply_*` method leaves it unchanged on failure.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RootState {
+    pub registry: Hashed<Registry>,
+    pub chain: ChainState,
+}
+
+/// The commitments to a [`RootState`] that a header carries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StateDigest {
+    /// The committee that votes from now on.
+    pub committee_hash: Hash,
+    /// The RFC 6962 root over the hashes of all earlier blocks.
+    pub history_root: Hash,
+    /// The RFC 6962 root over the [`EpochRecord`]s, in order of log.
+    pub records_root: Hash,
+    pub record_count: u32,
+    /// Covers the whole state.
+    pub state_hash: Hash,
+}
+
+/// A satellite's request to vote again after it lost its disk.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RejoinRequest {
+    pub satellite: NodeId,
+    pub previous_incarnation: u32,
+    /// Fresh, so that the block that holds the request is newer than the loss.
+    pub nonce: [u8; 16],
+}
+
+impl Statement for RejoinRequest {
+    const DOMAIN: &'static str = "orbital/1/rejoin";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedRejoin {
+    pub request: RejoinRequest,
+    pub signature: Ed25519Signature,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StateError {
+    #[error("{0} is unknown")]
+    UnknownLog(LogId),
+    #[error("{0} is closed")]
+    EpochClosed(LogId),
+    #[error("anchor of {log} has size {size}, expected more than {anchored_size}")]
+    StaleAnchor { log: LogId, size: u64, anchored_size: u64 },
+    #[error("anchor closes {0}, whose validators have not been replaced")]
+    UnexpectedClosing(LogId),
+    #[error("satellite {0} is not in the committee")]
+    UnknownSatellite(NodeId),
+    #[error("rejoin names previous_incarnation {incarnation}, expected {expected_incarnation}")]
+    WrongIncarnation { incarnation: u32, expected_incarnation: u32 },
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Merkle(#[from] MerkleError),
+    #[error(transparent)]
+    Evidence(#[from] EvidenceError),
+    #[error(transparent)]
+    Governance(#[from] GovernanceError),
+}
+
+impl RootState {
+    pub fn get_incarnation(&self, satellite: NodeId) -> u32 {
+        self.chain.rejoins.get(&satellite).map_or(0, |rejoin| rejoin.previous_incarnation + 1)
+    }
+
+    /// Returns the validators of `log` if its entries can still become root-final.
+    pub fn get_active_validators(&self, log: LogId) -> Option<&Hashed<ValidatorSet>> {
+        self.chain.logs.get(&log).filter(|state| state.status.is_active())?;
+        self.registry.get_validators(log)
+    }
+
+    pub fn get_record(&self, log: LogId) -> Option<EpochRecord> {
+        let state = self.chain.logs.get(&log)?;
+        let validators_hash = self.registry.get_validators(log)?.get_hash();
+        Some(EpochRecord { checkpoint: state.get_checkpoint(log), status: state.status.clone(), validators_hash })
+    }
+
+    pub fn compute_digest(&self) -> StateDigest {
+        let records = self.build_record_tree();
+        StateDigest {
+            committee_hash: self.registry.committee.get_hash(),
+            // Only a forged state has a history that is no frontier, and `state_hash` exposes it.
+            history_root: self.chain.history.compute_root().unwrap_or_default(),
+            records_root: records.compute_root(),
+            record_count: records.get_size().try_into().expect("the encoding limits maps to u32::MAX entries"),
+            state_hash: codec::hash_value("orbital/1/state", &(self.registry.get_hash(), &self.chain)),
+        }
+    }
+
+    pub(crate) fn build_record_tree(&self) -> MemoryTree {
+        self.chain.logs.keys().filter_map(|&log| Some(self.get_record(log)?.compute_leaf_hash())).collect()
+    }
+
+    /// Starts the state of a child of the block with `parent_hash`.
+    pub fn begin_block(&mut self, parent_hash: Hash) {
+        self.chain.history.append_leaf(hash_leaf(&parent_hash.0));
+    }
+
+    pub fn apply_anchor(&mut self, context: &CryptoContext, anchor: &Anchor) -> Result<(), StateError> {
+        let log = anchor.get_checkpoint().log;
+        let next = self.compute_anchored_state(anchor)?;
+        anchor.certificate.verify(context, self.get_log(log)?.1)?;
+        self.chain.logs.insert(log, next);
+        Ok(())
+    }
+
+    /// Like [`Self::apply_anchor`], for an anchor whose certificate the caller has verified.
+    pub fn apply_verified_anchor(&mut self, anchor: &Anchor) -> Result<(), StateError> {
+        let next = self.compute_anchored_state(anchor)?;
+        self.chain.logs.insert(anchor.get_checkpoint().log, next);
+        Ok(())
+    }
+
+    /// Closes the forked epoch at its last anchor.
+    pub fn apply_evidence(&mut self, context: &CryptoContext, evidence: &ForkEvidence) -> Result<(), StateError> {
+        let log = evidence.get_log();
+        let (state, validators) = self.get_log(log)?;
+        if matches!(state.status, EpochStatus::Forked { .. }) {
+            return Err(StateError::EpochClosed(log));
+        }
+        let status = EpochStatus::Forked { culprits: evidence.verify(context, validators)? };
+        self.chain.logs.insert(log, LogState { status, ..state.clone() });
+        Ok(())
+    }
+
+    pub fn apply_governance(
+        &mut self,
+        context: &CryptoContext,
+        governance: &SignedGovernance,
+    ) -> Result<(), StateError> {
+        governance.verify(context, &self.registry.governance_keys)?;
+        *self = governance.operation.compute_next_state(&*context.scheme, self)?;
+        Ok(())
+    }
+
+    pub fn apply_rejoin(&mut self, context: &CryptoContext, rejoin: &SignedRejoin) -> Result<(), StateError> {
+        let RejoinRequest { satellite, previous_incarnation: incarnation, .. } = rejoin.request;
+        let keys = self.registry.committee.get_keys(satellite).ok_or(StateError::UnknownSatellite(satellite))?;
+        let expected_incarnation = self.get_incarnation(satellite);
+        if incarnation != expected_incarnation {
+            return Err(StateError::WrongIncarnation { incarnation, expected_incarnation });
+        }
+        if !context.verify_ed25519(&keys.ed25519, &rejoin.request, &rejoin.signature) {
+            return Err(CertificateError::InvalidSignature.into());
+        }
+        self.chain.rejoins.insert(satellite, rejoin.request.clone());
+        Ok(())
+    }
+
+    fn get_log(&self, log: LogId) -> Result<(&LogState, &Hashed<ValidatorSet>), StateError> {
+        self.chain.logs.get(&log).zip(self.registry.get_validators(log)).ok_or(StateError::UnknownLog(log))
+    }
+
+    fn compute_anchored_state(&self, anchor: &Anchor) -> Result<LogState, StateError> {
+        let Checkpoint { log, size, .. } = *anchor.get_checkpoint();
+        let (state, _) = self.get_log(log)?;
+        let status = match (&state.status, anchor.certificate.statement.is_closing) {
+            (EpochStatus::Closed | EpochStatus::Forked { .. }, _) => return Err(StateError::EpochClosed(log)),
+            (EpochStatus::Open, true) => return Err(StateError::UnexpectedClosing(log)),
+            (EpochStatus::Closing, true) => EpochStatus::Closed,
+            (status, false) => status.clone(),
+        };
+        if size <= state.get_size() {
+            return Err(StateError::StaleAnchor { log, size, anchored_size: state.get_size() });
+        }
+        Ok(LogState {
+            status,
+            frontier: anchor.extend_frontier(&state.frontier)?,
+            certificate: Some(anchor.certificate.clone()),
+        })
+    }
+}
