@@ -1,1 +1,33 @@
 //! Node configuration files, key files and the mission clock.
+//!
+//! A process driver starts like this:
+//!
+//! ```no_run
+//! use orbital_config::{ConfigFile, SatelliteConfig};
+//!
+//! # fn main() -> Result<(), orbital_config::ConfigError> {
+//! orbital_config::initialize_logging();
+//! let config = SatelliteConfig::read_file("satellite-7/node.toml".as_ref())?;
+//! let genesis = config.node.read_genesis()?;
+//! let keys = config.node.read_secret_keys()?;
+//! let now = config.node.read_clock()?.get_time();
+//! # Ok(())
+//! # }
+//! ```
+
+mod clock;
+mod error;
+mod files;
+mod keys;
+mod logging;
+mod nodes;
+
+pub use clock::{ClockConfig, MissionClock};
+pub use error::ConfigError;
+pub use files::{ConfigFile, FormatVersion, read_genesis, read_text, read_toml, write_text};
+pub use keys::{KeySeed, read_key_file, read_secret_keys, write_key_file};
+pub use logging::initialize_logging;
+pub use nodes::{
+    ClientProfile, EmulatorConfig, GatewayAddress, GatewayConfig, LinkConditions, NodeFiles, RadioAddress, RadioConfig,
+    SatelliteConfig, ValidatorAddress, ValidatorConfig,
+};

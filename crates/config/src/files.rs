@@ -1,0 +1,133 @@
+//! Reading and writing of text, TOML and genesis files.
+
+use crate::ConfigError;
+use orbital_protocol::{Genesis, StandardScheme};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// The `version` key of every configuration file. Only version 1 exists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub struct FormatVersion;
+
+impl TryFrom<u32> for FormatVersion {
+    type Error = String;
+
+    fn try_from(version: u32) -> Result<Self, String> {
+        if version == 1 { Ok(Self) } else { Err(format!("version {version} is not supported; expected 1")) }
+    }
+}
+
+impl From<FormatVersion> for u32 {
+    fn from(_: FormatVersion) -> u32 {
+        1
+    }
+}
+
+/// A TOML file in which unknown keys are errors and paths are relative to the file.
+pub trait ConfigFile: Serialize + DeserializeOwned {
+    /// Returns the fields that hold paths.
+    fn get_paths(&mut self) -> Vec<&mut PathBuf>;
+
+    /// Checks the constraints that the field types do not express.
+    fn validate_fields(&self) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Reads and validates the file, and resolves its paths against the file's directory.
+    fn read_file(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = read_toml(path)?;
+        config.validate_fields().map_err(|reason| ConfigError::from_reason(path, reason))?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        for field in config.get_paths() {
+            *field = directory.join(&field);
+        }
+        Ok(config)
+    }
+
+    /// Writes the file with its paths as they are.
+    fn write_file(&self, path: &Path) -> Result<(), ConfigError> {
+        write_text(path, &toml::to_string(self).map_err(|error| ConfigError::from_reason(path, error))?)
+    }
+
+    /// Changes the file in place. `update` sees the paths as written, so relative paths stay relative.
+    fn update_file(path: &Path, update: impl FnOnce(&mut Self)) -> Result<(), ConfigError> {
+        let mut config: Self = read_toml(path)?;
+        update(&mut config);
+        config.write_file(path)
+    }
+}
+
+/// Reads a text file as editors and spreadsheets save it: UTF-8 with or without a byte order mark, or UTF-16 with
+/// one. CRLF and CR line endings become LF.
+pub fn read_text(path: &Path) -> Result<String, ConfigError> {
+    let bytes = fs::read(path).map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
+    let text = match bytes.as_slice() {
+        [0xff, 0xfe, units @ ..] => decode_utf16(units, u16::from_le_bytes),
+        [0xfe, 0xff, units @ ..] => decode_utf16(units, u16::from_be_bytes),
+        [0xef, 0xbb, 0xbf, content @ ..] | content => {
+            str::from_utf8(content).map(str::to_owned).map_err(|error| format!("the file is not UTF-8 text: {error}"))
+        }
+    };
+    Ok(text.map_err(|reason| ConfigError::from_reason(path, reason))?.replace("\r\n", "\n").replace('\r', "\n"))
+}
+
+fn decode_utf16(bytes: &[u8], decode_unit: fn([u8; 2]) -> u16) -> Result<String, String> {
+    let (units, []) = bytes.as_chunks() else {
+        return Err("the UTF-16 file has an odd number of bytes".to_owned());
+    };
+    char::decode_utf16(units.iter().copied().map(decode_unit))
+        .collect::<Result<_, _>>()
+        .map_err(|error| format!("the file is not UTF-16 text: {error}"))
+}
+
+/// Writes a text file and creates its directory if necessary.
+pub fn write_text(path: &Path, text: &str) -> Result<(), ConfigError> {
+    create_parent_directory(path)
+        .and_then(|()| fs::write(path, text))
+        .map_err(|cause| ConfigError::Write { path: path.to_owned(), cause })
+}
+
+pub(crate) fn create_parent_directory(path: &Path) -> std::io::Result<()> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)
+}
+
+/// Parses a TOML file. The error names the file, the line and the key.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    toml::from_str(&read_text(path)?).map_err(|error| ConfigError::from_reason(path, error.to_string().trim_end()))
+}
+
+/// Reads and validates `genesis.json`.
+pub fn read_genesis(path: &Path) -> Result<Genesis, ConfigError> {
+    Genesis::from_json(&read_text(path)?, &StandardScheme::default())
+        .map_err(|error| ConfigError::from_reason(path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_bytes_as_text(bytes: &[u8]) -> Result<String, ConfigError> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, bytes).unwrap();
+        read_text(file.path())
+    }
+
+    #[test]
+    fn read_text_in_every_supported_encoding() {
+        let text = "\u{feff}a\r\nb\rc\n";
+        let little_endian: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        let big_endian: Vec<u8> = text.encode_utf16().flat_map(u16::to_be_bytes).collect();
+        for bytes in [b"a\nb\nc\n", text.as_bytes(), &little_endian, &big_endian] {
+            assert_eq!(read_bytes_as_text(bytes).unwrap(), "a\nb\nc\n");
+        }
+    }
+
+    #[test]
+    fn reject_binary_content() {
+        assert!(read_bytes_as_text(&[b'a', 0xc0]).unwrap_err().to_string().contains("not UTF-8"));
+        assert!(read_bytes_as_text(&[0xff, 0xfe, 0]).unwrap_err().to_string().contains("odd number of bytes"));
+    }
+}

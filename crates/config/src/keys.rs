@@ -1,0 +1,69 @@
+//! Secret key files: one line, `orbital-secret-key-v1` and the 32-byte seed in hexadecimal.
+
+use crate::files::create_parent_directory;
+use crate::{ConfigError, read_text};
+use orbital_protocol::SecretKeys;
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+const KEY_FILE_TAG: &str = "orbital-secret-key-v1";
+
+/// The secret from which all keys of one node or principal are derived.
+pub type KeySeed = [u8; 32];
+
+/// Creates a key file with mode 0600. An existing file is never overwritten, because a key cannot be recomputed.
+pub fn write_key_file(path: &Path, seed: &KeySeed) -> Result<(), ConfigError> {
+    let write_file = || {
+        create_parent_directory(path)?;
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(format!("{KEY_FILE_TAG} {}\n", hex::encode(seed)).as_bytes())
+    };
+    write_file().map_err(|cause| ConfigError::Write { path: path.to_owned(), cause })
+}
+
+/// Reads the seed from a key file that only its owner can access.
+pub fn read_key_file(path: &Path) -> Result<KeySeed, ConfigError> {
+    let metadata = fs::metadata(path).map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(ConfigError::KeyPermissions { path: path.to_owned(), mode });
+    }
+    let text = read_text(path)?;
+    let mut seed = KeySeed::default();
+    match text.split_whitespace().collect::<Vec<_>>()[..] {
+        [KEY_FILE_TAG, digits] if hex::decode_to_slice(digits, &mut seed).is_ok() => Ok(seed),
+        _ => Err(ConfigError::from_reason(path, format!("expected `{KEY_FILE_TAG}` and 64 hexadecimal digits"))),
+    }
+}
+
+/// Reads a key file and derives its keys.
+pub fn read_secret_keys(path: &Path) -> Result<SecretKeys, ConfigError> {
+    read_key_file(path).map(SecretKeys::from_seed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_key_file_once_and_privately() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("keys/node.key");
+        write_key_file(&path, &[7; 32]).unwrap();
+        assert!(matches!(write_key_file(&path, &[8; 32]), Err(ConfigError::Write { .. })));
+        assert_eq!(read_key_file(&path).unwrap(), [7; 32]);
+
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+        assert!(matches!(read_key_file(&path), Err(ConfigError::KeyPermissions { mode: 0o644, .. })));
+    }
+
+    #[test]
+    fn reject_truncated_key_file_without_printing_it() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, format!("{KEY_FILE_TAG} abcdef")).unwrap();
+        let message = read_key_file(file.path()).unwrap_err().to_string();
+        assert!(message.contains("64 hexadecimal digits") && !message.contains("abcdef"), "{message}");
+    }
+}

@@ -1,0 +1,284 @@
+//! The `node.toml` of each role, and client profiles.
+//!
+//! A file lists the addresses that its process may dial. Identities always come from the registry, never from an
+//! address, so an entry may point at a proxy, and a missing entry removes that link.
+
+use crate::{ClockConfig, ConfigError, ConfigFile, FormatVersion, MissionClock};
+use orbital_protocol::{Genesis, NodeId, SecretKeys, ValidatorId};
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+/// The `[node]` table: the files of a validator, gateway or satellite.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeFiles {
+    pub genesis: PathBuf,
+    pub key: PathBuf,
+    /// Holds all mutable state of the node, and nothing else.
+    pub data_directory: PathBuf,
+    pub clock: PathBuf,
+    /// Mission milliseconds by which this node's clock is ahead of the shared clock.
+    #[serde(default)]
+    pub clock_offset_ms: i64,
+}
+
+impl NodeFiles {
+    pub fn read_genesis(&self) -> Result<Genesis, ConfigError> {
+        crate::read_genesis(&self.genesis)
+    }
+
+    pub fn read_secret_keys(&self) -> Result<SecretKeys, ConfigError> {
+        crate::read_secret_keys(&self.key)
+    }
+
+    pub fn read_clock(&self) -> Result<MissionClock, ConfigError> {
+        Ok(MissionClock::new(ClockConfig::read_file(&self.clock)?, self.clock_offset_ms))
+    }
+
+    fn get_paths(&mut self) -> Vec<&mut PathBuf> {
+        vec![&mut self.genesis, &mut self.key, &mut self.data_directory, &mut self.clock]
+    }
+}
+
+/// The TCP address at which validator `number` of `center` is reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorAddress {
+    pub center: NodeId,
+    pub number: ValidatorId,
+    pub address: SocketAddr,
+}
+
+/// The TCP address at which the gateway of `center` is reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayAddress {
+    pub center: NodeId,
+    pub address: SocketAddr,
+}
+
+/// The `[radio]` table: the UDP path between a node and its modem, which is the link emulator on test hardware.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RadioConfig {
+    pub listen: SocketAddr,
+    pub modem: SocketAddr,
+}
+
+/// A validator's `node.toml`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorConfig {
+    pub version: FormatVersion,
+    pub center: NodeId,
+    /// The validator's number in its center, from 1.
+    pub number: ValidatorId,
+    /// Serves both validators and clients; the peer's key tells them apart.
+    pub listen: SocketAddr,
+    pub node: NodeFiles,
+    /// The other validators of the center.
+    #[serde(default)]
+    pub validators: Vec<ValidatorAddress>,
+    /// Every gateway that the validator can reach, including its own center's.
+    #[serde(default)]
+    pub gateways: Vec<GatewayAddress>,
+}
+
+impl ConfigFile for ValidatorConfig {
+    fn get_paths(&mut self) -> Vec<&mut PathBuf> {
+        self.node.get_paths()
+    }
+
+    fn validate_fields(&self) -> Result<(), String> {
+        match self.validators.iter().find(|peer| peer.center != self.center) {
+            Some(peer) => Err(format!("validators lists center {}; expected only {}", peer.center.0, self.center.0)),
+            None => Ok(()),
+        }
+    }
+}
+
+/// A gateway's `node.toml`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    pub version: FormatVersion,
+    pub center: NodeId,
+    /// Serves validators, other gateways and clients.
+    pub listen: SocketAddr,
+    /// The contact plan whose digest genesis names.
+    pub plan: PathBuf,
+    pub node: NodeFiles,
+    pub radio: RadioConfig,
+    /// The validators to which the gateway can submit command outcomes.
+    #[serde(default)]
+    pub validators: Vec<ValidatorAddress>,
+    /// The other gateways. Empty without a WAN.
+    #[serde(default)]
+    pub gateways: Vec<GatewayAddress>,
+}
+
+impl ConfigFile for GatewayConfig {
+    fn get_paths(&mut self) -> Vec<&mut PathBuf> {
+        self.node.get_paths().into_iter().chain([&mut self.plan]).collect()
+    }
+}
+
+/// A satellite's `node.toml`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SatelliteConfig {
+    pub version: FormatVersion,
+    pub satellite: NodeId,
+    /// The contact plan whose digest genesis names.
+    pub plan: PathBuf,
+    pub node: NodeFiles,
+    pub radio: RadioConfig,
+}
+
+impl ConfigFile for SatelliteConfig {
+    fn get_paths(&mut self) -> Vec<&mut PathBuf> {
+        self.node.get_paths().into_iter().chain([&mut self.plan]).collect()
+    }
+}
+
+/// The `[link]` table: the impairments of every space link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct LinkConditions {
+    /// One-way delay in mission milliseconds.
+    pub delay_ms: u64,
+    /// Probability that a frame is lost.
+    pub loss: f64,
+    /// Probability that a bit is flipped.
+    pub bit_error_rate: f64,
+}
+
+impl LinkConditions {
+    /// Checks that both probabilities are in range.
+    pub fn validate_fields(&self) -> Result<(), String> {
+        for (key, value) in [("loss", self.loss), ("bit_error_rate", self.bit_error_rate)] {
+            if !(0.0..=1.0).contains(&value) {
+                return Err(format!("link.{key} = {value} is not a probability from 0 to 1"));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The UDP address of one node's radio.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RadioAddress {
+    pub node: NodeId,
+    pub address: SocketAddr,
+}
+
+/// The link emulator's `node.toml`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EmulatorConfig {
+    pub version: FormatVersion,
+    pub listen: SocketAddr,
+    pub clock: PathBuf,
+    /// The contacts that really occur.
+    pub plan: PathBuf,
+    /// Receives the emulator's measurements.
+    pub data_directory: PathBuf,
+    /// Seeds frame loss and bit errors.
+    pub seed: u64,
+    #[serde(default)]
+    pub link: LinkConditions,
+    pub radios: Vec<RadioAddress>,
+}
+
+impl ConfigFile for EmulatorConfig {
+    fn get_paths(&mut self) -> Vec<&mut PathBuf> {
+        vec![&mut self.clock, &mut self.plan, &mut self.data_directory]
+    }
+
+    fn validate_fields(&self) -> Result<(), String> {
+        self.link.validate_fields()
+    }
+}
+
+/// A client's `profile.toml`. The principal is the one that the registry lists for the key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientProfile {
+    pub version: FormatVersion,
+    pub genesis: PathBuf,
+    pub key: PathBuf,
+    pub clock: PathBuf,
+    /// Holds what the client remembers between runs, such as the newest root head.
+    pub data_directory: PathBuf,
+    /// The center that the client uses unless told otherwise.
+    pub center: NodeId,
+    /// The validators of every center that the client can reach.
+    pub validators: Vec<ValidatorAddress>,
+    #[serde(default)]
+    pub gateways: Vec<GatewayAddress>,
+}
+
+impl ClientProfile {
+    pub fn read_clock(&self) -> Result<MissionClock, ConfigError> {
+        Ok(MissionClock::new(ClockConfig::read_file(&self.clock)?, 0))
+    }
+}
+
+impl ConfigFile for ClientProfile {
+    fn get_paths(&mut self) -> Vec<&mut PathBuf> {
+        vec![&mut self.genesis, &mut self.key, &mut self.clock, &mut self.data_directory]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::write_text;
+
+    const SATELLITE_TOML: &str = r#"
+        version = 1
+        satellite = 7
+        plan = "../plan.ionrc"
+        radio = { listen = "127.0.0.1:7001", modem = "127.0.0.1:7000" }
+        [node]
+        genesis = "/etc/orbital/genesis.json"
+        key = "node.key"
+        data_directory = "data"
+        clock = "../clock.toml"
+    "#;
+
+    fn write_config(text: &str) -> (tempfile::TempDir, PathBuf) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.toml");
+        write_text(&path, text).unwrap();
+        (directory, path)
+    }
+
+    #[test]
+    fn resolve_paths_against_config_directory() {
+        let (directory, path) = write_config(SATELLITE_TOML);
+        let config = SatelliteConfig::read_file(&path).unwrap();
+        assert_eq!(config.plan, directory.path().join("../plan.ionrc"));
+        assert_eq!(config.node.key, directory.path().join("node.key"));
+        assert_eq!(config.node.genesis, PathBuf::from("/etc/orbital/genesis.json"));
+    }
+
+    #[test]
+    fn keep_relative_paths_on_update() {
+        let (_directory, path) = write_config(SATELLITE_TOML);
+        SatelliteConfig::update_file(&path, |config| config.node.clock_offset_ms = -5).unwrap();
+        let config: SatelliteConfig = crate::read_toml(&path).unwrap();
+        assert_eq!((config.node.clock_offset_ms, config.node.key), (-5, PathBuf::from("node.key")));
+    }
+
+    #[test]
+    fn name_unknown_key_and_unsupported_version() {
+        for (from, to, expected) in [("key =", "keyfile =", "keyfile"), ("version = 1", "version = 2", "version 2")] {
+            let (_directory, path) = write_config(&SATELLITE_TOML.replace(from, to));
+            let message = SatelliteConfig::read_file(&path).unwrap_err().to_string();
+            assert!(message.contains(expected) && message.contains("node.toml"), "{message}");
+        }
+    }
+}
