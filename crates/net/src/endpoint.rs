@@ -1,8 +1,10 @@
 //! Dialing and accepting connections, and the handshake inside TLS.
 
-use crate::{FrameReader, FrameWriter, Identity, MAX_FRAME_BYTES, NetError, PeerKey, decode_message, tls};
+use crate::{FrameReader, FrameWriter, MAX_FRAME_BYTES, NetError, PeerKey, decode_message, tls};
 use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{Hash, SecretKeys};
 use rustls::pki_types::ServerName;
+use rustls::sign::CertifiedKey;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,17 +43,16 @@ impl Service {
     /// Returns the largest frame that a listener accepts by default.
     pub fn get_max_request_bytes(self) -> usize {
         match self {
-            Self::Ledger | Self::GatewayClient => 4 << 20,
-            Self::Consensus | Self::CatchUp | Self::Anchoring | Self::Wan => MAX_FRAME_BYTES,
+            Self::Ledger => 2 * orbital_protocol::MAX_SUBMISSION_BYTES,
+            Self::Consensus | Self::CatchUp | Self::Anchoring | Self::Wan | Self::GatewayClient => MAX_FRAME_BYTES,
         }
     }
 }
 
 /// A node to dial.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RemotePeer {
-    /// `host:port`.
-    pub address: String,
+    pub address: SocketAddr,
     /// The key that the node must authenticate with.
     pub key: PeerKey,
 }
@@ -68,7 +69,7 @@ pub struct Connection {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello<T> {
     version: u16,
-    genesis_hash: [u8; 32],
+    genesis_hash: Hash,
     body: T,
 }
 
@@ -77,25 +78,29 @@ struct Hello<T> {
 pub struct Endpoint {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
-    genesis_hash: [u8; 32],
+    genesis_hash: Hash,
 }
 
 impl Endpoint {
-    pub fn new(identity: Identity, genesis_hash: [u8; 32]) -> Self {
-        let (client_config, server_config) = tls::build_configs(identity);
+    pub fn new(keys: &SecretKeys, genesis_hash: Hash) -> Self {
+        Self::from_certified_key(tls::load_key(keys), genesis_hash)
+    }
+
+    fn from_certified_key(certified_key: CertifiedKey, genesis_hash: Hash) -> Self {
+        let (client_config, server_config) = tls::build_configs(certified_key);
         Self { connector: Arc::new(client_config).into(), acceptor: Arc::new(server_config).into(), genesis_hash }
     }
 
     /// Dials `peer` and returns once it has accepted this endpoint's key for `service`.
     pub async fn connect_peer(&self, peer: &RemotePeer, service: Service) -> Result<Connection, NetError> {
         limit_handshake(async {
-            let socket = TcpStream::connect(&peer.address).await?;
+            let socket = TcpStream::connect(peer.address).await?;
             socket.set_nodelay(true)?;
-            let server_name = ServerName::from(socket.peer_addr()?.ip());
+            let server_name = ServerName::from(peer.address.ip());
             let (peer_key, mut reader, mut writer) =
                 split_stream(self.connector.connect(server_name, socket).await?.into())?;
             if peer_key != peer.key {
-                let (expected_key, actual_key) = (hex::encode(peer.key), hex::encode(peer_key));
+                let (expected_key, actual_key) = (peer.key, peer_key);
                 return Err(NetError::UnexpectedKey { expected_key, actual_key });
             }
             self.write_hello(&mut writer, service).await?;
@@ -184,7 +189,7 @@ impl Endpoint {
         }
         let hello: Hello<T> = decode_message(payload)?;
         if hello.genesis_hash != self.genesis_hash {
-            let (local_hash, peer_hash) = (hex::encode(self.genesis_hash), hex::encode(hello.genesis_hash));
+            let (local_hash, peer_hash) = (self.genesis_hash, hello.genesis_hash);
             return Err(NetError::GenesisMismatch { local_hash, peer_hash });
         }
         Ok(hello.body)
@@ -214,10 +219,26 @@ async fn limit_handshake<T>(handshake: impl Future<Output = Result<T, NetError>>
 #[cfg(test)]
 mod tests {
     use super::*;
+    use orbital_protocol::Signer;
+
+    #[tokio::test]
+    async fn reject_dialer_without_the_private_key() {
+        let [server_keys, claimed_keys, held_keys] = [1, 2, 3].map(|seed| SecretKeys::from_seed([seed; 32]));
+        let mismatched_key = CertifiedKey::new(tls::load_key(&claimed_keys).cert, tls::load_key(&held_keys).key);
+        let dialer = Endpoint::from_certified_key(mismatched_key, Hash::default());
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let peer = RemotePeer { address: listener.local_addr().unwrap(), key: server_keys.get_ed25519_key() };
+        let accept_dialer = async {
+            let socket = listener.accept().await.unwrap().0;
+            Endpoint::new(&server_keys, Hash::default()).accept_peer(socket, |_, _| Ok(())).await
+        };
+        let (accepted, dialed) = tokio::join!(accept_dialer, dialer.connect_peer(&peer, Service::Ledger));
+        assert!(accepted.err().unwrap().to_string().contains("BadSignature") && dialed.is_err());
+    }
 
     #[test]
     fn reject_hello_of_another_wire_version() {
-        let endpoint = Endpoint::new(Identity::new([1; 32], |_| [0; 64]), [7; 32]);
+        let endpoint = Endpoint::new(&SecretKeys::from_seed([1; 32]), Hash::default());
         let result = endpoint.parse_hello::<Service>(&[2, 0, 0xff]);
         assert!(matches!(result, Err(NetError::VersionMismatch { local_version: 1, peer_version: 2 })));
     }

@@ -1,5 +1,8 @@
 //! The transport's error type.
 
+use crate::PeerKey;
+use orbital_protocol::Hash;
+
 /// Why a connection could not be established or has ended.
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
@@ -8,11 +11,11 @@ pub enum NetError {
     #[error("the handshake did not finish within {timeout_ms} ms")]
     HandshakeTimeout { timeout_ms: u128 },
     #[error("the server's key is {actual_key}, but expected_key is {expected_key}")]
-    UnexpectedKey { expected_key: String, actual_key: String },
+    UnexpectedKey { expected_key: PeerKey, actual_key: PeerKey },
     #[error("the peer uses wire version {peer_version}, but the local wire version is {local_version}")]
     VersionMismatch { local_version: u16, peer_version: u16 },
     #[error("the peer's genesis hash is {peer_hash}, but the local genesis hash is {local_hash}")]
-    GenesisMismatch { local_hash: String, peer_hash: String },
+    GenesisMismatch { local_hash: Hash, peer_hash: Hash },
     #[error("the server refused the connection: {reason}")]
     Refused { reason: String },
     #[error("frame length {frame_bytes} exceeds max_frame_bytes {max_frame_bytes}")]

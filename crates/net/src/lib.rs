@@ -10,10 +10,14 @@
 //! | [`FrameReader`], [`FrameWriter`] | the two halves of a connection |
 //! | [`FrameSender`] | a queue, bounded in bytes, that any thread can write frames to |
 //! | [`PeerConnection`] | a connection that redials by itself and reports [`PeerEvent`]s |
+//!
+//! [`ledger`] and [`gateway`] have the messages that clients exchange with nodes.
 
 mod endpoint;
 mod error;
 mod frame;
+pub mod gateway;
+pub mod ledger;
 mod peer;
 mod queue;
 mod tls;
@@ -23,7 +27,6 @@ pub use error::NetError;
 pub use frame::{Frame, FrameReader, FrameWriter, MAX_FRAME_BYTES, decode_message};
 pub use peer::{PeerConnection, PeerEvent, PeerOptions};
 pub use queue::{FrameSender, SendError};
-pub use tls::Identity;
 
 /// A raw Ed25519 public key.
-pub type PeerKey = [u8; 32];
+pub type PeerKey = orbital_protocol::Ed25519PublicKey;

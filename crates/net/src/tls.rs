@@ -1,74 +1,37 @@
 //! rustls configuration for TLS 1.3 with mutual raw Ed25519 public keys (RFC 7250).
 
 use crate::PeerKey;
+use orbital_protocol::{Ed25519PublicKey, SecretKeys, Signer};
 use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
-use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
-use rustls::sign::{CertifiedKey, Signer, SigningKey};
+use rustls::sign::CertifiedKey;
 use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
-    ServerConfig, SignatureAlgorithm, SignatureScheme,
+    ServerConfig, SignatureScheme,
 };
-use std::fmt;
 use std::sync::Arc;
 
 /// DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the 32 key bytes (RFC 8410, section 4).
 const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
+/// DER encoding of an Ed25519 `PrivateKeyInfo` up to the 32 key bytes (RFC 8410, section 7).
+const ED25519_PKCS8_PREFIX: [u8; 16] =
+    [0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x04, 0x22, 0x04, 0x20];
 
-type SignFunction = dyn Fn(&[u8]) -> [u8; 64] + Send + Sync;
-
-/// The Ed25519 key with which an endpoint authenticates.
-///
-/// The same key may sign protocol statements: TLS 1.3 signs only messages that start with 64 space characters
-/// (RFC 8446, section 4.4.3), and no statement does.
-#[derive(Clone)]
-pub struct Identity {
-    public_key: PeerKey,
-    sign_message: Arc<SignFunction>,
-}
-
-impl Identity {
-    /// `sign_message` must return the plain Ed25519 signature of its argument under `public_key`.
-    pub fn new(public_key: PeerKey, sign_message: impl Fn(&[u8]) -> [u8; 64] + Send + Sync + 'static) -> Self {
-        Self { public_key, sign_message: Arc::new(sign_message) }
-    }
-
-    pub fn get_public_key(&self) -> PeerKey {
-        self.public_key
-    }
-}
-
-impl fmt::Debug for Identity {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Identity({})", hex::encode(self.public_key))
-    }
-}
-
-impl SigningKey for Identity {
-    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
-        offered.contains(&SignatureScheme::ED25519).then(|| Box::new(self.clone()) as Box<dyn Signer>)
-    }
-
-    fn algorithm(&self) -> SignatureAlgorithm {
-        SignatureAlgorithm::ED25519
-    }
-}
-
-impl Signer for Identity {
-    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
-        Ok((self.sign_message)(message).to_vec())
-    }
-
-    fn scheme(&self) -> SignatureScheme {
-        SignatureScheme::ED25519
-    }
+/// Loads the Ed25519 key of `keys`. The same key signs protocol statements, which are 32-byte digests, whereas TLS 1.3
+/// signs only longer messages (RFC 8446, section 4.4.3), so neither signature is valid in the other role.
+pub(crate) fn load_key(keys: &SecretKeys) -> CertifiedKey {
+    let private_key = PrivatePkcs8KeyDer::from([&ED25519_PKCS8_PREFIX[..], &keys.get_ed25519_secret()].concat());
+    let signing_key = aws_lc_rs::sign::any_eddsa_type(&private_key).expect("any 32 bytes are an Ed25519 private key");
+    let key_info = CertificateDer::from([&ED25519_SPKI_PREFIX[..], &keys.get_ed25519_key().0].concat());
+    CertifiedKey::new(vec![key_info], signing_key)
 }
 
 /// Builds both configurations. Resumption is off, so every connection proves possession of its key.
-pub(crate) fn build_configs(identity: Identity) -> (ClientConfig, ServerConfig) {
+pub(crate) fn build_configs(certified_key: CertifiedKey) -> (ClientConfig, ServerConfig) {
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![
             aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
@@ -78,8 +41,7 @@ pub(crate) fn build_configs(identity: Identity) -> (ClientConfig, ServerConfig) 
         ..aws_lc_rs::default_provider()
     });
     let verifier = Arc::new(PossessionVerifier { algorithms: provider.signature_verification_algorithms });
-    let key_info = CertificateDer::from([&ED25519_SPKI_PREFIX[..], &identity.public_key].concat());
-    let certified_key = Arc::new(CertifiedKey::new(vec![key_info], Arc::new(identity)));
+    let certified_key = Arc::new(certified_key);
 
     let mut client_config = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -106,7 +68,7 @@ pub(crate) fn get_peer_key(state: &CommonState) -> std::io::Result<PeerKey> {
 }
 
 fn parse_key(key_info: &CertificateDer<'_>) -> Result<PeerKey, Error> {
-    let key = key_info.strip_prefix(&ED25519_SPKI_PREFIX).and_then(|key| key.try_into().ok());
+    let key = key_info.strip_prefix(&ED25519_SPKI_PREFIX).and_then(|key| key.try_into().ok()).map(Ed25519PublicKey);
     key.ok_or(Error::InvalidCertificate(CertificateError::BadEncoding))
 }
 

@@ -1,33 +1,28 @@
 //! The transport over loopback sockets.
 
 use orbital_net::{
-    Connection, Endpoint, Frame, FrameSender, Identity, NetError, PeerConnection, PeerEvent, PeerKey, PeerOptions,
-    RemotePeer, SendError, Service, bind_listener, decode_message,
+    Connection, Endpoint, Frame, FrameSender, NetError, PeerConnection, PeerEvent, PeerKey, PeerOptions, RemotePeer,
+    SendError, Service, bind_listener, decode_message,
 };
+use orbital_protocol::{Hash, SecretKeys, Signer};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-const GENESIS_HASH: [u8; 32] = [7; 32];
 const SERVER_SEED: u8 = 1;
 const CLIENT_SEED: u8 = 2;
 
 fn get_public_key(seed: u8) -> PeerKey {
-    ed25519_zebra::VerificationKeyBytes::from(&ed25519_zebra::SigningKey::from([seed; 32])).into()
-}
-
-fn create_identity(public_key: PeerKey, signing_seed: u8) -> Identity {
-    let signing_key = ed25519_zebra::SigningKey::from([signing_seed; 32]);
-    Identity::new(public_key, move |message| signing_key.sign(message).to_bytes())
+    SecretKeys::from_seed([seed; 32]).get_ed25519_key()
 }
 
 fn create_endpoint(seed: u8) -> Endpoint {
-    Endpoint::new(create_identity(get_public_key(seed), seed), GENESIS_HASH)
+    Endpoint::new(&SecretKeys::from_seed([seed; 32]), Hash([7; 32]))
 }
 
 /// Echoes byte vectors to the client key and closes the connection on an empty one.
 fn start_echo_server() -> (RemotePeer, JoinHandle<()>) {
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
-    let peer = RemotePeer { address: listener.local_addr().unwrap().to_string(), key: get_public_key(SERVER_SEED) };
+    let peer = RemotePeer { address: listener.local_addr().unwrap(), key: get_public_key(SERVER_SEED) };
     let authorize_peer =
         |key: &PeerKey, _| (*key == get_public_key(CLIENT_SEED)).then_some(()).ok_or("unknown key".into());
     let handle_connection = |mut connection: Connection, ()| async move {
@@ -71,13 +66,6 @@ async fn refuse_unauthorized_key_with_reason() {
 }
 
 #[tokio::test]
-async fn reject_client_without_the_private_key() {
-    let (peer, _server) = start_echo_server();
-    let endpoint = Endpoint::new(create_identity(get_public_key(CLIENT_SEED), 3), GENESIS_HASH);
-    assert!(matches!(get_connect_error(endpoint, &peer).await, NetError::Io(_) | NetError::Closed));
-}
-
-#[tokio::test]
 async fn reject_server_with_another_key() {
     let (peer, _server) = start_echo_server();
     let error = get_connect_error(create_endpoint(CLIENT_SEED), &RemotePeer { key: get_public_key(3), ..peer }).await;
@@ -87,7 +75,7 @@ async fn reject_server_with_another_key() {
 #[tokio::test]
 async fn reject_server_with_another_genesis() {
     let (peer, _server) = start_echo_server();
-    let endpoint = Endpoint::new(create_identity(get_public_key(CLIENT_SEED), CLIENT_SEED), [8; 32]);
+    let endpoint = Endpoint::new(&SecretKeys::from_seed([CLIENT_SEED; 32]), Hash([8; 32]));
     assert!(matches!(get_connect_error(endpoint, &peer).await, NetError::GenesisMismatch { .. }));
 }
 
@@ -122,7 +110,10 @@ async fn refuse_frames_beyond_the_queue_bound() {
 async fn redial_after_the_peer_closes() {
     let (peer, _server) = start_echo_server();
     let (event_sender, mut events) = mpsc::channel(16);
-    let handle_event = move |event| std::future::ready(event_sender.try_send(event).unwrap());
+    let handle_event = move |event| {
+        event_sender.try_send(event).unwrap();
+        std::future::ready(())
+    };
     let endpoint = create_endpoint(CLIENT_SEED);
     let connection =
         PeerConnection::spawn_dialer(endpoint, peer, Service::Ledger, PeerOptions::default(), handle_event);

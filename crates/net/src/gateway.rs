@@ -1,0 +1,44 @@
+//! The messages of [`crate::Service::GatewayClient`]: between a client and a gateway.
+//!
+//! The gateway answers each [`GatewayRequest`] with one [`GatewayResponse`], in order.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{BlobId, Hash, MissionTime, NodeId, RootUpdate, View};
+use serde::Serialize;
+
+/// The largest software image or contact plan. At 16 kbps it needs 17 passes of 8 minutes.
+pub const MAX_BLOB_BYTES: usize = 16 << 20;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GatewayRequest {
+    /// Answered by [`GatewayResponse::Status`].
+    GetStatus,
+    /// Answered by [`GatewayResponse::Head`]. `known_position` is `BlockHeader::get_position` of the client's head.
+    GetHead { known_position: (u32, u64), known_registry_hash: Hash },
+    /// Stores a blob durably under its SHA-256 digest. Needs the operator or approver role. Idempotent. Answered by
+    /// [`GatewayResponse::BlobStored`].
+    UploadBlob(Vec<u8>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GatewayResponse {
+    Status(GatewayStatus),
+    /// `None`: the gateway's head is not newer than the client's.
+    Head(Option<Box<RootUpdate>>),
+    BlobStored(BlobId),
+    Refused(String),
+}
+
+/// A gateway's own account of its state. Nothing in it is proven.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct GatewayStatus {
+    pub center: NodeId,
+    pub time: MissionTime,
+    pub root_view: View,
+    /// The height of its final head.
+    pub root_height: u64,
+    /// The satellites toward which its transmitter is up.
+    pub satellites_in_contact: Vec<NodeId>,
+    /// Commands that it holds and for which it has no terminal outcome.
+    pub pending_command_count: u32,
+}

@@ -1,0 +1,174 @@
+//! The messages of [`crate::Service::Ledger`]: between a client and a validator.
+//!
+//! Everything is pipelined, and answers may arrive in any order. A client trusts no answer that it cannot verify: it
+//! acts on a [`Refusal`] only by retrying, unless more validators than can be faulty agree on it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_merkle::{PrefixProof, RangeProof};
+use orbital_protocol::{
+    CheckpointCertificate, CommandId, EntryProof, ForkEvidence, Hash, LogId, MissionTime, PrincipalId, RootUpdate,
+    SignedSubmission, ValidatorId,
+};
+use serde::Serialize;
+
+/// The most leaves in one [`EntryBatch`].
+pub const MAX_BATCH_ENTRY_COUNT: u32 = 16_384;
+/// An [`EntryBatch`] ends with the leaf that takes it over this size.
+pub const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The longest `wait_ms` that a validator honors.
+pub const MAX_WAIT_MS: u32 = 5_000;
+/// The most locations in one [`Response::Locations`].
+pub const MAX_LOCATION_COUNT: u32 = 1_024;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ClientMessage {
+    /// Answered by [`ServerMessage::Committed`] or [`ServerMessage::Refused`]. The connection's key must be that of
+    /// `submission.client`. Repeating a submission, at any validator and at any time, returns the first result.
+    Submit(SignedSubmission),
+    /// Answered by a [`ServerMessage::Response`] with the same `id`.
+    Request { id: u64, request: Request },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ServerMessage {
+    /// The tree that the following [`Self::Committed`] messages on this connection refer to. It is the same frame for
+    /// every client of a block.
+    Tree(Box<CertifiedTree>),
+    Committed(CommittedRun),
+    Refused {
+        log: LogId,
+        sequence: u64,
+        refusal: Refusal,
+    },
+    Response {
+        id: u64,
+        result: Result<Response, Refusal>,
+    },
+}
+
+/// A certified tree, and how it relates to the root.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedTree {
+    /// The newest receipt; for a log that takes no more entries, its anchor's certificate also serves.
+    pub certificate: CheckpointCertificate,
+    /// Splits the tree at the size of the log's anchor in the validator's root head. `None` if that size is 0 or not
+    /// below the tree's. A client with another head sends [`Request::GetPrefixProof`] instead.
+    pub extension: Option<PrefixProof>,
+}
+
+/// Consecutive submissions of the connection's client whose leaves are adjacent and have one time.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommittedRun {
+    pub first_sequence: u64,
+    /// At least 1. Each of these submissions was sent on this connection.
+    pub submission_count: u32,
+    pub time: MissionTime,
+    /// Locates the leaves in the connection's last [`ServerMessage::Tree`].
+    pub proof: RangeProof,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Answered by [`Response::Status`], also while the validator is not ready.
+    GetStatus,
+    /// Answered by [`Response::Head`]. `known_position` is `BlockHeader::get_position` of the client's head.
+    GetHead { known_position: (u32, u64), known_registry_hash: Hash },
+    /// Answered by [`Response::Location`]: the first leaf of a committed submission of `client`, or of its newest one
+    /// if `sequence` is `None`. A client derives its next sequence number from that leaf.
+    FindSubmission { log: LogId, client: PrincipalId, sequence: Option<u64> },
+    /// Answered by [`Response::Entry`]. With `leaf_hash`, it selects that leaf, even from an orphaned branch; without,
+    /// the winning branch is preferred.
+    GetEntry { log: LogId, index: u64, leaf_hash: Option<Hash> },
+    /// Answered by [`Response::PrefixProof`], for `prefix_size < tree_size`.
+    GetPrefixProof { log: LogId, prefix_size: u64, tree_size: u64 },
+    /// Answered by [`Response::Entries`] with at least one certified leaf from `start_index`. If there is none, the
+    /// validator waits up to `wait_ms` for one and then answers [`Refusal::NotFound`]. Repeating this request is a
+    /// subscription that resumes by index and keeps no state in the validator.
+    ReadEntries { log: LogId, start_index: u64, max_count: u32, wait_ms: u32 },
+    /// Answered by [`Response::Locations`]: every certified command, delivery and outcome entry about `command`, in
+    /// all of the center's logs, oldest first.
+    FindCommand { command: CommandId },
+    /// Answered by [`Response::Locations`]: certified entries with `Entry::is_control`, from `start_index`.
+    ListControlEntries { log: LogId, start_index: u64, max_count: u32 },
+    /// Asks the validator to compare a certificate with its own log. Answered by [`Response::Done`].
+    ReportCertificate(Box<CheckpointCertificate>),
+    /// Asks the validator to pass evidence about any center toward the root. Answered by [`Response::Done`].
+    ReportEvidence(Box<ForkEvidence>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Status(ValidatorStatus),
+    /// `None`: the validator's head is not newer than the client's.
+    Head(Option<Box<RootUpdate>>),
+    /// `None`: the validator has committed no such submission.
+    Location(Option<EntryLocation>),
+    Entry(Box<EntryProof>),
+    PrefixProof(PrefixProof),
+    Entries(Box<EntryBatch>),
+    Locations(Vec<EntryLocation>),
+    Done,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct EntryLocation {
+    pub log: LogId,
+    pub index: u64,
+}
+
+/// Consecutive leaves of one log.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EntryBatch {
+    /// Encoded `Leaf` values.
+    pub leaves: Vec<Vec<u8>>,
+    pub proof: RangeProof,
+    pub tree: CertifiedTree,
+}
+
+/// A validator's own account of its state. Nothing in it is proven.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ValidatorStatus {
+    pub log: LogId,
+    pub validator: ValidatorId,
+    /// Whether it has caught up, and votes and answers.
+    pub is_ready: bool,
+    pub view: u64,
+    pub leader: ValidatorId,
+    /// The size of its committed log.
+    pub size: u64,
+    /// The size of the log's anchor in its root head.
+    pub root_final_size: u64,
+    pub root_height: u64,
+}
+
+/// Why a validator did not do what a client asked.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Retry after a delay, starting from the refused sequence number.
+    #[error("the validator is overloaded; retry later")]
+    Overloaded,
+    /// Retry at another validator.
+    #[error("the validator is starting, catching up or cut off from its peers")]
+    NotReady,
+    #[error("the submission skips a sequence number; expected_sequence is {expected_sequence}")]
+    SequenceGap { expected_sequence: u64 },
+    #[error("the log has a different submission under this sequence number")]
+    SequenceConflict,
+    /// The submission violates a limit, a role or a signature check, or the request's arguments are invalid.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the log takes no more entries; current_log is {current_log}")]
+    EpochClosed { current_log: LogId },
+    #[error("the center has forked and takes no entries until governance replaces its validators")]
+    Forked,
+    /// The index or size is beyond what the validator has committed, or the log is unknown.
+    #[error("the log has no such entry")]
+    NotFound,
+    #[error("the entry is committed but not certified yet")]
+    Pending,
+    #[error("the root has anchored the entry, but the validator does not have its data")]
+    Unavailable,
+    /// Retry at another validator.
+    #[error("the validator cannot use its storage: {0}")]
+    StorageFailure(String),
+}
