@@ -65,6 +65,15 @@ pub struct Connection {
     pub writer: FrameWriter,
 }
 
+impl Connection {
+    /// Makes the current tokio runtime, instead of the one that dialed or accepted, poll the socket for readiness.
+    /// A latency-critical connection then wakes its own thread directly. Buffered frames are kept.
+    pub fn move_to_current_runtime(self) -> std::io::Result<Self> {
+        let (reader, writer) = crate::frame::register_socket(self.reader, self.writer)?;
+        Ok(Self { reader, writer, ..self })
+    }
+}
+
 /// The first frame in each direction. Every wire version starts it with `version`.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello<T> {

@@ -3,6 +3,7 @@
 use crate::NetError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes, BytesMut};
+use std::os::fd::AsFd;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -103,6 +104,15 @@ impl FrameReader {
     fn get_frame_length(&self) -> Option<usize> {
         self.buffer.first_chunk().map(|prefix| u32::from_le_bytes(*prefix) as usize)
     }
+}
+
+/// Registers the socket of both halves with the current runtime's I/O driver, through a duplicate descriptor.
+pub(crate) fn register_socket(reader: FrameReader, writer: FrameWriter) -> std::io::Result<(FrameReader, FrameWriter)> {
+    let mut stream = reader.stream.unsplit(writer.stream);
+    let socket = stream.get_mut().0;
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    let (read_half, write_half) = tokio::io::split(stream);
+    Ok((FrameReader { stream: read_half, ..reader }, FrameWriter::new(write_half)))
 }
 
 /// The sending half of a connection. Its methods are not cancellation safe; [`crate::FrameSender`] is.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{BlobId, Hash, MissionTime, NodeId, RootUpdate, View};
 use serde::Serialize;
 
-/// The largest software image or contact plan. At 16 kbps it needs 17 passes of 8 minutes.
+/// The largest software image or contact plan. At 16 kbps it needs 18 passes of 8 minutes.
 pub const MAX_BLOB_BYTES: usize = 16 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

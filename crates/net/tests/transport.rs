@@ -42,7 +42,7 @@ async fn get_connect_error(endpoint: Endpoint, peer: &RemotePeer) -> NetError {
 #[tokio::test]
 async fn deliver_frames_of_mixed_sizes_in_order() {
     let (peer, _server) = start_echo_server();
-    let mut connection = create_endpoint(CLIENT_SEED).connect_peer(&peer, Service::Ledger).await.unwrap();
+    let mut connection = create_endpoint(CLIENT_SEED).connect_peer(&peer, Service::CatchUp).await.unwrap();
     let messages: Vec<Vec<u8>> =
         (0..40).map(|index| vec![index as u8; [1, 300, 65_530, 70_000, 1_500_000][index % 5]]).collect();
     let sender = FrameSender::spawn_writer(connection.writer, 100_000);
@@ -87,6 +87,18 @@ async fn reject_frame_above_the_limit() {
     connection.writer.write_message(&vec![0u8; 97]).await.unwrap();
     let result = connection.reader.read_frame().await;
     assert!(matches!(result, Err(NetError::FrameTooLarge { frame_bytes: 101, max_frame_bytes: 100 })));
+}
+
+#[tokio::test]
+async fn keep_connection_after_its_first_runtime_ends() {
+    let (peer, _server) = start_echo_server();
+    let dial_peer = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(create_endpoint(CLIENT_SEED).connect_peer(&peer, Service::Ledger)).unwrap()
+    };
+    let mut connection = tokio::task::spawn_blocking(dial_peer).await.unwrap().move_to_current_runtime().unwrap();
+    connection.writer.write_message(&vec![9u8]).await.unwrap();
+    assert_eq!(connection.reader.read_message::<Vec<u8>>().await.unwrap(), [9]);
 }
 
 #[test]
