@@ -3,7 +3,8 @@
 use crate::file::{MAX_TIME_MS, ParseError, PlanFile, ScheduledContact};
 use crate::{MissionTime, NodeId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use sha2::{Digest, Sha256};
+use orbital_protocol::Hash;
+use orbital_protocol::codec::{self, DecodeError};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
@@ -40,10 +41,8 @@ pub enum PlanError {
     MissingEpoch,
     #[error("node number {0} is greater than the maximum {max}", max = u16::MAX)]
     NodeOutOfRange(u64),
-    #[error("plan encoding has format version {0}, expected {FORMAT_VERSION}")]
-    UnsupportedVersion(u8),
-    #[error("malformed plan encoding: {0}")]
-    Malformed(std::io::Error),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
     #[error("plan encoding is not canonical: contacts are unsorted, duplicated, empty or out of range")]
     NotCanonical,
 }
@@ -102,7 +101,7 @@ impl ContactPlan {
     /// Formats the plan as `ionrc` text that [`Self::parse`] reads back to an equal plan.
     pub fn format_ionrc(&self) -> String {
         let format_contact = |contact: &Contact| {
-            let [start_s, end_s] = [contact.start, contact.end].map(|time| time.0 as f64 / 1000.0);
+            let [start_s, end_s] = [contact.start, contact.end].map(MissionTime::to_fractional_seconds);
             let Contact { sender, receiver, bytes_per_s, .. } = contact;
             format!("a contact +{start_s} +{end_s} {} {} {bytes_per_s}\n", sender.0, receiver.0)
         };
@@ -111,22 +110,19 @@ impl ContactPlan {
 
     /// Returns the canonical encoding: a version byte and the borsh list of contacts.
     pub fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(FORMAT_VERSION, &self.contacts)).expect("a plan has fewer than 2^32 contacts")
+        codec::encode_versioned(FORMAT_VERSION, &self.contacts)
     }
 
     /// Accepts only the output of [`Self::encode`], so that one plan has one digest.
     pub fn decode(bytes: &[u8]) -> Result<Self, PlanError> {
-        if let Some(&version) = bytes.first().filter(|&&version| version != FORMAT_VERSION) {
-            return Err(PlanError::UnsupportedVersion(version));
-        }
-        let (_, contacts): (u8, Vec<Contact>) = borsh::from_slice(bytes).map_err(PlanError::Malformed)?;
+        let contacts: Vec<Contact> = codec::decode_versioned(FORMAT_VERSION, bytes)?;
         let is_canonical = contacts.is_sorted_by(|a, b| a < b) && contacts.iter().all(Contact::can_carry_data);
         if is_canonical { Ok(Self { contacts }) } else { Err(PlanError::NotCanonical) }
     }
 
     /// Returns the SHA-256 digest of the canonical encoding.
     pub fn compute_digest(&self) -> [u8; 32] {
-        Sha256::digest(self.encode()).into()
+        Hash::compute(&self.encode()).0
     }
 
     pub fn get_contacts(&self) -> &[Contact] {

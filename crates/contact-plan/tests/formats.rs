@@ -101,6 +101,8 @@ fn count_contacts_of_published_plans() {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
+
     #[test]
     fn parse_arbitrary_commands_without_panic(text in r"((@|[acd] contact)( [+*-]?[0-9./:-]{0,22}){0,7}\n){0,4}") {
         if let Ok(plan) = ContactPlan::parse(&text) {

@@ -1,0 +1,44 @@
+const PRIMARY_HEADER_SIZE: usize = 6;
+
+/// One whole space packet of 7 to 65,542 bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Packet<'a> {
+    bytes: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PacketError {
+    #[error("packet version is {0}, expected 0")]
+    UnsupportedVersion(u8),
+    #[error("the input ends inside a packet")]
+    Truncated,
+}
+
+impl<'a> Packet<'a> {
+    /// The sequence count has 14 bits.
+    pub const SEQUENCE_COUNT_MODULUS: u16 = 1 << 14;
+
+    /// Parses the packet at the start of `input`.
+    pub fn parse_first(input: &'a [u8]) -> Result<Self, PacketError> {
+        if let Some(version @ 1..) = input.first().map(|byte| byte >> 5) {
+            return Err(PacketError::UnsupportedVersion(version));
+        }
+        let &[.., high, low] = input.first_chunk::<PRIMARY_HEADER_SIZE>().ok_or(PacketError::Truncated)?;
+        // Section 4.1.3.5: the length field is the size of the data field minus 1.
+        let size = PRIMARY_HEADER_SIZE + usize::from(u16::from_be_bytes([high, low])) + 1;
+        input.get(..size).map(|bytes| Self { bytes }).ok_or(PacketError::Truncated)
+    }
+
+    /// Returns the packet with its primary header.
+    pub fn get_bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    pub fn get_apid(&self) -> u16 {
+        u16::from_be_bytes([self.bytes[0], self.bytes[1]]) & 0x07ff
+    }
+
+    pub fn get_sequence_count(&self) -> u16 {
+        u16::from_be_bytes([self.bytes[2], self.bytes[3]]) % Self::SEQUENCE_COUNT_MODULUS
+    }
+}
