@@ -1,0 +1,158 @@
+//! One node's end of the links to all of its peers.
+
+use crate::MAX_SECRET_COUNT;
+use crate::frame::{FrameError, FrameKey, InstanceId};
+use crate::modem::Carrier;
+use crate::peer::{KeyPair, Peer};
+use orbital_protocol::{MissionTime, NodeId};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The endpoint starts to pull messages for `peer`.
+    ///
+    /// If `is_two_way`, the peer opens a session too, and every pulled message arrives, in order, until the session
+    /// closes. Otherwise the peer has not answered for 15 to 30 s: messages are sent several times, arrive in order
+    /// or not at all, and no reply is expected.
+    SessionOpened { peer: NodeId, is_two_way: bool },
+    /// Messages pulled for `peer` may not have arrived, and the peer may have lost what it received. A new session
+    /// follows within the same pass if the peer restarted, or if it started or stopped answering.
+    SessionClosed { peer: NodeId },
+    /// A message that `peer` once sent to this node. Messages also arrive while no session is open.
+    ///
+    /// If `is_fresh`, the peer transmitted it after it heard this node in this pass, so it is not a replay. Without
+    /// a return path that cannot be shown, and the message may be a recording from before a restart of either node.
+    Message { peer: NodeId, bytes: Vec<u8>, is_fresh: bool },
+}
+
+/// A frame for the modem.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    pub peer: NodeId,
+    pub datagram: Vec<u8>,
+}
+
+/// Per peer, memory is bounded by one window and one message in each direction. Both are freed after the pass.
+pub struct Endpoint {
+    node: NodeId,
+    network_id: [u8; 32],
+    instance: InstanceId,
+    peers: BTreeMap<NodeId, Peer>,
+    /// The peers with a carrier or a timer, so that polling does not depend on the fleet's size.
+    active_peers: BTreeSet<NodeId>,
+    events: VecDeque<Event>,
+    last_time: MissionTime,
+    /// The sum of all backward steps of the caller's clock. Internal time is the caller's plus this value.
+    clock_correction_ms: u64,
+}
+
+impl Endpoint {
+    /// `network_id` is the genesis hash. `instance_seed` must be random and new at every start, because replay
+    /// protection depends on it.
+    pub fn new(node: NodeId, network_id: [u8; 32], instance_seed: u64) -> Self {
+        let [instance @ .., _, _] = (instance_seed ^ instance_seed >> 48).to_le_bytes();
+        Self {
+            node,
+            network_id,
+            instance,
+            peers: BTreeMap::new(),
+            active_peers: BTreeSet::new(),
+            events: VecDeque::new(),
+            last_time: MissionTime(0),
+            clock_correction_ms: 0,
+        }
+    }
+
+    /// Replaces the secrets shared with `peer`, newest first. An empty list revokes the peer.
+    ///
+    /// After a key rotation, also pass the secret of the previous key: the link works while both sides have any
+    /// secret in common. Secrets beyond [`MAX_SECRET_COUNT`] are ignored.
+    pub fn set_peer_secrets(&mut self, peer: NodeId, shared_secrets: &[[u8; 32]]) {
+        let keys = (shared_secrets.iter().take(MAX_SECRET_COUNT))
+            .map(|secret| KeyPair {
+                outbound: FrameKey::derive(&self.network_id, secret, self.node, peer),
+                inbound: FrameKey::derive(&self.network_id, secret, peer, self.node),
+            })
+            .collect();
+        self.peers.entry(peer).or_insert_with(|| Peer::new(peer, self.instance)).set_keys(keys, &mut self.events);
+    }
+
+    /// Reports that the transmitter toward `peer` is up at `bytes_per_s`, or down. Repeating a report has no effect.
+    pub fn handle_carrier(&mut self, peer: NodeId, bytes_per_s: Option<u32>) {
+        let state = self.peers.entry(peer).or_insert_with(|| Peer::new(peer, self.instance));
+        state.handle_carrier(bytes_per_s, &mut self.events);
+        self.update_active_peers(peer);
+    }
+
+    /// Reports a modem's status: the transmitter is down toward every peer that is not listed.
+    pub fn handle_carriers(&mut self, carriers: &[Carrier]) {
+        for peer in self.active_peers.clone() {
+            if carriers.iter().all(|carrier| carrier.peer != peer) {
+                self.handle_carrier(peer, None);
+            }
+        }
+        for carrier in carriers {
+            self.handle_carrier(carrier.peer, Some(carrier.bytes_per_s));
+        }
+    }
+
+    /// Handles a datagram that the modem received from `peer`. An error is routine and needs no action.
+    pub fn handle_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]) -> Result<(), FrameError> {
+        let now = self.correct_time(now);
+        self.peers.get_mut(&peer).ok_or(FrameError::UnknownPeer)?.handle_datagram(now, datagram, &mut self.events)?;
+        self.update_active_peers(peer);
+        Ok(())
+    }
+
+    /// Runs the timers that are due. It may be called at any time.
+    pub fn handle_timeout(&mut self, now: MissionTime) {
+        let now = self.correct_time(now);
+        self.active_peers.retain(|peer| {
+            self.peers.get_mut(peer).is_some_and(|state| {
+                state.handle_timeout(now, &mut self.events);
+                state.is_active()
+            })
+        });
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Returns the next frame that may be sent now.
+    ///
+    /// `pull_message` returns the next message for a peer, of at most [`crate::MAX_MESSAGE_SIZE`] bytes. It is called
+    /// only in an open session, and only when the message's first byte fits in this frame.
+    pub fn poll_transmit(
+        &mut self,
+        now: MissionTime,
+        mut pull_message: impl FnMut(NodeId) -> Option<Vec<u8>>,
+    ) -> Option<Transmit> {
+        let now = self.correct_time(now);
+        self.active_peers.iter().find_map(|&peer| {
+            let datagram = self.peers.get_mut(&peer)?.poll_transmit(now, &mut || pull_message(peer))?;
+            Some(Transmit { peer, datagram })
+        })
+    }
+
+    /// Returns when to call [`Self::handle_timeout`] and poll again, if no other input comes first.
+    pub fn get_deadline(&self) -> Option<MissionTime> {
+        let deadline = self.active_peers.iter().filter_map(|peer| self.peers.get(peer)?.get_deadline()).min()?;
+        Some(MissionTime(deadline.0.saturating_sub(self.clock_correction_ms)))
+    }
+
+    fn update_active_peers(&mut self, peer: NodeId) {
+        if self.peers.get(&peer).is_some_and(Peer::is_active) {
+            self.active_peers.insert(peer);
+        } else {
+            self.active_peers.remove(&peer);
+        }
+    }
+
+    /// Returns a time that never decreases, so that a clock that steps back does not suspend the pacer or timers.
+    fn correct_time(&mut self, now: MissionTime) -> MissionTime {
+        self.clock_correction_ms = self.clock_correction_ms.saturating_add(self.last_time.0.saturating_sub(now.0));
+        self.last_time = now;
+        now.add_ms(self.clock_correction_ms)
+    }
+}

@@ -1,0 +1,134 @@
+//! The emulator process: one UDP socket that is the modem of every node.
+
+use crate::{Channel, ChannelEvent, PassRecord};
+use anyhow::Context;
+use orbital_config::{ClockConfig, ConfigFile, EmulatorConfig, MissionClock};
+use orbital_contact_plan::ContactPlan;
+use orbital_link::modem::{FromModem, MAX_PACKET_SIZE, ModemPacket, ToModem};
+use orbital_protocol::{MissionTime, NodeId};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::net::{SocketAddr, UdpSocket};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+const PASS_FILE_NAME: &str = "passes.csv";
+/// Every node's status is repeated at this wall-clock interval, which repairs a lost packet.
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// Packets read between two checks of the clock.
+const MAX_BATCH_SIZE: usize = 256;
+const SOCKET_BUFFER_SIZE: usize = 4 << 20;
+
+pub struct Emulator {
+    channel: Channel,
+    clock: MissionClock,
+    /// The greatest time read from the clock.
+    now: MissionTime,
+    socket: UdpSocket,
+    addresses: HashMap<NodeId, SocketAddr>,
+    nodes: HashMap<SocketAddr, NodeId>,
+    pass_writer: csv::Writer<File>,
+    next_status_time: Instant,
+}
+
+impl Emulator {
+    /// Binds the socket and creates `passes.csv` in the data directory, which gets a row whenever a pass ends.
+    pub fn open(config: &EmulatorConfig) -> anyhow::Result<Self> {
+        let socket = UdpSocket::bind(config.listen).with_context(|| format!("cannot bind {}", config.listen))?;
+        socket.set_nonblocking(true)?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_SIZE)?;
+        let pass_path = config.data_directory.join(PASS_FILE_NAME);
+        let pass_file = (fs::create_dir_all(&config.data_directory).and_then(|()| File::create(&pass_path)))
+            .with_context(|| format!("cannot create {}", pass_path.display()))?;
+        Ok(Self {
+            channel: Channel::new(&ContactPlan::read(&config.plan)?, config.link, config.seed),
+            clock: MissionClock::new(ClockConfig::read_file(&config.clock)?, 0),
+            now: MissionTime(0),
+            socket,
+            addresses: config.radios.iter().map(|radio| (radio.node, radio.address)).collect(),
+            nodes: config.radios.iter().map(|radio| (radio.address, radio.node)).collect(),
+            pass_writer: csv::Writer::from_writer(pass_file),
+            next_status_time: Instant::now(),
+        })
+    }
+
+    pub fn get_address(&self) -> std::io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Waits at most 250 ms for a packet or a deadline, and handles everything that is due.
+    pub fn run_iteration(&mut self) -> anyhow::Result<()> {
+        self.wait_for_input()?;
+        self.now = self.now.max(self.clock.get_time());
+        self.receive_packets()?;
+        while let Some(event) = self.channel.poll_event(self.now) {
+            match event {
+                ChannelEvent::Carrier { node, .. } => self.send_status(node),
+                ChannelEvent::Datagram { sender, receiver, datagram } => {
+                    self.send_packet(receiver, &FromModem::Datagram { peer: sender, datagram });
+                }
+                ChannelEvent::PassEnded(record) => {
+                    self.pass_writer.serialize(record)?;
+                    self.pass_writer.flush().with_context(|| format!("cannot write {PASS_FILE_NAME}"))?;
+                }
+            }
+        }
+        if self.next_status_time <= Instant::now() {
+            self.next_status_time = Instant::now() + STATUS_INTERVAL;
+            self.addresses.keys().for_each(|&node| self.send_status(node));
+        }
+        Ok(())
+    }
+
+    /// Uses `poll` because a socket's read timeout is rounded up to a scheduler tick, which is seconds of mission time.
+    fn wait_for_input(&self) -> anyhow::Result<()> {
+        let channel_delay = self.channel.get_deadline().map(|deadline| self.clock.get_wall_delay(deadline));
+        let status_delay = self.next_status_time.saturating_duration_since(Instant::now());
+        let timeout = Timespec::try_from(channel_delay.map_or(status_delay, |delay| delay.min(status_delay)))?;
+        match rustix::event::poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&timeout)) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
+            Err(error) => Err(error).context("cannot poll the emulator's socket"),
+        }
+    }
+
+    fn receive_packets(&mut self) -> anyhow::Result<()> {
+        let mut buffer = [0; MAX_PACKET_SIZE];
+        for _ in 0..MAX_BATCH_SIZE {
+            let (size, address) = match self.socket.recv_from(&mut buffer) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                result => result.context("cannot receive from the emulator's socket")?,
+            };
+            match (self.nodes.get(&address), ToModem::decode_packet(&buffer[..size])) {
+                (Some(&node), Ok(ToModem::RequestStatus)) => self.send_status(node),
+                (Some(&node), Ok(ToModem::Datagram { peer, datagram })) => {
+                    self.channel.send_datagram(self.now, node, peer, datagram);
+                }
+                (Some(_), Err(error)) => tracing::debug!(%address, %error, "dropped a packet"),
+                (None, _) => tracing::debug!(%address, "dropped a packet from an address that is not in `radios`"),
+            }
+        }
+        Ok(())
+    }
+
+    fn send_status(&self, node: NodeId) {
+        self.send_packet(node, &FromModem::Status { carriers: self.channel.get_carriers(node) });
+    }
+
+    /// A failure to send is packet loss, which nodes tolerate.
+    fn send_packet(&self, node: NodeId, packet: &FromModem) {
+        if let Some(address) = self.addresses.get(&node)
+            && let Err(error) = self.socket.send_to(&packet.encode_packet(), address)
+        {
+            tracing::debug!(%address, %error, "cannot send a packet");
+        }
+    }
+}
+
+/// Reads the passes that the emulator with this data directory has completed.
+pub fn read_pass_records(data_directory: &Path) -> anyhow::Result<Vec<PassRecord>> {
+    let path = data_directory.join(PASS_FILE_NAME);
+    (csv::Reader::from_path(&path).and_then(|reader| reader.into_deserialize().collect()))
+        .with_context(|| format!("cannot read {}", path.display()))
+}
