@@ -184,4 +184,9 @@ impl Leaf {
 pub trait LogView: NodeSource {
     fn get_size(&self) -> u64;
     fn read_leaf(&self, index: u64) -> Result<Leaf, SourceError>;
+
+    /// Returns the time of the leaf at `index`.
+    fn read_time(&self, index: u64) -> Result<MissionTime, SourceError> {
+        Ok(self.read_leaf(index)?.time)
+    }
 }
