@@ -1,1 +1,24 @@
 //! Anchors, root heads, entry status and fork detection for one validator.
+//!
+//! [`Finality`] is the slow half of a validator: everything between a committed entry and its root-final proof. It is
+//! a state machine without I/O, one per log. Each input takes the log's [`LogView`](orbital_protocol::LogView).
+//!
+//! # Driver contract
+//!
+//! - Report only entries that are committed and durable: the machine signs them.
+//! - After a start, report all control entries of the log again, in one or more calls of [`Finality::handle_commit`].
+//! - After each input, drain [`Finality::take_effects`] and read [`Finality::get_deadline`].
+//! - Effects may be lost. On each new connection, send [`Finality::list_peer_messages`] or
+//!   [`Finality::list_gateway_messages`].
+//! - Serve reads on any thread from the newest [`Prover`].
+
+mod anchor_pool;
+mod commands;
+mod fork_detector;
+mod machine;
+mod prover;
+mod schedule;
+
+pub use commands::CommandHistory;
+pub use machine::{BranchStatus, Effect, Finality, FinalityError, PeerMessage};
+pub use prover::{Prover, ReadError, RootKnowledge};

@@ -1,0 +1,192 @@
+//! Follows logged commands, and releases each one once it has the finality that its class needs.
+
+use crate::Prover;
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_merkle::{MerkleError, prove_inclusion};
+use orbital_protocol::*;
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    sync::Arc,
+};
+
+/// Older histories are forgotten here and remain in the log.
+const MAX_HISTORY_COUNT: usize = 65_536;
+const MAX_INDEXES_PER_KIND: usize = 16;
+
+/// The indexes of the entries about one command, in log order.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommandHistory {
+    /// The first holds the order; later ones add signatures.
+    pub command_indexes: Vec<u64>,
+    pub delivery_indexes: Vec<u64>,
+    /// Only outcomes with a valid signature of the satellite that they name.
+    pub outcome_indexes: Vec<u64>,
+}
+
+/// A command entry that may still need delivery.
+struct OpenCommand {
+    id: CommandId,
+    satellite: NodeId,
+    not_after: MissionTime,
+    /// `None` while its signatures do not authorize it.
+    class: Option<CommandClass>,
+    released: Option<EntryStatus>,
+}
+
+#[derive(Default)]
+pub(crate) struct CommandTracker {
+    histories: HashMap<CommandId, CommandHistory>,
+    history_order: VecDeque<CommandId>,
+    /// By index. Only operators add to it, and each command leaves with its outcome or its validity window.
+    open: BTreeMap<u64, OpenCommand>,
+    /// Whether a routine command waits for a receipt.
+    is_awaiting_receipt: bool,
+}
+
+impl CommandTracker {
+    pub(crate) fn get_history(&self, command: &CommandId) -> Option<&CommandHistory> {
+        self.histories.get(command)
+    }
+
+    pub(crate) fn is_awaiting_receipt(&self) -> bool {
+        self.is_awaiting_receipt
+    }
+
+    /// Returns the index of the first authorized hazardous command from `first_index` on.
+    pub(crate) fn find_hazardous_index(&self, first_index: u64) -> Option<u64> {
+        let mut commands = self.open.range(first_index..);
+        commands.find(|(_, command)| command.class == Some(CommandClass::Hazardous)).map(|(index, _)| *index)
+    }
+
+    pub(crate) fn add_entry(
+        &mut self,
+        context: &CryptoContext,
+        registry: &Registry,
+        now: MissionTime,
+        index: u64,
+        entry: &Entry,
+    ) {
+        match entry {
+            Entry::Command(command) => {
+                let CommandOrder { satellite, not_after, .. } = command.order;
+                let id = command.order.compute_id();
+                append_index(&mut self.get_or_create_history(id).command_indexes, index);
+                if now <= not_after {
+                    let class = command.authorize(context, registry).ok();
+                    self.is_awaiting_receipt |= class == Some(CommandClass::Routine);
+                    self.open.insert(index, OpenCommand { id, satellite, not_after, class, released: None });
+                }
+            }
+            Entry::Delivery(delivery) => {
+                if let Some(history) = self.histories.get_mut(&delivery.command) {
+                    append_index(&mut history.delivery_indexes, index);
+                }
+            }
+            Entry::Outcome(signed) if signed.verify(context, registry).is_ok() => {
+                let Outcome { command: id, satellite, kind, .. } = signed.outcome;
+                append_index(&mut self.get_or_create_history(id).outcome_indexes, index);
+                // Another satellite's word must not stop the delivery.
+                self.open
+                    .retain(|_, command| !(kind.is_terminal() && command.id == id && command.satellite == satellite));
+            }
+            _ => {}
+        }
+    }
+
+    /// Classifies the open commands again after a change of the registry.
+    pub(crate) fn reauthorize_commands(
+        &mut self,
+        view: &dyn LogView,
+        context: &CryptoContext,
+        registry: &Registry,
+    ) -> Result<(), MerkleError> {
+        for (index, open) in &mut self.open {
+            if let Entry::Command(command) = view.read_leaf(*index)?.entry {
+                open.class = command.authorize(context, registry).ok();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the bundles that have become possible since the last call.
+    pub(crate) fn release_bundles(
+        &mut self,
+        source: &BundleSource<'_>,
+        now: MissionTime,
+    ) -> Result<Vec<CommandBundle>, MerkleError> {
+        self.open.retain(|_, command| now <= command.not_after);
+        let mut releases = Vec::new();
+        for (index, command) in &mut self.open {
+            let status = source.select_status(*index, command.class);
+            if let Some(status) = status.filter(|status| Some(*status) != command.released) {
+                releases.push((source.read_bundle(*index, status)?, status, command));
+            }
+        }
+        let mark_released = |(bundle, status, command): (CommandBundle, EntryStatus, &mut OpenCommand)| {
+            command.released = Some(status);
+            bundle
+        };
+        let bundles = releases.into_iter().map(mark_released).collect();
+        self.is_awaiting_receipt = source.prover.is_acknowledging()
+            && self
+                .open
+                .values()
+                .any(|command| command.class == Some(CommandClass::Routine) && command.released.is_none());
+        Ok(bundles)
+    }
+
+    pub(crate) fn list_bundles(&self, source: &BundleSource<'_>) -> Result<Vec<CommandBundle>, MerkleError> {
+        let read_bundle = |(index, command): (&u64, &OpenCommand)| {
+            Some(source.read_bundle(*index, source.select_status(*index, command.class)?))
+        };
+        self.open.iter().filter_map(read_bundle).collect()
+    }
+
+    fn get_or_create_history(&mut self, command: CommandId) -> &mut CommandHistory {
+        if !self.histories.contains_key(&command) {
+            if self.history_order.len() >= MAX_HISTORY_COUNT
+                && let Some(oldest) = self.history_order.pop_front()
+            {
+                self.histories.remove(&oldest);
+            }
+            self.history_order.push_back(command);
+        }
+        self.histories.entry(command).or_default()
+    }
+}
+
+/// Past the limit, the newest index replaces the previous newest.
+fn append_index(indexes: &mut Vec<u64>, index: u64) {
+    indexes.truncate(MAX_INDEXES_PER_KIND - 1);
+    indexes.push(index);
+}
+
+/// The proofs from which bundles are built.
+pub(crate) struct BundleSource<'a> {
+    pub(crate) view: &'a dyn LogView,
+    pub(crate) prover: &'a Prover,
+    /// The newest receipt, unless the local log contradicts the root.
+    pub(crate) receipt: Option<&'a Receipt>,
+}
+
+impl BundleSource<'_> {
+    /// Returns the finality with which the command at `index` can leave now.
+    fn select_status(&self, index: u64, class: Option<CommandClass>) -> Option<EntryStatus> {
+        if class? == CommandClass::Routine && self.prover.is_acknowledging() {
+            return self.receipt.filter(|receipt| index < receipt.checkpoint.size).map(|_| EntryStatus::GroundFinal);
+        }
+        let record = self.prover.knowledge.matching_record.as_ref()?;
+        (index < record.record.checkpoint.size).then_some(EntryStatus::RootFinal)
+    }
+
+    fn read_bundle(&self, index: u64, status: EntryStatus) -> Result<CommandBundle, MerkleError> {
+        let finality = match (status, self.receipt, &self.prover.knowledge.matching_record) {
+            (EntryStatus::GroundFinal, Some(receipt), _) => CommandFinality::GroundFinal(receipt.clone()),
+            (EntryStatus::RootFinal, _, Some(record)) => CommandFinality::RootFinal(Arc::clone(record)),
+            _ => unreachable!("select_status returns only a status whose proof exists"),
+        };
+        let mut bundle = CommandBundle { leaf: self.view.read_leaf(index)?, index, inclusion: Vec::new(), finality };
+        bundle.inclusion = prove_inclusion(self.view, index, bundle.get_checkpoint().size)?;
+        Ok(bundle)
+    }
+}

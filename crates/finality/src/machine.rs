@@ -1,0 +1,560 @@
+//! The state machine that joins anchoring, root heads, fork detection and command release.
+
+use crate::{
+    CommandHistory, Prover, RootKnowledge,
+    anchor_pool::AnchorPool,
+    commands::{BundleSource, CommandTracker},
+    fork_detector::{Comparison, ForkDetector},
+    schedule,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_merkle::MerkleError;
+use orbital_protocol::*;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Operations signed ahead of their turn.
+const MAX_PENDING_GOVERNANCE_COUNT: usize = 16;
+
+/// Between the validators of one log, over an authenticated channel.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    Share { statement: AnchorStatement, signature: BlsSignature },
+    Certificate(CheckpointCertificate),
+    Evidence(Box<ForkEvidence>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Effect {
+    /// To every other validator of the log.
+    Broadcast(PeerMessage),
+    Send(ValidatorId, PeerMessage),
+    /// To every reachable gateway.
+    SendToGateways(ToGateway),
+    /// [`Finality::get_prover`] has a new value. Store its [`RootKnowledge`]; nothing has to wait for that.
+    ProverChanged,
+}
+
+/// How the local log relates to the root's newest anchor.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BranchStatus {
+    Matching,
+    /// The anchor is larger than the local log. Fetching the rest shows whether they agree.
+    Behind,
+    /// The local branch has lost: set it aside and fetch the anchored one.
+    Diverged,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FinalityError {
+    #[error("{0} is unknown, or is not the log of this validator")]
+    UnknownLog(LogId),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Evidence(#[from] EvidenceError),
+    /// The input is recorded, and the step that failed is retried with later inputs.
+    #[error("cannot read the log: {0}")]
+    Storage(#[from] MerkleError),
+}
+
+/// The anchor that this validator works on.
+struct Round {
+    cut: MissionTime,
+    /// `None` before the first share.
+    retry_time: Option<MissionTime>,
+    retry_delay_ms: u64,
+}
+
+pub struct Finality {
+    log: LogId,
+    verifier: RootVerifier,
+    signer: Arc<dyn Signer>,
+    /// `None` if the key is not in the log's validator set; then it signs nothing.
+    validator: Option<ValidatorId>,
+    prover: Arc<Prover>,
+    branch_status: BranchStatus,
+    size: u64,
+    last_entry_time: MissionTime,
+    last_commit_time: MissionTime,
+    closing_size: Option<u64>,
+    receipt: Option<Receipt>,
+    anchors: AnchorPool,
+    round: Option<Round>,
+    detector: ForkDetector,
+    commands: CommandTracker,
+    governance: BTreeMap<(u64, Hash), SignedGovernance>,
+    effects: Vec<Effect>,
+}
+
+impl Finality {
+    /// Starts with an empty log. `knowledge` is stored or verified state; `verifier` has verified its handovers.
+    pub fn new(
+        verifier: RootVerifier,
+        signer: Arc<dyn Signer>,
+        log: LogId,
+        knowledge: RootKnowledge,
+    ) -> Result<Self, FinalityError> {
+        let prover =
+            Prover::new(verifier.get_context().genesis_hash, log, knowledge).ok_or(FinalityError::UnknownLog(log))?;
+        let mut anchors = AnchorPool::default();
+        anchors.set_final_size(prover.log_state.get_size());
+        Ok(Self {
+            log,
+            verifier,
+            validator: prover.validators.find_validator(&signer.get_ed25519_key()),
+            signer,
+            branch_status: BranchStatus::Behind,
+            prover: Arc::new(prover),
+            size: 0,
+            last_entry_time: MissionTime::ZERO,
+            last_commit_time: MissionTime::ZERO,
+            closing_size: None,
+            receipt: None,
+            anchors,
+            round: None,
+            detector: ForkDetector::default(),
+            commands: CommandTracker::default(),
+            governance: BTreeMap::new(),
+            effects: Vec::new(),
+        })
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.effects)
+    }
+
+    /// Returns when to call [`Self::handle_timeout`]. An idle, fully anchored log has no deadline.
+    pub fn get_deadline(&self) -> Option<MissionTime> {
+        let round = self.round.as_ref()?;
+        Some(round.retry_time.unwrap_or(round.cut.max(self.get_idle_time())))
+    }
+
+    pub fn get_prover(&self) -> &Arc<Prover> {
+        &self.prover
+    }
+
+    pub fn get_snapshot(&self) -> &Arc<RootSnapshot> {
+        &self.prover.knowledge.snapshot
+    }
+
+    pub fn get_branch_status(&self) -> BranchStatus {
+        if self.prover.log_state.get_size() == 0 { BranchStatus::Matching } else { self.branch_status }
+    }
+
+    /// Returns the size of the newest certified anchor, final or not.
+    pub fn get_anchored_size(&self) -> u64 {
+        self.anchors.get_anchored_size()
+    }
+
+    pub fn get_command_history(&self, command: &CommandId) -> Option<&CommandHistory> {
+        self.commands.get_history(command)
+    }
+
+    /// Reports that the log now has `size` entries, the last ordered at `last_entry_time`.
+    /// `control_leaves` are the new leaves for which [`Entry::is_control`] holds, with their indexes.
+    pub fn handle_commit(
+        &mut self,
+        view: &dyn LogView,
+        now: MissionTime,
+        size: u64,
+        last_entry_time: MissionTime,
+        control_leaves: &[(u64, Leaf)],
+    ) -> Result<(), FinalityError> {
+        (self.size, self.last_entry_time, self.last_commit_time) = (size, last_entry_time, now);
+        let prover = Arc::clone(&self.prover);
+        for (index, leaf) in control_leaves {
+            match &leaf.entry {
+                Entry::Closing => (self.closing_size, self.round) = (Some(index + 1), None),
+                Entry::Governance(governance) => self.add_governance(governance),
+                entry => {
+                    let registry = &prover.knowledge.snapshot.state.registry;
+                    self.commands.add_entry(self.verifier.get_context(), registry, now, *index, entry);
+                }
+            }
+        }
+        if self.branch_status == BranchStatus::Behind {
+            self.compare_with_root(view, now)?;
+        } else if control_leaves.first().is_some_and(|(index, _)| *index < prover.log_state.get_size()) {
+            self.release_commands(view, now)?;
+        }
+        if control_leaves.iter().any(|(_, leaf)| matches!(leaf.entry, Entry::Command(_))) {
+            self.plan_round(view)?;
+        }
+        self.handle_timeout(view, now)
+    }
+
+    /// Reports a verified receipt for the local log, within the reported size.
+    pub fn handle_receipt(
+        &mut self,
+        view: &dyn LogView,
+        now: MissionTime,
+        receipt: Receipt,
+    ) -> Result<(), FinalityError> {
+        if self.receipt.as_ref().is_some_and(|known| known.checkpoint.size >= receipt.checkpoint.size) {
+            return Ok(());
+        }
+        self.receipt = Some(receipt);
+        self.compare_held_certificates(view)?;
+        if self.commands.is_awaiting_receipt() {
+            self.release_commands(view, now)?;
+        }
+        Ok(())
+    }
+
+    pub fn handle_peer_message(
+        &mut self,
+        view: &dyn LogView,
+        now: MissionTime,
+        sender: ValidatorId,
+        message: PeerMessage,
+    ) -> Result<(), FinalityError> {
+        match message {
+            PeerMessage::Share { statement, signature } => self.add_peer_share(view, sender, statement, signature)?,
+            PeerMessage::Certificate(certificate) => {
+                // Only the side with the longer branch can build evidence, so let the sender compare too.
+                if matches!(certificate, CheckpointCertificate::Anchor(_))
+                    && certificate.get_checkpoint().size > self.size
+                {
+                    self.send_receipt(sender);
+                }
+                self.handle_certificate(view, certificate)?;
+            }
+            PeerMessage::Evidence(evidence) => self.handle_evidence(*evidence)?,
+        }
+        self.handle_timeout(view, now)
+    }
+
+    /// Takes a certificate from any source, and compares it with the local log as soon as that is long enough.
+    pub fn handle_certificate(
+        &mut self,
+        view: &dyn LogView,
+        certificate: CheckpointCertificate,
+    ) -> Result<(), FinalityError> {
+        let checkpoint = *certificate.get_checkpoint();
+        self.check_log(checkpoint.log)?;
+        let is_matching = self.is_local_checkpoint(view, &checkpoint)?;
+        let is_missing_anchor =
+            matches!(certificate, CheckpointCertificate::Anchor(_)) && self.anchors.is_missing(checkpoint.size);
+        if is_matching && !is_missing_anchor || !is_matching && self.detector.is_held(&checkpoint) {
+            return Ok(());
+        }
+        certificate.verify(self.verifier.get_context(), &self.prover.validators)?;
+        if is_matching {
+            return self.add_matching_certificate(view, certificate);
+        }
+        self.detector.hold_certificate(certificate);
+        self.compare_held_certificates(view)
+    }
+
+    /// Takes evidence from any source.
+    pub fn handle_evidence(&mut self, evidence: ForkEvidence) -> Result<(), FinalityError> {
+        self.check_log(evidence.get_log())?;
+        if self.prover.knowledge.evidence.is_some() {
+            return Ok(());
+        }
+        let culprits = evidence.verify(self.verifier.get_context(), &self.prover.validators)?;
+        tracing::error!(log = %self.log, ?culprits, "validators certified two branches");
+        self.effects.push(Effect::Broadcast(PeerMessage::Evidence(Box::new(evidence.clone()))));
+        self.effects.push(Effect::SendToGateways(ToGateway::Evidence(Box::new(evidence.clone()))));
+        self.round = None;
+        self.set_knowledge(RootKnowledge { evidence: Some(Arc::new(evidence)), ..self.prover.knowledge.clone() })
+    }
+
+    /// Takes a root head from any source. One that is not newer is ignored.
+    pub fn handle_snapshot(
+        &mut self,
+        view: &dyn LogView,
+        now: MissionTime,
+        snapshot: Arc<RootSnapshot>,
+    ) -> Result<(), FinalityError> {
+        if !snapshot.is_newer_than(self.get_snapshot()) {
+            return Ok(());
+        }
+        self.verifier.verify_snapshot(&snapshot)?;
+        let registry = snapshot.state.registry.clone();
+        let has_new_registry = registry != self.get_snapshot().state.registry;
+        self.set_knowledge(RootKnowledge { snapshot, ..self.prover.knowledge.clone() })?;
+        self.branch_status = BranchStatus::Behind;
+        let is_new_boundary = self.anchors.set_final_size(self.prover.log_state.get_size());
+        if has_new_registry {
+            self.governance.retain(|(sequence, _), _| *sequence >= registry.governance_sequence);
+            let pending = self.governance.values().cloned().map(ToGateway::Governance);
+            self.effects.extend(pending.map(Effect::SendToGateways));
+            self.commands.reauthorize_commands(view, self.verifier.get_context(), &registry)?;
+        }
+        self.compare_with_root(view, now)?;
+        if is_new_boundary {
+            self.send_anchors(view, 0, 1)?;
+        }
+        if is_new_boundary || has_new_registry || !self.is_anchoring() {
+            self.round = None;
+        }
+        self.handle_timeout(view, now)
+    }
+
+    pub fn handle_gateway_message(
+        &mut self,
+        view: &dyn LogView,
+        now: MissionTime,
+        message: FromGateway,
+    ) -> Result<(), FinalityError> {
+        match message {
+            FromGateway::Head(update) => {
+                self.handle_snapshot(view, now, Arc::new(update.into_snapshot(self.get_snapshot())))
+            }
+            FromGateway::Evidence(evidence) => self.handle_evidence(*evidence),
+            FromGateway::Certificate(certificate) => self.handle_certificate(view, certificate),
+        }
+    }
+
+    /// Signs the next anchor if it is due, or signs again if no quorum has formed.
+    pub fn handle_timeout(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
+        if self.round.is_none() {
+            self.plan_round(view)?;
+        }
+        // A busy log is complete up to its last entry's time. An idle one is taken to be complete up to now.
+        let horizon = if now >= self.get_idle_time() { now.max(self.last_entry_time) } else { self.last_entry_time };
+        let prover = Arc::clone(&self.prover);
+        let parameters = &prover.knowledge.snapshot.state.registry.parameters;
+        let (Some(round), Some(validator)) = (&mut self.round, self.validator) else { return Ok(()) };
+        if round.retry_time.map_or(horizon < round.cut, |retry_time| now < retry_time) {
+            return Ok(());
+        }
+        round.retry_time = Some(now.add_ms(round.retry_delay_ms));
+        round.retry_delay_ms = round.retry_delay_ms.saturating_mul(2).min(parameters.anchor_interval_ms);
+        // Skipping to the latest periodic cut brings validators with different histories to the same size.
+        let cut = round.cut.max(schedule::round_down(horizon, parameters.anchor_interval_ms));
+        let size = match self.closing_size {
+            Some(size) => size,
+            None => schedule::select_size(view, self.anchors.get_anchored_size()..self.size, cut, parameters)
+                .map_err(MerkleError::from)?,
+        };
+        let checkpoint = Checkpoint::read(view, self.log, size)?;
+        let statement = AnchorStatement { checkpoint, is_closing: self.closing_size.is_some() };
+        let signature = self.verifier.get_context().sign_bls(&*self.signer, &statement);
+        self.effects.push(Effect::Broadcast(PeerMessage::Share { statement, signature }));
+        self.add_share(view, validator, statement, signature)
+    }
+
+    /// Lists what a validator that has just connected may have missed.
+    pub fn list_peer_messages(&self) -> Vec<PeerMessage> {
+        let anchors = self.anchors.list_certificates().cloned().map(CheckpointCertificate::Anchor);
+        let certificates = anchors.chain(self.receipt.clone().map(CheckpointCertificate::Receipt));
+        self.get_pending_evidence()
+            .map(PeerMessage::Evidence)
+            .into_iter()
+            .chain(certificates.map(PeerMessage::Certificate))
+            .collect()
+    }
+
+    /// Lists what a gateway that has just connected may have missed.
+    pub fn list_gateway_messages(&self, view: &dyn LogView) -> Result<Vec<ToGateway>, FinalityError> {
+        let mut messages: Vec<_> = self.get_pending_evidence().map(ToGateway::Evidence).into_iter().collect();
+        messages.extend(self.governance.values().cloned().map(ToGateway::Governance));
+        if self.is_anchoring() {
+            for anchor in self.anchors.read_anchors(view, 0) {
+                messages.push(ToGateway::Anchor(anchor?));
+            }
+        }
+        let source = BundleSource { view, prover: &self.prover, receipt: self.get_usable_receipt() };
+        messages.extend(
+            self.commands.list_bundles(&source)?.into_iter().map(|bundle| ToGateway::Command(Box::new(bundle))),
+        );
+        Ok(messages)
+    }
+
+    fn get_parameters(&self) -> &Parameters {
+        &self.get_snapshot().state.registry.parameters
+    }
+
+    fn get_idle_time(&self) -> MissionTime {
+        self.last_commit_time.add_ms(self.get_parameters().anchor_delay_ms)
+    }
+
+    fn get_pending_evidence(&self) -> Option<Box<ForkEvidence>> {
+        let is_final = matches!(self.prover.log_state.status, EpochStatus::Forked { .. });
+        self.prover.knowledge.evidence.as_deref().filter(|_| !is_final).cloned().map(Box::new)
+    }
+
+    fn get_usable_receipt(&self) -> Option<&Receipt> {
+        self.receipt.as_ref().filter(|_| self.get_branch_status() == BranchStatus::Matching)
+    }
+
+    fn is_anchoring(&self) -> bool {
+        self.prover.is_acknowledging() && self.branch_status != BranchStatus::Diverged
+    }
+
+    fn check_log(&self, log: LogId) -> Result<(), FinalityError> {
+        if log == self.log { Ok(()) } else { Err(FinalityError::UnknownLog(log)) }
+    }
+
+    fn is_local_checkpoint(&self, view: &dyn LogView, checkpoint: &Checkpoint) -> Result<bool, MerkleError> {
+        Ok(checkpoint.size <= self.size && Checkpoint::read(view, self.log, checkpoint.size)? == *checkpoint)
+    }
+
+    fn set_knowledge(&mut self, knowledge: RootKnowledge) -> Result<(), FinalityError> {
+        let prover = Prover::new(self.verifier.get_context().genesis_hash, self.log, knowledge);
+        self.prover = Arc::new(prover.ok_or(FinalityError::UnknownLog(self.log))?);
+        if !self.effects.contains(&Effect::ProverChanged) {
+            self.effects.push(Effect::ProverChanged);
+        }
+        Ok(())
+    }
+
+    /// Sets the cut of the next anchor: the earlier of the periodic one and that of a hazardous command.
+    fn plan_round(&mut self, view: &dyn LogView) -> Result<(), MerkleError> {
+        let first_index = self.anchors.get_anchored_size();
+        if first_index >= self.size || !self.is_anchoring() || self.validator.is_none() {
+            return Ok(());
+        }
+        let parameters = self.get_parameters();
+        let mut cut = schedule::compute_cut(view.read_time(first_index)?, parameters.anchor_interval_ms, parameters);
+        if let Some(index) = self.commands.find_hazardous_index(first_index) {
+            cut = cut.min(schedule::compute_cut(view.read_time(index)?, parameters.anchor_delay_ms, parameters));
+        }
+        if self.closing_size.is_some() {
+            cut = MissionTime::ZERO;
+        }
+        if self.round.as_ref().is_none_or(|round| cut < round.cut) {
+            self.round = Some(Round { cut, retry_time: None, retry_delay_ms: parameters.anchor_delay_ms });
+        }
+        Ok(())
+    }
+
+    fn add_peer_share(
+        &mut self,
+        view: &dyn LogView,
+        sender: ValidatorId,
+        statement: AnchorStatement,
+        signature: BlsSignature,
+    ) -> Result<(), FinalityError> {
+        self.check_log(statement.checkpoint.log)?;
+        self.prover.validators.get_keys(sender).ok_or(CertificateError::InvalidSigner)?;
+        if !self.is_local_checkpoint(view, &statement.checkpoint)? {
+            // The sender is ahead or on another branch. With a receipt it can tell which.
+            self.send_receipt(sender);
+        } else if statement.checkpoint.size <= self.anchors.get_anchored_size() {
+            let newest = self.anchors.list_certificates().next_back().cloned().map(CheckpointCertificate::Anchor);
+            self.effects.extend(newest.map(|certificate| Effect::Send(sender, PeerMessage::Certificate(certificate))));
+            return Ok(());
+        }
+        self.add_share(view, sender, statement, signature)
+    }
+
+    fn add_share(
+        &mut self,
+        view: &dyn LogView,
+        validator: ValidatorId,
+        statement: AnchorStatement,
+        signature: BlsSignature,
+    ) -> Result<(), FinalityError> {
+        self.anchors.add_share(validator, statement, signature);
+        if !self.anchors.is_missing(statement.checkpoint.size)
+            || !self.is_local_checkpoint(view, &statement.checkpoint)?
+        {
+            return Ok(());
+        }
+        let Some(certificate) =
+            self.anchors.aggregate_shares(self.verifier.get_context(), &self.prover.validators, statement)
+        else {
+            return Ok(());
+        };
+        let certificate = CheckpointCertificate::Anchor(certificate);
+        self.effects.push(Effect::Broadcast(PeerMessage::Certificate(certificate.clone())));
+        self.add_matching_certificate(view, certificate)?;
+        self.compare_held_certificates(view)
+    }
+
+    fn add_matching_certificate(
+        &mut self,
+        view: &dyn LogView,
+        certificate: CheckpointCertificate,
+    ) -> Result<(), FinalityError> {
+        let size = certificate.get_checkpoint().size;
+        let CheckpointCertificate::Anchor(certificate) = certificate else { return Ok(()) };
+        if !self.anchors.is_missing(size) {
+            return Ok(());
+        }
+        if size > self.anchors.get_anchored_size() {
+            self.round = None;
+        }
+        self.anchors.add_certificate(certificate);
+        self.plan_round(view)?;
+        // A certificate between two known ones also changes the range of its successor.
+        self.send_anchors(view, size, 2)
+    }
+
+    fn send_anchors(&mut self, view: &dyn LogView, first_size: u64, count: usize) -> Result<(), FinalityError> {
+        if self.is_anchoring() {
+            for anchor in self.anchors.read_anchors(view, first_size).take(count) {
+                self.effects.push(Effect::SendToGateways(ToGateway::Anchor(anchor?)));
+            }
+        }
+        Ok(())
+    }
+
+    fn send_receipt(&mut self, recipient: ValidatorId) {
+        let receipt = self.receipt.clone().map(CheckpointCertificate::Receipt);
+        self.effects.extend(receipt.map(|receipt| Effect::Send(recipient, PeerMessage::Certificate(receipt))));
+    }
+
+    fn compare_held_certificates(&mut self, view: &dyn LogView) -> Result<(), FinalityError> {
+        if self.detector.is_empty() {
+            return Ok(());
+        }
+        let anchor = self.anchors.list_certificates().next_back().cloned().map(CheckpointCertificate::Anchor);
+        let certificates = anchor.into_iter().chain(self.receipt.clone().map(CheckpointCertificate::Receipt));
+        let Some(local) = certificates.max_by_key(|certificate| certificate.get_checkpoint().size) else {
+            return Ok(());
+        };
+        while let Some(comparison) = self.detector.compare_next(view, &local)? {
+            match comparison {
+                Comparison::Match(certificate) => self.add_matching_certificate(view, certificate)?,
+                Comparison::Fork(evidence) => self.handle_evidence(*evidence)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Decides the branch status once the local log is as long as the root's anchor.
+    fn compare_with_root(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
+        let record = Arc::clone(&self.prover.record);
+        if record.record.checkpoint.size > self.size {
+            return Ok(());
+        }
+        if self.is_local_checkpoint(view, &record.record.checkpoint)? {
+            self.branch_status = BranchStatus::Matching;
+            self.set_knowledge(RootKnowledge { matching_record: Some(record), ..self.prover.knowledge.clone() })?;
+            return self.release_commands(view, now);
+        }
+        (self.branch_status, self.round) = (BranchStatus::Diverged, None);
+        if let Some(certificate) = self.prover.log_state.certificate.clone() {
+            self.detector.hold_certificate(CheckpointCertificate::Anchor(certificate));
+        }
+        self.compare_held_certificates(view)
+    }
+
+    fn release_commands(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
+        let receipt = self.get_usable_receipt().cloned();
+        let source = BundleSource { view, prover: &self.prover, receipt: receipt.as_ref() };
+        let bundles = self.commands.release_bundles(&source, now)?;
+        self.effects
+            .extend(bundles.into_iter().map(|bundle| Effect::SendToGateways(ToGateway::Command(Box::new(bundle)))));
+        Ok(())
+    }
+
+    fn add_governance(&mut self, governance: &SignedGovernance) {
+        let registry = &self.get_snapshot().state.registry;
+        let sequence = governance.operation.sequence;
+        if sequence < registry.governance_sequence
+            || governance.verify(self.verifier.get_context(), &registry.governance_keys).is_err()
+        {
+            return;
+        }
+        self.governance.insert((sequence, codec::Statement::compute_hash(&governance.operation)), governance.clone());
+        if self.governance.len() > MAX_PENDING_GOVERNANCE_COUNT {
+            self.governance.pop_last();
+        }
+        self.effects.push(Effect::SendToGateways(ToGateway::Governance(governance.clone())));
+    }
+}

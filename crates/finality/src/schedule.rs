@@ -1,0 +1,62 @@
+//! Which sizes to anchor, and when.
+//!
+//! The choice is a function of the committed log, so validators sign the same sizes without a leader. Every anchor has
+//! a *cut*, a mission time on a grid. It covers all entries older than `cut - anchor_delay_ms` and none from `cut` on.
+//! Between those bounds it takes the size with the most trailing zero bits, which needs the fewest proof hashes.
+
+use orbital_merkle::SourceError;
+use orbital_protocol::{LogView, MissionTime, Parameters};
+use std::ops::Range;
+
+/// Returns the first cut on a grid of `period_ms` that covers an entry ordered at `time`.
+pub(crate) fn compute_cut(time: MissionTime, period_ms: u64, parameters: &Parameters) -> MissionTime {
+    round_down(time.add_ms(parameters.anchor_delay_ms), period_ms).add_ms(period_ms)
+}
+
+pub(crate) fn round_down(time: MissionTime, period_ms: u64) -> MissionTime {
+    MissionTime(time.0 - time.0 % period_ms)
+}
+
+/// Returns the size to anchor for `cut`, given the indexes of the entries that have no anchor yet.
+pub(crate) fn select_size(
+    view: &dyn LogView,
+    unanchored: Range<u64>,
+    cut: MissionTime,
+    parameters: &Parameters,
+) -> Result<u64, SourceError> {
+    let delay_start = MissionTime(cut.0.saturating_sub(parameters.anchor_delay_ms));
+    let minimum = find_first_index_at(view, unanchored.clone(), delay_start)?;
+    Ok(select_aligned_size(minimum, find_first_index_at(view, minimum..unanchored.end, cut)?))
+}
+
+fn find_first_index_at(view: &dyn LogView, mut indexes: Range<u64>, time: MissionTime) -> Result<u64, SourceError> {
+    while !indexes.is_empty() {
+        let middle = indexes.start.midpoint(indexes.end);
+        if view.read_time(middle)? < time {
+            indexes.start = middle + 1;
+        } else {
+            indexes.end = middle;
+        }
+    }
+    Ok(indexes.start)
+}
+
+/// Returns the number in `minimum..=maximum` with the most trailing zero bits.
+fn select_aligned_size(minimum: u64, maximum: u64) -> u64 {
+    let Some(below_minimum) = minimum.checked_sub(1) else { return 0 };
+    let shift = (below_minimum ^ maximum).ilog2();
+    maximum >> shift << shift
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn select_size_with_most_trailing_zeros() {
+        for minimum in 0..130u64 {
+            for maximum in minimum..130 {
+                let expected = (minimum..=maximum).max_by_key(|size| size.trailing_zeros()).unwrap();
+                assert_eq!(super::select_aligned_size(minimum, maximum), expected, "{minimum}..={maximum}");
+            }
+        }
+    }
+}
