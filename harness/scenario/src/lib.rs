@@ -1,1 +1,21 @@
-//! Scenario files, reports and invariant checks.
+//! Scenario files, the report of a run, and the checks of the promises.
+//!
+//! The simulator and the testbed both read a [`Scenario`], apply its [`Conditions`], submit its
+//! [`Scenario::list_submissions`], and tell an [`Observer`] what they see. The observer writes the [`Report`].
+
+mod commands;
+mod conditions;
+mod fault;
+pub mod generator;
+mod observer;
+mod report;
+mod scenario;
+mod submissions;
+
+pub use commands::{CommandKind, ScenarioCommand, format_commands, parse_commands};
+pub use conditions::Conditions;
+pub use fault::{Fault, FaultKind};
+pub use observer::{EntryKey, Observer};
+pub use report::{CommandReport, CommandStatus, Distribution, ForkReport, Promise, Report, Violation};
+pub use scenario::{FleetSize, GroundNetwork, Scenario, VALIDATOR_COUNT};
+pub use submissions::{ScheduledSubmission, Subject};

@@ -1,0 +1,138 @@
+//! `commands.csv`: the hazardous commands that the harness submits.
+
+use crate::FleetSize;
+use crate::scenario::validate_seconds;
+use orbital_protocol::{MissionTime, NodeId};
+use std::fmt;
+
+const COLUMNS: [&str; 4] = ["submit_s", "center", "satellite", "kind"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommandKind {
+    Burn,
+    KeyRotation,
+    SoftwareLoad,
+}
+
+impl CommandKind {
+    pub const ALL: [Self; 3] = [Self::Burn, Self::KeyRotation, Self::SoftwareLoad];
+}
+
+impl fmt::Display for CommandKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Burn => "burn",
+            Self::KeyRotation => "key-rotation",
+            Self::SoftwareLoad => "software-load",
+        })
+    }
+}
+
+/// One row. Its index in [`crate::Scenario::commands`] is its number in the report; rows need not be in time order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScenarioCommand {
+    pub submit_time: MissionTime,
+    pub center: NodeId,
+    pub satellite: NodeId,
+    pub kind: CommandKind,
+}
+
+/// Parses the rows of `commands.csv`. Columns are found by name in any order and case, other columns and empty rows
+/// are ignored, and the delimiter is a comma, a semicolon or a tab, as spreadsheets save it.
+pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioCommand>, String> {
+    let header_line = text.lines().find(|line| line.to_lowercase().contains(COLUMNS[0])).unwrap_or_default();
+    let delimiter =
+        *[b';', b'\t', b','].iter().max_by_key(|&&byte| header_line.matches(byte as char).count()).unwrap_or(&b',');
+    let mut builder = csv::ReaderBuilder::new();
+    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
+    let records: Vec<csv::StringRecord> =
+        builder.from_reader(text.as_bytes()).records().collect::<Result<_, _>>().map_err(|error| error.to_string())?;
+    // Excel writes `sep=;` above the header to name the delimiter.
+    let mut records = records.iter().filter(|record| record.iter().any(|field| !field.is_empty() && field != "sep="));
+
+    let expected_header = COLUMNS.join(",");
+    let header = records.next().ok_or_else(|| format!("the file is empty; expected the header {expected_header}"))?;
+    let mut indexes = [0; COLUMNS.len()];
+    for (index, column) in indexes.iter_mut().zip(COLUMNS) {
+        *index = (header.iter().position(|name| name.eq_ignore_ascii_case(column)))
+            .ok_or_else(|| format!("the header has no column {column}; expected {expected_header}"))?;
+    }
+    let parse_record = |record: &csv::StringRecord| {
+        let fields = indexes.map(|index| record.get(index).unwrap_or_default());
+        parse_command(fields, delimiter != b',', fleet).map_err(|reason| {
+            // A record's position precedes the blank lines that the reader skipped.
+            let offset = record.position().map_or(0, |position| position.byte() as usize);
+            let start = text.len() - text[offset..].trim_start_matches(['\r', '\n']).len();
+            format!("line {}: {reason}", text[..start].matches('\n').count() + 1)
+        })
+    };
+    records.map(parse_record).collect()
+}
+
+fn parse_command(fields: [&str; 4], has_decimal_comma: bool, fleet: FleetSize) -> Result<ScenarioCommand, String> {
+    let [submit_s, center, satellite, kind] = fields;
+    let digits = if has_decimal_comma { submit_s.replace(',', ".") } else { submit_s.to_owned() };
+    let submit_s = digits.parse().map_err(|_| format!("submit_s `{submit_s}` is not a number of seconds"))?;
+    validate_seconds("submit_s", submit_s)?;
+    let parse_node = |column: &str, field: &str| {
+        field.parse().map(NodeId).map_err(|_| format!("{column} `{field}` is not a node number"))
+    };
+    let (center, satellite) = (parse_node("center", center)?, parse_node("satellite", satellite)?);
+    fleet.check_center(center)?;
+    fleet.check_satellite(satellite)?;
+    let kind = (CommandKind::ALL.into_iter().find(|candidate| candidate.to_string().eq_ignore_ascii_case(kind)))
+        .ok_or_else(|| format!("kind `{kind}` is not burn, key-rotation or software-load"))?;
+    Ok(ScenarioCommand { submit_time: MissionTime::from_fractional_seconds(submit_s), center, satellite, kind })
+}
+
+/// Formats commands as text that [`parse_commands`] reads back.
+pub fn format_commands(commands: &[ScenarioCommand]) -> String {
+    let rows = commands.iter().map(|command| {
+        let ScenarioCommand { submit_time, center, satellite, kind } = command;
+        format!("{},{},{},{kind}\n", submit_time.to_fractional_seconds(), center.0, satellite.0)
+    });
+    format!("{}\n{}", COLUMNS.join(","), rows.collect::<String>())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FLEET: FleetSize = FleetSize { satellite_count: 31, center_count: 6 };
+
+    #[test]
+    fn parse_files_as_spreadsheets_save_them() {
+        let expected = vec![ScenarioCommand {
+            submit_time: MissionTime(60_500),
+            center: NodeId(1002),
+            satellite: NodeId(7),
+            kind: CommandKind::KeyRotation,
+        }];
+        for text in [
+            &format_commands(&expected),
+            "\n\"submit_s\",\"center\",\"satellite\",\"kind\"\r\n\"60.5\", 1002 ,7,\"key-rotation\"\r\n,,,\r\n\r\n",
+            "sep=;\nsubmit_s;center;satellite;kind\n60,5;1002;7;key-rotation\n;;;\n",
+            "Kind\tSubmit_s\tCenter\tSatellite\tnote\t\nKey-Rotation\t6.05E+01\t1002\t7\ta, b\t",
+        ] {
+            assert_eq!(parse_commands(text, FLEET).as_ref(), Ok(&expected), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn name_line_and_cause_of_invalid_row() {
+        for (row, expected) in [
+            ("soon,1001,1,burn", "line 3: submit_s `soon`"),
+            ("-1,1001,1,burn", "line 3: submit_s is -1"),
+            ("NaN,1001,1,burn", "line 3: submit_s is NaN"),
+            ("1,1007,1,burn", "line 3: center 1007 is outside"),
+            ("1,1001,32,burn", "line 3: satellite 32 is outside"),
+            ("1,1001,1,dock", "line 3: kind `dock`"),
+            ("1,1001", "line 3: satellite ``"),
+        ] {
+            let message = parse_commands(&format!("submit_s,center,satellite,kind\n\n{row}\n"), FLEET).unwrap_err();
+            assert!(message.starts_with(expected), "{message}");
+        }
+        assert!(parse_commands("1,1001,1,burn", FLEET).unwrap_err().contains("no column submit_s"));
+        assert!(parse_commands("", FLEET).unwrap_err().contains("empty"));
+    }
+}

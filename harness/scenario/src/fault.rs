@@ -1,0 +1,156 @@
+//! The `[[fault]]` tables of a scenario.
+
+use crate::scenario::validate_seconds;
+use crate::{FleetSize, VALIDATOR_COUNT};
+use orbital_protocol::{MissionTime, NodeId, ValidatorId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The most bits that one fault flips per satellite.
+const MAX_FLIP_COUNT: u32 = 1_000_000;
+
+/// A fault that is active from `start_s` until just before `end_s`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    #[serde(flatten)]
+    pub kind: FaultKind,
+    pub start_s: f64,
+    /// `None`: until the end of the run.
+    pub end_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
+pub enum FaultKind {
+    /// Powered off, disk kept.
+    SatelliteDown {
+        nodes: Vec<NodeId>,
+    },
+    /// Powered off, and restarted with an empty disk.
+    SatelliteWipe {
+        nodes: Vec<NodeId>,
+    },
+    /// Never votes or relays helpfully, always complains, and equivocates, replays and floods with its real key.
+    SatelliteByzantine {
+        nodes: Vec<NodeId>,
+    },
+    /// `count` random stored bits flip on each satellite while the fault is active.
+    SatelliteBitFlip {
+        nodes: Vec<NodeId>,
+        count: u32,
+    },
+    /// The clocks of these satellites or centers are ahead by `offset_s`.
+    ClockSkew {
+        nodes: Vec<NodeId>,
+        offset_s: f64,
+    },
+    /// All validators and the gateway are off.
+    CenterDown {
+        nodes: Vec<NodeId>,
+    },
+    ValidatorDown {
+        nodes: Vec<NodeId>,
+        validators: Vec<ValidatorId>,
+    },
+    /// These validators certify two branches. At `end_s` a governance operation replaces them.
+    CenterFork {
+        nodes: Vec<NodeId>,
+        validators: Vec<ValidatorId>,
+    },
+    /// The gateway drops, replays and forges traffic, and uplinks commands that are not final.
+    StationByzantine {
+        nodes: Vec<NodeId>,
+    },
+    /// Centers on different sides cannot reach each other. A center on no side reaches all.
+    WanPartition {
+        sides: Vec<Vec<NodeId>>,
+    },
+}
+
+impl FaultKind {
+    /// Returns the satellites or centers of the `nodes` key.
+    pub fn get_nodes(&self) -> &[NodeId] {
+        match self {
+            Self::SatelliteDown { nodes }
+            | Self::SatelliteWipe { nodes }
+            | Self::SatelliteByzantine { nodes }
+            | Self::SatelliteBitFlip { nodes, .. }
+            | Self::ClockSkew { nodes, .. }
+            | Self::CenterDown { nodes }
+            | Self::ValidatorDown { nodes, .. }
+            | Self::CenterFork { nodes, .. }
+            | Self::StationByzantine { nodes } => nodes,
+            Self::WanPartition { .. } => &[],
+        }
+    }
+
+    fn validate_fields(&self, fleet: FleetSize) -> Result<(), String> {
+        let nodes = self.get_nodes();
+        match self {
+            Self::WanPartition { sides } => return validate_sides(sides, fleet),
+            _ if nodes.is_empty() => return Err("nodes is empty".to_owned()),
+            Self::SatelliteDown { .. }
+            | Self::SatelliteWipe { .. }
+            | Self::SatelliteByzantine { .. }
+            | Self::SatelliteBitFlip { .. } => nodes.iter().try_for_each(|&node| fleet.check_satellite(node))?,
+            Self::ClockSkew { .. } => nodes.iter().try_for_each(|&node| fleet.check_node(node))?,
+            Self::CenterDown { .. }
+            | Self::ValidatorDown { .. }
+            | Self::CenterFork { .. }
+            | Self::StationByzantine { .. } => nodes.iter().try_for_each(|&node| fleet.check_center(node))?,
+        }
+        match self {
+            Self::ValidatorDown { validators, .. } => validate_validators(validators, 1),
+            Self::CenterFork { validators, .. } => validate_validators(validators, 3),
+            Self::ClockSkew { offset_s, .. } => validate_seconds("the magnitude of offset_s", offset_s.abs()),
+            Self::SatelliteBitFlip { count, .. } if *count > MAX_FLIP_COUNT => {
+                Err(format!("count {count} is greater than the maximum {MAX_FLIP_COUNT}"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn validate_validators(validators: &[ValidatorId], minimum_count: usize) -> Result<(), String> {
+    if let Some(number) = validators.iter().find(|number| !(1..=VALIDATOR_COUNT).contains(&number.0)) {
+        return Err(format!("validator {number} is outside the range 1 to {VALIDATOR_COUNT}"));
+    }
+    match validators.iter().collect::<BTreeSet<_>>().len() {
+        count if count < minimum_count => {
+            Err(format!("validators lists {count} distinct numbers; expected at least {minimum_count}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn validate_sides(sides: &[Vec<NodeId>], fleet: FleetSize) -> Result<(), String> {
+    if sides.len() < 2 {
+        return Err(format!("sides has {} lists of centers; expected at least 2", sides.len()));
+    }
+    sides.iter().flatten().try_for_each(|&center| fleet.check_center(center))
+}
+
+impl Fault {
+    pub fn get_start(&self) -> MissionTime {
+        MissionTime::from_fractional_seconds(self.start_s)
+    }
+
+    pub fn get_end(&self) -> Option<MissionTime> {
+        self.end_s.map(MissionTime::from_fractional_seconds)
+    }
+
+    pub fn is_active(&self, time: MissionTime) -> bool {
+        self.get_start() <= time && self.get_end().is_none_or(|end| time < end)
+    }
+
+    pub(crate) fn validate_fields(&self, fleet: FleetSize) -> Result<(), String> {
+        validate_seconds("start_s", self.start_s)?;
+        if let Some(end_s) = self.end_s {
+            validate_seconds("end_s", end_s)?;
+            if end_s <= self.start_s {
+                return Err(format!("end_s {end_s} is not after start_s {}", self.start_s));
+            }
+        }
+        self.kind.validate_fields(fleet)
+    }
+}

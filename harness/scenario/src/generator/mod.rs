@@ -1,0 +1,116 @@
+//! Seeded generation of scenarios, so that the system is measured on more than one kind of contact plan.
+
+mod orbits;
+mod passes;
+
+use crate::{CommandKind, FleetSize, GroundNetwork, Scenario, ScenarioCommand};
+use orbital_config::LinkConditions;
+use orbital_contact_plan::ContactPlan;
+use orbital_protocol::{MissionTime, NodeId};
+use passes::{HOUR_S, Pass};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// The pattern of a generated plan, and of its deviations in the actual contacts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum PlanShape {
+    /// Each satellite meets a random center, and a random satellite, every 1.5 to 6 hours.
+    Random,
+    /// Circular sun-synchronous orbits at 550 km over real station sites, with crosslinks within 1,000 km.
+    PolarOrbits,
+    /// A Walker constellation at 53 degrees of inclination, which polar stations never see.
+    InclinedOrbits,
+    /// Random ground passes; crosslinks only between fixed ring neighbors.
+    Ring,
+    /// The whole fleet is in contact at once every 1.5 to 6 hours, and never in between.
+    FleetWindows,
+    /// Random, with a third of the passes in one direction only.
+    OneWay,
+    /// Random, with uplinks at an eighth of the rate and downlinks at four times the rate.
+    Asymmetric,
+    /// Random, with passes up to 45 minutes away from the plan.
+    Drift,
+    /// Random, with each antenna unusable for 6 to 24 hours about every three days.
+    Weather,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct GeneratorOptions {
+    pub shape: PlanShape,
+    pub fleet: FleetSize,
+    pub duration_s: f64,
+    pub command_count: usize,
+    pub has_wan: bool,
+    pub seed: u64,
+}
+
+/// The share of planned passes that do not occur, in every shape.
+const MISS_PROBABILITY: f64 = 0.05;
+
+/// Generates a scenario without faults. Commands are submitted from 7% to 60% of the duration, so that the last
+/// ones have time to become final.
+pub fn generate_scenario(options: &GeneratorOptions) -> Scenario {
+    let GeneratorOptions { shape, fleet, duration_s, seed, .. } = *options;
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let planned = generate_passes(shape, fleet, duration_s, &mut random);
+    let mut actual = planned.clone();
+    actual.retain(|_| !random.random_bool(MISS_PROBABILITY));
+    match shape {
+        PlanShape::Drift => passes::add_drift(&mut actual, 0.75 * HOUR_S, &mut random),
+        PlanShape::Weather => passes::remove_weather_outages(&mut actual, fleet, duration_s, &mut random),
+        _ => {}
+    }
+    let mut commands: Vec<_> = (0..options.command_count).map(|_| generate_command(options, &mut random)).collect();
+    commands.sort_by_key(|command| command.submit_time);
+    Scenario {
+        fleet,
+        duration: MissionTime::from_fractional_seconds(duration_s),
+        seed,
+        plan: convert_passes(&planned),
+        actual: convert_passes(&actual),
+        commands,
+        link: LinkConditions { delay_ms: 20, loss: 0.02, bit_error_rate: 1e-6 },
+        ground: GroundNetwork { wan: options.has_wan, wan_delay_ms: 60 },
+        faults: Vec::new(),
+    }
+}
+
+fn generate_passes(shape: PlanShape, fleet: FleetSize, duration_s: f64, random: &mut ChaCha8Rng) -> Vec<Pass> {
+    let mut passes = match shape {
+        PlanShape::PolarOrbits => orbits::compute_passes(fleet, 97.6, duration_s, random),
+        PlanShape::InclinedOrbits => orbits::compute_passes(fleet, 53.0, duration_s, random),
+        PlanShape::Ring => passes::generate_ring_passes(fleet, duration_s, random),
+        PlanShape::FleetWindows => passes::generate_fleet_windows(fleet, duration_s, random),
+        PlanShape::Random | PlanShape::OneWay | PlanShape::Asymmetric | PlanShape::Drift | PlanShape::Weather => {
+            passes::generate_random_passes(fleet, duration_s, random)
+        }
+    };
+    for pass in &mut passes {
+        match shape {
+            PlanShape::OneWay if random.random_ratio(1, 3) => pass.bytes_per_s[random.random_range(0..2)] = 0,
+            PlanShape::Asymmetric if fleet.check_center(pass.nodes[1]).is_ok() => pass.bytes_per_s = [8_000, 250],
+            _ => {}
+        }
+    }
+    passes
+}
+
+fn convert_passes(passes: &[Pass]) -> ContactPlan {
+    ContactPlan::new(passes.iter().flat_map(Pass::get_contacts))
+}
+
+fn generate_command(options: &GeneratorOptions, random: &mut ChaCha8Rng) -> ScenarioCommand {
+    use CommandKind::{Burn, KeyRotation, SoftwareLoad};
+    let weighted_kinds = [(Burn, 8), (KeyRotation, 1), (SoftwareLoad, 1)];
+    ScenarioCommand {
+        submit_time: MissionTime((options.duration_s * random.random_range(0.07..0.6)) as u64 * 1_000),
+        center: choose_node(options.fleet.get_centers(), random),
+        satellite: choose_node(options.fleet.get_satellites(), random),
+        kind: weighted_kinds.choose_weighted(random, |(_, weight)| *weight).expect("the weights are positive").0,
+    }
+}
+
+fn choose_node(nodes: impl Iterator<Item = NodeId>, random: &mut ChaCha8Rng) -> NodeId {
+    nodes.choose(random).expect("a fleet has at least one satellite and one center")
+}

@@ -1,0 +1,110 @@
+//! Checks the promises against what a harness sees from outside the nodes, and assembles the report.
+//!
+//! The observer trusts no node: it verifies every proof and head from genesis. Each `observe_*` method takes the true
+//! mission time, not a node's skewed clock. Report only honest nodes, except where a method filters them itself.
+
+mod commands;
+mod entries;
+mod heads;
+
+use crate::{Promise, Report, Scenario, Violation};
+use commands::CommandRecord;
+pub use entries::EntryKey;
+use entries::TrackedEntry;
+use heads::RootRecords;
+use orbital_protocol::{CommandId, MissionTime, NodeId, RootVerifier};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// One defect usually breaks many checks, so the report lists only the first violations.
+const MAX_VIOLATION_COUNT: usize = 1000;
+
+pub struct Observer {
+    scenario: Scenario,
+    verifier: RootVerifier,
+    entries: BTreeMap<EntryKey, TrackedEntry>,
+    /// The entries that are neither root-final nor orphaned yet.
+    unsettled_entries: BTreeSet<EntryKey>,
+    commands: Vec<CommandRecord>,
+    command_indexes: BTreeMap<CommandId, usize>,
+    root: RootRecords,
+    pass_bytes: Vec<f64>,
+    satellite_storage_max_bytes: Option<u64>,
+    workload: Option<serde_json::Value>,
+    violations: Vec<Violation>,
+}
+
+impl Observer {
+    /// `verifier` must not be shared with a node, whose cache it would then trust.
+    pub fn new(scenario: &Scenario, verifier: RootVerifier) -> Self {
+        Self {
+            scenario: scenario.clone(),
+            verifier,
+            entries: BTreeMap::new(),
+            unsettled_entries: BTreeSet::new(),
+            commands: vec![CommandRecord::default(); scenario.commands.len()],
+            command_indexes: BTreeMap::new(),
+            root: RootRecords::default(),
+            pass_bytes: Vec::new(),
+            satellite_storage_max_bytes: None,
+            workload: None,
+            violations: Vec::new(),
+        }
+    }
+
+    /// Records the bytes of one direction of a pass that started at `start`, unless the sender was off or is ever
+    /// Byzantine.
+    pub fn observe_pass(&mut self, start: MissionTime, sender: NodeId, sent_bytes: u64) {
+        let had_power = sent_bytes > 0 || self.scenario.compute_conditions(start).is_node_online(sender);
+        if had_power && self.scenario.is_node_honest(sender) {
+            self.pass_bytes.push(sent_bytes as f64);
+        }
+    }
+
+    /// Records the size of one satellite's stored state.
+    pub fn observe_storage(&mut self, stored_bytes: u64) {
+        self.satellite_storage_max_bytes = self.satellite_storage_max_bytes.max(Some(stored_bytes));
+    }
+
+    /// Includes a workload report, whose failed checks are violations of the run.
+    pub fn observe_workload(&mut self, now: MissionTime, report: serde_json::Value) {
+        use Promise::{P1, P4};
+        let checks =
+            [(P1, "lost_count"), (P1, "duplicate_count"), (P1, "reordered_count"), (P4, "invalid_proof_count")];
+        for (promise, field) in checks {
+            if report[field] != 0 {
+                self.record_violation(now, promise, format!("the workload reports {field} {}", report[field]));
+            }
+        }
+        self.workload = Some(report);
+    }
+
+    /// Records a violation that the harness found by a check of its own.
+    pub fn record_violation(&mut self, now: MissionTime, promise: Promise, description: String) {
+        let is_repeated = |known: &Violation| known.promise == promise && known.description == description;
+        if self.violations.len() < MAX_VIOLATION_COUNT && !self.violations.iter().any(is_repeated) {
+            self.violations.push(Violation { promise, time_s: now.to_fractional_seconds(), description });
+        }
+    }
+
+    pub fn get_violations(&self) -> &[Violation] {
+        &self.violations
+    }
+
+    /// Runs the checks that need the whole record, and returns the report.
+    pub fn create_report(mut self) -> Report {
+        self.check_commands();
+        let (telemetry_root_wait_s, telemetry_never_final_count) = self.compute_sample_waits();
+        Report {
+            commands: (0..self.commands.len()).map(|index| self.create_command_report(index)).collect(),
+            telemetry_root_wait_s,
+            telemetry_never_final_count,
+            violations: self.violations,
+            view_change_count: self.root.views.len(),
+            pass_bytes: self.pass_bytes.into_iter().collect(),
+            forks: self.root.forks.into_values().collect(),
+            root_height: self.root.height,
+            satellite_storage_max_bytes: self.satellite_storage_max_bytes,
+            workload: self.workload,
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The JSON report of a run. Times are mission seconds from the start of the scenario.
+
+use orbital_config::{ConfigError, write_text};
+use orbital_protocol::{NodeId, ValidatorId};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::path::Path;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub commands: Vec<CommandReport>,
+    /// From submission to root proof, for sampled ordinary entries. An entry that never became root-final counts
+    /// with its wait until the end of the run, and in `telemetry_never_final_count`.
+    pub telemetry_root_wait_s: Distribution,
+    pub telemetry_never_final_count: usize,
+    pub violations: Vec<Violation>,
+    /// The number of root views after the first that an honest node entered.
+    pub view_change_count: usize,
+    /// Bytes that an honest node sent in one direction of one pass, with framing and retransmissions.
+    pub pass_bytes: Distribution,
+    pub forks: Vec<ForkReport>,
+    /// The greatest height of a final root block.
+    pub root_height: u64,
+    /// The greatest size of an honest satellite's stored state, if it was measured.
+    pub satellite_storage_max_bytes: Option<u64>,
+    /// The workload report, if a workload ran.
+    pub workload: Option<serde_json::Value>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommandReport {
+    pub index: usize,
+    pub status: CommandStatus,
+    pub submit_s: f64,
+    /// When a client of the submitting center first read a valid root-final proof.
+    pub root_final_s: Option<f64>,
+    /// When the target satellite accepted the command.
+    pub accepted_s: Option<f64>,
+    pub executed_s: Option<f64>,
+    /// When the target's signed report of the execution was ground-final.
+    pub outcome_logged_s: Option<f64>,
+}
+
+/// How far a command got by the end of the run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CommandStatus {
+    Pending,
+    GroundFinal,
+    Contested,
+    RootFinal,
+    Accepted,
+    Executed,
+    Orphaned,
+    Refused,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForkReport {
+    pub center: NodeId,
+    /// When an honest node first held evidence.
+    pub detected_s: Option<f64>,
+    /// When an honest node first held the root's ruling.
+    pub resolved_s: Option<f64>,
+    pub culprits: Vec<ValidatorId>,
+    /// Entries that had a receipt and are not on the winning branch.
+    pub orphaned_count: u64,
+}
+
+/// The property that a violation breaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Promise {
+    /// A ground-final entry is never lost or reordered.
+    P1,
+    /// A final root block is never reverted and has no final rival.
+    P2,
+    /// No entry is shown as final against the root, and losing branches are flagged.
+    P3,
+    /// Every read has a valid proof.
+    P4,
+    /// Without a root quorum the ground keeps accepting entries, and no hazardous command runs.
+    P5,
+    /// A command runs at most once, on its target, and only if it is logged and root-final.
+    #[serde(rename = "command")]
+    Command,
+    /// Fork evidence never names an honest validator.
+    #[serde(rename = "evidence")]
+    Evidence,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub time_s: f64,
+    pub description: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} at {} s: {}", self.promise, self.time_s, self.description)
+    }
+}
+
+/// Nearest-rank percentiles, as `tools/contact_floor.py` computes them. All zero without samples.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Distribution {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+    pub sample_count: usize,
+}
+
+impl FromIterator<f64> for Distribution {
+    fn from_iter<I: IntoIterator<Item = f64>>(samples: I) -> Self {
+        let mut samples: Vec<f64> = samples.into_iter().collect();
+        samples.sort_by(f64::total_cmp);
+        let get_percentile = |percent: usize| {
+            let rank = (percent * samples.len()).div_ceil(100);
+            rank.checked_sub(1).map_or(0.0, |index| samples[index])
+        };
+        Self { p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100), sample_count: samples.len() }
+    }
+}
+
+impl Report {
+    pub fn write_file(&self, path: &Path) -> Result<(), ConfigError> {
+        let json = serde_json::to_string_pretty(self).map_err(|error| ConfigError::from_reason(path, error))?;
+        write_text(path, &(json + "\n"))
+    }
+
+    pub fn count_commands(&self, status: CommandStatus) -> usize {
+        self.commands.iter().filter(|command| command.status == status).count()
+    }
+
+    /// Returns the waits from submission until `get_time`, for the commands that got that far.
+    pub fn compute_waits_s(&self, get_time: impl Fn(&CommandReport) -> Option<f64>) -> Distribution {
+        self.commands.iter().filter_map(|command| Some(get_time(command)? - command.submit_s)).collect()
+    }
+}
+
+/// A summary for the terminal.
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let executed_count = self.count_commands(CommandStatus::Executed);
+        writeln!(formatter, "commands executed    {executed_count} of {}", self.commands.len())?;
+        for (label, waits) in [
+            ("wait for root proof", self.compute_waits_s(|command| command.root_final_s)),
+            ("wait for acceptance", self.compute_waits_s(|command| command.accepted_s)),
+            ("telemetry root wait", self.telemetry_root_wait_s),
+        ] {
+            let [p50, p99] = [waits.p50, waits.p99].map(|seconds| seconds / 3600.0);
+            writeln!(formatter, "{label}  p50 {p50:.2} h, p99 {p99:.2} h ({} samples)", waits.sample_count)?;
+        }
+        let Distribution { p50, p99, max, .. } = self.pass_bytes;
+        writeln!(formatter, "bytes per pass       p50 {p50}, p99 {p99}, max {max}")?;
+        writeln!(formatter, "root height          {}", self.root_height)?;
+        writeln!(formatter, "view changes         {}", self.view_change_count)?;
+        for ForkReport { center, culprits, orphaned_count, .. } in &self.forks {
+            let culprits: Vec<u8> = culprits.iter().map(|culprit| culprit.0).collect();
+            writeln!(
+                formatter,
+                "fork of center {}  culprits {culprits:?}, {orphaned_count} entries orphaned",
+                center.0
+            )?;
+        }
+        write!(formatter, "violations           {}", self.violations.len())?;
+        self.violations.iter().take(10).try_for_each(|violation| write!(formatter, "\n  {violation}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compute_nearest_rank_percentiles() {
+        let distribution: Distribution = (1..=300).rev().map(f64::from).collect();
+        assert_eq!(distribution, Distribution { p50: 150.0, p99: 297.0, max: 300.0, sample_count: 300 });
+        assert_eq!(Distribution::from_iter([]), Distribution::default());
+    }
+}

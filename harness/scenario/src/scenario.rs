@@ -1,0 +1,204 @@
+//! `scenario.toml` and the files that it names.
+
+use crate::{Fault, ScenarioCommand, format_commands, parse_commands};
+use orbital_config::{ConfigError, LinkConditions, read_text, read_toml, write_text};
+use orbital_contact_plan::ContactPlan;
+use orbital_protocol::{MAX_CENTER_COUNT, MissionTime, NodeId, compute_quorum_size};
+use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+/// Validators per center.
+pub const VALIDATOR_COUNT: u8 = 7;
+
+const FIRST_CENTER: u16 = NodeId::FIRST_CENTER.0;
+/// 100 years.
+const MAX_SECONDS: f64 = 3.2e9;
+
+pub(crate) fn validate_seconds(key: &str, seconds: f64) -> Result<(), String> {
+    if (0.0..=MAX_SECONDS).contains(&seconds) {
+        Ok(())
+    } else {
+        Err(format!("{key} is {seconds}; expected 0 to {MAX_SECONDS} seconds"))
+    }
+}
+
+/// The number of nodes, which determines their ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FleetSize {
+    pub satellite_count: u16,
+    pub center_count: u16,
+}
+
+impl FleetSize {
+    pub fn get_satellites(self) -> impl Iterator<Item = NodeId> + Clone {
+        self.get_satellite_range().map(NodeId)
+    }
+
+    pub fn get_centers(self) -> impl Iterator<Item = NodeId> + Clone {
+        self.get_center_range().map(NodeId)
+    }
+
+    /// Returns the number of satellites that finalize a root block.
+    pub fn get_root_quorum(self) -> usize {
+        compute_quorum_size(self.satellite_count.into())
+    }
+
+    fn get_satellite_range(self) -> RangeInclusive<u16> {
+        1..=self.satellite_count
+    }
+
+    fn get_center_range(self) -> RangeInclusive<u16> {
+        FIRST_CENTER..=FIRST_CENTER - 1 + self.center_count
+    }
+
+    pub(crate) fn check_satellite(self, node: NodeId) -> Result<(), String> {
+        check_range("satellite", node.0, self.get_satellite_range())
+    }
+
+    pub(crate) fn check_center(self, node: NodeId) -> Result<(), String> {
+        check_range("center", node.0, self.get_center_range())
+    }
+
+    pub(crate) fn check_node(self, node: NodeId) -> Result<(), String> {
+        if node.0 < FIRST_CENTER { self.check_satellite(node) } else { self.check_center(node) }
+    }
+}
+
+fn check_range(name: &str, value: u16, range: RangeInclusive<u16>) -> Result<(), String> {
+    if range.contains(&value) {
+        Ok(())
+    } else {
+        Err(format!("{name} {value} is outside the range {} to {}", range.start(), range.end()))
+    }
+}
+
+/// The `[ground]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct GroundNetwork {
+    /// False: centers reach each other only through satellites.
+    pub wan: bool,
+    /// One-way delay between centers.
+    pub wan_delay_ms: u64,
+}
+
+impl Default for GroundNetwork {
+    fn default() -> Self {
+        Self { wan: true, wan_delay_ms: 0 }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ScenarioFile {
+    satellite_count: u16,
+    center_count: u16,
+    duration_s: f64,
+    #[serde(default)]
+    seed: u64,
+    plan: PathBuf,
+    actual: Option<PathBuf>,
+    commands: Option<PathBuf>,
+    #[serde(default)]
+    link: LinkConditions,
+    #[serde(default)]
+    ground: GroundNetwork,
+    #[serde(default, rename = "fault", skip_serializing_if = "Vec::is_empty")]
+    faults: Vec<Fault>,
+}
+
+impl ScenarioFile {
+    fn validate_fields(&self) -> Result<FleetSize, String> {
+        check_range("satellite_count", self.satellite_count, 1..=FIRST_CENTER - 1)?;
+        check_range("center_count", self.center_count, 1..=MAX_CENTER_COUNT as u16)?;
+        validate_seconds("duration_s", self.duration_s)?;
+        validate_seconds("link.delay_ms / 1000", self.link.delay_ms as f64 / 1e3)?;
+        validate_seconds("ground.wan_delay_ms / 1000", self.ground.wan_delay_ms as f64 / 1e3)?;
+        self.link.validate_fields()?;
+        let fleet = FleetSize { satellite_count: self.satellite_count, center_count: self.center_count };
+        for (index, fault) in self.faults.iter().enumerate() {
+            fault.validate_fields(fleet).map_err(|reason| format!("[[fault]] number {}: {reason}", index + 1))?;
+        }
+        Ok(fleet)
+    }
+}
+
+/// What the links and nodes do during a run, with every named file loaded and validated.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scenario {
+    pub fleet: FleetSize,
+    /// The mission time at which the run ends.
+    pub duration: MissionTime,
+    pub seed: u64,
+    /// What the nodes are told.
+    pub plan: ContactPlan,
+    /// What the links do.
+    pub actual: ContactPlan,
+    pub commands: Vec<ScenarioCommand>,
+    pub link: LinkConditions,
+    pub ground: GroundNetwork,
+    pub faults: Vec<Fault>,
+}
+
+impl Scenario {
+    /// Reads `scenario.toml` and the files that it names, relative to its directory.
+    pub fn read_file(path: &Path) -> Result<Self, ConfigError> {
+        let file: ScenarioFile = read_toml(path)?;
+        let fleet = file.validate_fields().map_err(|reason| ConfigError::from_reason(path, reason))?;
+        let resolve_path = |relative: &Path| {
+            path.parent().unwrap_or(Path::new("")).join(relative.to_string_lossy().replace('\\', "/"))
+        };
+        let plan = read_plan(&resolve_path(&file.plan), fleet)?;
+        let actual = match &file.actual {
+            Some(actual) => read_plan(&resolve_path(actual), fleet)?,
+            None => plan.clone(),
+        };
+        let commands = match file.commands.as_deref().map(resolve_path) {
+            Some(path) => {
+                parse_commands(&read_text(&path)?, fleet).map_err(|reason| ConfigError::from_reason(&path, reason))?
+            }
+            None => Vec::new(),
+        };
+        let ScenarioFile { seed, link, ground, faults, duration_s, .. } = file;
+        Ok(Self {
+            fleet,
+            duration: MissionTime::from_fractional_seconds(duration_s),
+            seed,
+            plan,
+            actual,
+            commands,
+            link,
+            ground,
+            faults,
+        })
+    }
+
+    /// Writes `scenario.toml`, `plan.ionrc`, `actual.ionrc` and `commands.csv`, and returns the first's path.
+    pub fn write_directory(&self, directory: &Path) -> Result<PathBuf, ConfigError> {
+        let write_file =
+            |name: &str, text: String| write_text(&directory.join(name), &text).map(|()| PathBuf::from(name));
+        let file = ScenarioFile {
+            satellite_count: self.fleet.satellite_count,
+            center_count: self.fleet.center_count,
+            duration_s: self.duration.to_fractional_seconds(),
+            seed: self.seed,
+            plan: write_file("plan.ionrc", self.plan.format_ionrc())?,
+            actual: Some(write_file("actual.ionrc", self.actual.format_ionrc())?),
+            commands: Some(write_file("commands.csv", format_commands(&self.commands))?),
+            link: self.link,
+            ground: self.ground,
+            faults: self.faults.clone(),
+        };
+        let path = directory.join("scenario.toml");
+        write_text(&path, &toml::to_string(&file).map_err(|error| ConfigError::from_reason(&path, error))?)?;
+        Ok(path)
+    }
+}
+
+fn read_plan(path: &Path, fleet: FleetSize) -> Result<ContactPlan, ConfigError> {
+    let plan = ContactPlan::parse(&read_text(path)?).map_err(|error| ConfigError::from_reason(path, error))?;
+    let result = plan.collect_nodes().into_iter().try_for_each(|node| fleet.check_node(node));
+    result.map_err(|reason| ConfigError::from_reason(path, format!("a contact names an unknown node: {reason}")))?;
+    Ok(plan)
+}

@@ -1,0 +1,115 @@
+//! The fleet of a scenario and the entries that the harness submits to it, which are the same in both modes.
+
+use crate::{CommandKind, FaultKind, Scenario};
+use orbital_protocol::{
+    BURN_APID, BlobId, CommandAction, CommandOrder, Entry, FleetSpec, Hash, KEY_ROTATION_APID, MissionTime, NodeId,
+    create_telecommand_packet,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const TELEMETRY_SAMPLE_COUNT: u64 = 300;
+const PACKET_DATA_BYTES: usize = 32;
+const IMAGE_BYTES: usize = 8 * 1024;
+
+/// Why the harness follows an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    /// The command with this index, logged with both signatures.
+    Command(usize),
+    /// An ordinary entry whose wait for the root is reported.
+    Sample { submit_time: MissionTime },
+    /// Any other entry whose reads are checked.
+    Probe,
+}
+
+/// Due at `time`, or as soon afterwards as the center accepts entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ScheduledSubmission {
+    pub time: MissionTime,
+    pub center: NodeId,
+    pub subject: Subject,
+}
+
+impl Scenario {
+    /// Returns the default fleet for the plan, with a validity limit that admits the scenario's commands.
+    pub fn create_fleet_spec(&self) -> FleetSpec {
+        let (satellite_count, center_count) = (self.fleet.satellite_count, self.fleet.center_count);
+        let mut spec = orbital_cluster::create_fleet_spec(satellite_count, center_count, &self.plan, self.ground.wan);
+        let validity_ms = &mut spec.parameters.max_command_validity_ms;
+        *validity_ms = self.get_validity_end().0.max(*validity_ms);
+        spec
+    }
+
+    /// Lists the commands and the telemetry samples in time order. The samples are evenly spaced from the start until
+    /// the last command, or the middle of a run without commands, over the centers that do not fork.
+    pub fn list_submissions(&self) -> Vec<ScheduledSubmission> {
+        let commands = self.commands.iter().enumerate().map(|(index, command)| ScheduledSubmission {
+            time: command.submit_time,
+            center: command.center,
+            subject: Subject::Command(index),
+        });
+        let last_command_ms = self.commands.iter().map(|command| command.submit_time.0).max();
+        let sampling_end_ms = last_command_ms.unwrap_or(self.duration.0 / 2).min(self.duration.0);
+        let centers = self.fleet.get_centers().filter(|&center| !self.does_center_fork(center)).cycle();
+        let samples = (0..TELEMETRY_SAMPLE_COUNT).zip(centers).map(|(index, center)| {
+            let time = MissionTime(sampling_end_ms * index / TELEMETRY_SAMPLE_COUNT);
+            ScheduledSubmission { time, center, subject: Subject::Sample { submit_time: time } }
+        });
+        let mut submissions: Vec<_> = commands.chain(samples).collect();
+        submissions.sort();
+        submissions
+    }
+
+    /// Returns the order of the command with `index` for the target's `incarnation`, and the image of a software
+    /// load, which the harness gives to a gateway.
+    pub fn create_order(&self, index: usize, incarnation: u32) -> (CommandOrder, Option<Vec<u8>>) {
+        let command = self.commands[index];
+        let mut random = ChaCha8Rng::seed_from_u64(self.seed);
+        random.set_stream(index as u64);
+        let mut generate_bytes = |length: usize| {
+            let mut bytes = vec![0; length];
+            random.fill_bytes(&mut bytes);
+            bytes
+        };
+        let mut create_packet = |apid: u16| CommandAction::Packet {
+            bytes: create_telecommand_packet(apid, &generate_bytes(PACKET_DATA_BYTES)).expect("apid has 11 bits"),
+        };
+        let (action, image) = match command.kind {
+            CommandKind::Burn => (create_packet(BURN_APID), None),
+            CommandKind::KeyRotation => (create_packet(KEY_ROTATION_APID), None),
+            CommandKind::SoftwareLoad => {
+                let bytes = generate_bytes(IMAGE_BYTES);
+                let image = BlobId::from_bytes(&bytes).expect("IMAGE_BYTES is below 4 GiB");
+                (CommandAction::SoftwareLoad { image }, Some(bytes))
+            }
+        };
+        let order = CommandOrder {
+            nonce: (index as u128).to_le_bytes(),
+            satellite: command.satellite,
+            incarnation,
+            not_before: MissionTime::ZERO,
+            not_after: self.get_validity_end(),
+            execute_at: None,
+            predecessor: None,
+            action,
+        };
+        (order, image)
+    }
+
+    /// Returns a time that no clock reaches during the run, however skewed.
+    fn get_validity_end(&self) -> MissionTime {
+        let skews_ms = self.faults.iter().map(|fault| match fault.kind {
+            FaultKind::ClockSkew { offset_s, .. } => MissionTime::from_fractional_seconds(offset_s).0,
+            _ => 0,
+        });
+        skews_ms.fold(self.duration.add_ms(1), MissionTime::add_ms)
+    }
+}
+
+impl ScheduledSubmission {
+    /// Returns the telemetry entry of a sample or probe.
+    pub fn create_telemetry_entry(&self) -> Entry {
+        Entry::Telemetry { satellite: NodeId(1), digest: Hash::compute(&self.time.0.to_le_bytes()) }
+    }
+}
