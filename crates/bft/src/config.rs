@@ -8,7 +8,7 @@ use crate::Digest;
 pub type MemberIndex = u8;
 
 /// The largest committee. It bounds the size of certificates.
-const MAX_MEMBER_COUNT: u8 = 32;
+const MAX_MEMBER_COUNT: u8 = 64;
 
 /// Proposals, votes and fetched blocks are buffered up to this many heights above the committed block.
 pub(crate) const BUFFERED_HEIGHT_COUNT: u64 = 64;
@@ -52,7 +52,7 @@ impl Config {
             own_index,
             pipeline_depth: 8,
             base_timeout: Duration::from_millis(150),
-            max_timeout: Duration::from_secs(10),
+            max_timeout: Duration::from_secs(5),
             retained_byte_count: 32 << 20,
         }
     }

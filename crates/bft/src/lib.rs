@@ -23,7 +23,7 @@
 //! [`Replica::handle_timeout`] at [`Replica::get_deadline`]. `now` is monotonic time since any fixed origin.
 //!
 //! **Network.** The driver authenticates the sender of each message. Messages may be lost, repeated or reordered, so a
-//! full send queue may drop them; in-order delivery is faster. A message holds at most one payload, and at most 8 kB
+//! full send queue may drop them; in-order delivery is faster. A message holds at most one payload, and at most 16 kB
 //! more. Report connections with [`Replica::set_peer_connected`].
 //!
 //! **Durability.** Every message may be sent at once: the core itself holds back whatever depends on the disk. Append
@@ -50,14 +50,19 @@
 //! once the leader has ignored it for about [`Status::timeout`]. A dead leader is detected without that.
 
 mod block;
+mod block_store;
 mod certificate;
+mod committee_keys;
 mod config;
 mod effect;
 mod message;
+mod pacemaker;
 mod replica;
+mod tally;
 
 pub use block::{Block, BlockId, Digest, Payload};
 pub use certificate::{Authenticator, Certificate, Phase, Signature, Statement, ViewCertificate, Vote};
+pub use committee_keys::CommitteeKeys;
 pub use config::{Config, ConfigError, MemberIndex};
 pub use effect::{Effect, Record, SyncId};
 pub use message::{Message, Report, ReportKind};

@@ -1,0 +1,161 @@
+//! Fetches the blocks of known certificates from one peer at a time, and serves such requests.
+
+use std::sync::Arc;
+
+use super::Replica;
+use super::reports::{Peer, RateLimit};
+use crate::block_store::LinkError;
+use crate::{Block, BlockId, Certificate, Effect, MemberIndex, Message, Payload, ReportKind};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Fetcher {
+    /// The peer that was asked, and whether a useful block has arrived since.
+    request: Option<(MemberIndex, bool)>,
+    /// A fetch has failed since the last commit.
+    has_failed: bool,
+    /// [`Effect::CatchUp`] was emitted since the last commit or retry.
+    has_requested_catch_up: bool,
+    /// Rotates the peer of [`Effect::CatchUp`].
+    catch_up_count: usize,
+}
+
+impl Fetcher {
+    pub fn handle_commit(&mut self) {
+        self.has_failed = false;
+        self.has_requested_catch_up = false;
+    }
+}
+
+/// The fetches from and by one peer.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct FetchHistory {
+    /// Requests count 1 and failures much more, so that load rotates among the peers that answer.
+    cost: u64,
+    /// The peer is not asked again before the next retry.
+    is_exhausted: bool,
+    served_height: Option<u64>,
+    repeated_requests: RateLimit,
+}
+
+const FAILED_FETCH_COST: u64 = 256;
+
+impl<P: Payload> Replica<P> {
+    pub(super) fn handle_fetch(&mut self, sender: MemberIndex, committed_height: u64, include_lock: bool) {
+        let (now, interval) = (self.now, self.get_reply_interval());
+        let history = &mut self.get_peer(sender).fetch_history;
+        if Some(committed_height) > history.served_height || history.repeated_requests.try_acquire(now, interval) {
+            history.served_height = Some(committed_height);
+            if let Some((certificate, blocks)) = self.store.get_committed_segment(committed_height) {
+                self.send_blocks(sender, certificate, blocks);
+            }
+            if include_lock && let Ok(chain) = self.store.get_chain(self.safety.lock.vote.block) {
+                self.send_blocks(sender, self.safety.lock.clone(), self.store.clone_blocks(&chain));
+            }
+        }
+        self.send_report(sender, ReportKind::FetchEnd);
+    }
+
+    /// Sends the newest block first, so that the recipient can verify each one against what it holds.
+    fn send_blocks(&mut self, recipient: MemberIndex, certificate: Certificate, blocks: Vec<Arc<Block<P>>>) {
+        self.send_message(recipient, Message::Certificate(certificate));
+        for block in blocks.into_iter().rev() {
+            self.send_message(recipient, Message::Block(block));
+        }
+    }
+
+    /// Returns the newest block that the chain of `certificate` lacks, if it is within the buffered heights.
+    fn find_missing_block(&self, certificate: &Certificate) -> Option<BlockId> {
+        let tip = certificate.vote.block;
+        match self.store.is_buffered(tip.height).then(|| self.store.get_chain(tip)) {
+            Some(Err(LinkError::Missing(id))) => Some(id),
+            _ => None,
+        }
+    }
+
+    /// Keeps `block` only if a verified certificate leads to it, which bounds the memory.
+    pub(super) fn handle_fetched_block(&mut self, block: Arc<Block<P>>) {
+        let id = block.compute_id();
+        let is_needed = (self.store.get_buffered_commits())
+            .chain(self.peers.iter().filter_map(|peer| peer.lock.as_ref()))
+            .any(|certificate| self.find_missing_block(certificate) == Some(id));
+        if is_needed {
+            self.store.insert_block(id, block);
+            if let Some((_, has_progress)) = &mut self.fetcher.request {
+                *has_progress = true;
+            }
+        }
+    }
+
+    fn needs_lock_blocks(&self, member: MemberIndex, peer: &Peer) -> bool {
+        peer.lock.as_ref().is_some_and(|lock| {
+            (lock.vote.view == self.get_view() || self.may_adopt_lock(member))
+                && lock.get_rank() >= self.safety.lock.get_rank()
+                && self.find_missing_block(lock).is_some()
+        })
+    }
+
+    pub(super) fn request_missing_blocks(&mut self) {
+        let is_committing = self.syncs.is_jumping()
+            || self.store.get_buffered_commits().any(|commit| self.store.get_chain(commit.vote.block).is_ok());
+        if is_committing {
+            return;
+        }
+        let committed_height = self.store.get_committed_height();
+        if self.fetcher.request.is_none() {
+            let source = self
+                .iterate_peers()
+                .filter(|(_, peer)| !peer.is_disconnected && !peer.fetch_history.is_exhausted)
+                .filter(|(_, peer)| peer.pruned_height <= committed_height)
+                .map(|(member, peer)| (member, peer, self.needs_lock_blocks(member, peer)))
+                .filter(|(_, peer, include_lock)| *include_lock || peer.committed_height > committed_height)
+                .min_by_key(|(_, peer, _)| peer.fetch_history.cost);
+            if let Some((member, peer, include_lock)) = source {
+                // The lock's blocks are useless until the committed ones have arrived.
+                let include_lock = include_lock && peer.committed_height <= committed_height;
+                self.get_peer(member).fetch_history.cost += 1;
+                self.fetcher.request = Some((member, false));
+                self.send_message(member, Message::Fetch { committed_height, include_lock });
+            }
+        }
+        if self.is_behind() && (self.fetcher.request.is_none() || self.fetcher.has_failed) {
+            self.request_catch_up(committed_height);
+        }
+    }
+
+    fn request_catch_up(&mut self, committed_height: u64) {
+        let has_pruned = |peer: &Peer| !peer.is_disconnected && peer.pruned_height > committed_height;
+        let sources: Vec<_> = self.iterate_peers().filter(|(_, peer)| has_pruned(peer)).collect();
+        if self.fetcher.has_requested_catch_up || sources.is_empty() {
+            return;
+        }
+        let (peer, _) = sources[self.fetcher.catch_up_count % sources.len()];
+        self.fetcher.catch_up_count += 1;
+        self.fetcher.has_requested_catch_up = true;
+        self.effects.push_back(Effect::CatchUp { certificate: self.store.get_highest_commit().clone(), peer });
+    }
+
+    /// Ends the fetch from `member`. Without a useful block it counts as failed.
+    pub(super) fn finish_fetch(&mut self, member: MemberIndex) {
+        if let Some((_, false)) = self.fetcher.request.take_if(|(source, _)| *source == member) {
+            self.fetcher.has_failed = true;
+            let history = &mut self.get_peer(member).fetch_history;
+            history.cost += FAILED_FETCH_COST;
+            history.is_exhausted = true;
+        }
+    }
+
+    pub(super) fn cancel_fetch(&mut self, member: MemberIndex) {
+        self.fetcher.request.take_if(|(source, _)| *source == member);
+    }
+
+    /// Ends an unanswered fetch, and allows every peer to be asked again.
+    pub(super) fn retry_fetch(&mut self) {
+        if let Some((member, _)) = self.fetcher.request {
+            self.finish_fetch(member);
+        }
+        self.fetcher.has_requested_catch_up = false;
+        for peer in &mut self.peers {
+            peer.fetch_history.is_exhausted = false;
+        }
+    }
+}
