@@ -1,3 +1,5 @@
+use orbital_merkle::{MerkleError, SourceError};
+use orbital_protocol::{LogId, MissionTime, PrincipalId};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -23,8 +25,46 @@ pub enum StorageError {
     UnsupportedVersion { path: PathBuf, version: u8 },
     #[error("{path} is corrupt at byte {offset}")]
     Corrupt { path: PathBuf, offset: u64 },
+    #[error("{path} holds {log}, expected {expected_log}")]
+    WrongLog { path: PathBuf, log: LogId, expected_log: LogId },
+    #[error("index {index} is not below the log size {size}")]
+    IndexOutOfRange { index: u64, size: u64 },
+    /// The log is unchanged.
+    #[error(transparent)]
+    InvalidRecords(#[from] RecordError),
+    #[error("entries {start}..{end} have no intact snapshot between them; restore the log from peers")]
+    Unrepairable { start: u64, end: u64 },
     #[error("I/O on {path} failed: {source}")]
     Io { path: PathBuf, source: io::Error },
+}
+
+/// Why records cannot be appended to a log or used to repair it.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    #[error("submission is for {log}, expected {expected_log}")]
+    WrongLog { log: LogId, expected_log: LogId },
+    #[error("record has first_index {first_index}, expected {expected_index}")]
+    WrongIndex { first_index: u64, expected_index: u64 },
+    #[error("client {client} has sequence {sequence}, expected {expected_sequence}")]
+    WrongSequence { client: PrincipalId, sequence: u64, expected_sequence: u64 },
+    #[error("record time {time:?} is before the previous time {previous_time:?}")]
+    TimeDecreased { time: MissionTime, previous_time: MissionTime },
+    #[error("submission has entry_count {entry_count} and {encoded_bytes} bytes, which is outside the limits")]
+    InvalidSize { entry_count: usize, encoded_bytes: usize },
+    #[error("the records do not lead to the expected tree at size {size}")]
+    RootMismatch { size: u64 },
+}
+
+impl From<StorageError> for SourceError {
+    fn from(error: StorageError) -> Self {
+        Self(error.to_string())
+    }
+}
+
+impl From<StorageError> for MerkleError {
+    fn from(error: StorageError) -> Self {
+        Self::Source(error.into())
+    }
 }
 
 impl StorageError {

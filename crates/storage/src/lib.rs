@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`StateStore`] | one small value in three checksummed copies, replaced atomically |
 //! | [`Wal`] | consensus records in preallocated, recycled files with group commit |
+//! | [`EntryLog`] | the committed submissions of one center and epoch, with their Merkle tree and indexes |
 //!
 //! All I/O goes through the [`disk::Disk`] trait, so that tests can inject faults.
 
@@ -12,12 +13,14 @@ mod directory;
 pub mod disk;
 mod error;
 mod lock;
+pub mod log;
 mod state_store;
 pub mod wal;
 
 pub use directory::Directory;
-pub use error::StorageError;
+pub use error::{RecordError, StorageError};
 pub use lock::DirectoryLock;
+pub use log::{AppendedBatch, DurablePosition, EntryLog, LogOptions, LogReader, LogRecord, LogSyncer};
 pub use state_store::{StateCopies, StateStore, StoredState};
 pub use wal::{Wal, WalOptions, WalRecord, WalRecovery};
 

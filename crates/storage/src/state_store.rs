@@ -93,13 +93,7 @@ pub struct StateStore {
 impl StateStore {
     /// Loads the store. An intact value is durable in every copy when this returns.
     pub fn open(directory: &Directory, name: &str) -> Result<(Self, StoredState), StorageError> {
-        let (directory, name) = (directory.clone(), name.to_owned());
-        let mut store = Self { directory, name, current: StateCopies::default(), poison: PoisonFlag::default() };
-        store.current.copies = store.read_copies()?;
-        if let Some(version) = store.current.find_unsupported_version() {
-            let path = store.directory.get_path().join(&store.name);
-            return Err(StorageError::UnsupportedVersion { path, version });
-        }
+        let mut store = Self::load_copies(directory, name)?;
         let state = store.current.load_state();
         match state {
             StoredState::Intact { repaired_copy_count: 1.., .. } => store.write_copies()?,
@@ -109,11 +103,18 @@ impl StateStore {
         Ok((store, state))
     }
 
+    /// Returns the stored value without writing anything.
+    pub fn read_state(directory: &Directory, name: &str) -> Result<StoredState, StorageError> {
+        Ok(Self::load_copies(directory, name)?.current.load_state())
+    }
+
     /// Replaces the value, durably. After an error or a crash, the next load returns the old or the new value.
     pub fn write_state(&mut self, payload: &[u8]) -> Result<(), StorageError> {
         self.poison.check_usable(self.directory.get_path())?;
+        let previous_copies = self.current.copies.clone();
         self.current.write_state(payload);
-        self.poison.record_result(self.write_copies())
+        // A refused value must not reach the files through a later scrub.
+        self.poison.record_result(self.write_copies()).inspect_err(|_| self.current.copies = previous_copies)
     }
 
     /// Rewrites the files if they differ from the value in memory, and returns how many differed.
@@ -127,6 +128,16 @@ impl StateStore {
             self.poison.record_result(self.write_copies())?;
         }
         Ok(damaged_count)
+    }
+
+    fn load_copies(directory: &Directory, name: &str) -> Result<Self, StorageError> {
+        let (current, poison) = Default::default();
+        let mut store = Self { directory: directory.clone(), name: name.to_owned(), current, poison };
+        store.current.copies = store.read_copies()?;
+        match store.current.find_unsupported_version() {
+            Some(version) => Err(StorageError::UnsupportedVersion { path: directory.get_path().join(name), version }),
+            None => Ok(store),
+        }
     }
 
     fn read_copies(&self) -> Result<[Vec<u8>; COPY_COUNT], StorageError> {

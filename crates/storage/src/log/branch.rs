@@ -1,0 +1,158 @@
+//! The streams and the tip of one branch, and checked access to their items.
+
+use super::LogOptions;
+use super::encoder::{Increment, LogFormat, LogState, Position};
+use super::format::{LOCATION_ITEM_BYTES, Location, LogRecord, StreamKind, decode_item, decode_records};
+use super::manifest::Manifest;
+use super::reader::GroupCache;
+use super::stream::{Extent, Stream, StreamLayout};
+use super::tip::Tip;
+use crate::disk::Caching;
+use crate::{Directory, StorageError};
+use borsh::BorshDeserialize;
+use parking_lot::{Mutex, RwLock};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+const MAX_SUSPECT_COUNT: usize = 64;
+
+pub(super) struct Branch {
+    pub format: LogFormat,
+    pub tip: RwLock<Tip>,
+    pub groups: GroupCache,
+    /// Where reads found corruption. The scrubber visits these first.
+    pub suspects: Mutex<BTreeSet<(StreamKind, u64)>>,
+    streams: Vec<Stream>,
+}
+
+impl Branch {
+    /// Reads one page per stream, whatever the length of the log.
+    pub fn open(
+        directory: &Directory,
+        manifest: &Manifest,
+        branch_number: usize,
+        options: &LogOptions,
+    ) -> Result<Self, StorageError> {
+        let (format, record) = (manifest.format, &manifest.branches[branch_number]);
+        let open_stream = |kind: StreamKind| {
+            let extents = manifest.branches[..=branch_number].iter().zip(0..).map(|(branch, branch_number)| Extent {
+                branch_number,
+                start_offset: branch.start_offsets[kind as usize],
+            });
+            // Records are most of the bytes and are rarely read twice; the other streams profit from the page cache.
+            let (caching, retained_bytes) = match kind {
+                StreamKind::Records => (Caching::Direct, options.recent_record_bytes),
+                _ => (Caching::Buffered, 0),
+            };
+            let (name, segment_bytes, extents) = (kind.get_name(), format.segment_bytes, extents.collect());
+            let layout = StreamLayout { name, caching, segment_bytes, retained_bytes, extents };
+            Stream::open(directory, layout, record.state.position.get_length(kind))
+        };
+        Ok(Self {
+            format,
+            tip: RwLock::new(Tip::new(&record.state, record.marker.clone(), options.recent_leaf_count)),
+            groups: GroupCache::default(),
+            suspects: Mutex::default(),
+            streams: StreamKind::ALL.into_iter().map(open_stream).collect::<Result<_, _>>()?,
+        })
+    }
+
+    pub fn get_stream(&self, kind: StreamKind) -> &Stream {
+        &self.streams[kind as usize]
+    }
+
+    /// The tip advances last, so that a reader never sees a size whose bytes are missing.
+    pub fn publish_increment(&self, increment: &Increment, position: &Position, marker: &[u8]) {
+        self.streams.iter().zip(&increment.streams).for_each(|(stream, bytes)| stream.append_bytes(bytes));
+        let (position, marker) = (position.clone(), marker.to_vec());
+        self.tip.write().apply_increment(increment, position, marker);
+    }
+
+    pub fn get_unwritten_bytes(&self) -> u64 {
+        self.streams.iter().map(Stream::get_unwritten_bytes).sum()
+    }
+
+    pub fn write_streams(&self) -> Result<(), StorageError> {
+        self.streams.iter().try_for_each(Stream::write_tail)
+    }
+
+    pub fn sync_streams(&self) -> Result<(), StorageError> {
+        self.streams.iter().try_for_each(Stream::sync_files)
+    }
+
+    /// Remembers the location for the scrubber and returns the error for the reader.
+    pub fn report_corruption(&self, kind: StreamKind, offset: u64) -> StorageError {
+        let mut suspects = self.suspects.lock();
+        if suspects.len() < MAX_SUSPECT_COUNT {
+            suspects.insert((kind, offset));
+        }
+        self.get_stream(kind).describe_corruption(offset)
+    }
+
+    pub fn read_item<T: BorshDeserialize>(
+        &self,
+        kind: StreamKind,
+        offset: u64,
+        length: u64,
+    ) -> Result<T, StorageError> {
+        let bytes = self.get_stream(kind).read_bytes(offset..offset + length)?;
+        decode_item(&bytes, offset).ok_or_else(|| self.report_corruption(kind, offset))
+    }
+
+    /// Reads the [`Location`] at `offset` of the stream `kind`, which points into the stream `target`.
+    pub fn read_location(&self, kind: StreamKind, offset: u64, target: StreamKind) -> Result<Range<u64>, StorageError> {
+        let location: Location = self.read_item(kind, offset, LOCATION_ITEM_BYTES)?;
+        match self.tip.read().position.get_length(target).checked_sub(location.offset) {
+            Some(available_bytes) if available_bytes >= location.length.into() => Ok(location.get_range()),
+            _ => Err(self.report_corruption(kind, offset)),
+        }
+    }
+
+    /// Reads the records in `required`, and those that are complete and intact in the next `optional_bytes`.
+    pub fn read_record_range(&self, required: Range<u64>, optional_bytes: u64) -> Result<Vec<LogRecord>, StorageError> {
+        let stream_length = self.tip.read().position.get_length(StreamKind::Records);
+        let end_offset = required.end.saturating_add(optional_bytes).min(stream_length);
+        let bytes = self.get_stream(StreamKind::Records).read_bytes(required.start..end_offset)?;
+        let (records, decoded_bytes) = decode_records(&bytes, required.start);
+        match required.start + decoded_bytes as u64 {
+            offset if offset < required.end => Err(self.report_corruption(StreamKind::Records, offset)),
+            _ => Ok(records),
+        }
+    }
+
+    /// Returns the state after `span_count` spans, or `None` if that snapshot is corrupt.
+    pub fn read_snapshot(&self, span_count: u64) -> Result<Option<LogState>, StorageError> {
+        let Some(snapshot_index) = span_count.checked_sub(1) else { return Ok(Some(LogState::default())) };
+        let state = self
+            .read_location(StreamKind::Spans, snapshot_index * LOCATION_ITEM_BYTES, StreamKind::Snapshots)
+            .and_then(|range| self.read_item(StreamKind::Snapshots, range.start, range.end - range.start));
+        match state {
+            Err(StorageError::Corrupt { .. }) => Ok(None),
+            state => state.map(Some),
+        }
+    }
+
+    /// Returns the first intact snapshot among `span_counts`, with its span count.
+    pub fn find_intact_snapshot(
+        &self,
+        span_counts: impl Iterator<Item = u64>,
+    ) -> Result<Option<(u64, LogState)>, StorageError> {
+        let mut snapshots = span_counts.map(|count| Ok(self.read_snapshot(count)?.map(|state| (count, state))));
+        snapshots.find_map(Result::transpose).transpose()
+    }
+
+    /// Returns the last intact snapshot that satisfies `predicate`, which must hold for a prefix of the snapshots.
+    /// The state of the empty log counts as satisfying it.
+    pub fn search_snapshots(&self, predicate: impl Fn(&LogState) -> bool) -> Result<LogState, StorageError> {
+        let mut found = LogState::default();
+        let mut candidates = 1..self.tip.read().position.get_snapshot_count() + 1;
+        while !candidates.is_empty() {
+            let middle = candidates.start.midpoint(candidates.end);
+            match self.find_intact_snapshot(middle..candidates.end)? {
+                Some((span_count, state)) if predicate(&state) => (candidates.start, found) = (span_count + 1, state),
+                _ => candidates.end = middle,
+            }
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,196 @@
+//! The pure function from a log state and records to the next state and the bytes of every stream.
+//!
+//! Appending, scrubbing, repair and setting a branch aside all run this one function. The last three start from a
+//! *snapshot* of the state, which is stored at the end of each *span* of about a megabyte of records.
+
+use super::format::{GROUP_LEAF_COUNT, GROUP_LEVEL, LOCATION_ITEM_BYTES, Location, STREAM_COUNT};
+use super::format::{LogRecord, StreamKind, encode_item};
+use crate::RecordError;
+use crate::checksum::CHECKSUM_BYTES;
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_merkle::{CompactRange, Hash};
+use orbital_protocol::SignedSubmission;
+use orbital_protocol::codec::get_encoded_size;
+use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES, MAX_SUBMISSION_ENTRY_COUNT, MissionTime, PrincipalId};
+use std::collections::{BTreeMap, HashMap};
+
+/// A span grows by this much per known client, which keeps snapshots (12 bytes per client) under 5% of the records.
+const SPAN_BYTES_PER_CLIENT: u64 = 256;
+/// Covers the fields of a record besides its entries.
+const MAX_RECORD_OVERHEAD_BYTES: usize = 256;
+
+/// Parameters that the stored bytes depend on. They are fixed when the log is created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct LogFormat {
+    pub log: LogId,
+    pub span_bytes: u64,
+    pub segment_bytes: u64,
+}
+
+/// The part of [`LogState`] whose size does not depend on the number of clients.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Position {
+    pub frontier: CompactRange,
+    pub last_time: MissionTime,
+    pub stream_lengths: [u64; STREAM_COUNT],
+    /// Offset of the record that holds the first leaf of the incomplete group.
+    pub group_start_offset: u64,
+    pub span_start_offset: u64,
+}
+
+impl Position {
+    pub fn get_size(&self) -> u64 {
+        self.frontier.get_end()
+    }
+
+    pub fn compute_root(&self) -> Hash {
+        self.frontier.compute_root().expect("the frontier starts at index 0")
+    }
+
+    pub fn get_length(&self, kind: StreamKind) -> u64 {
+        self.stream_lengths[kind as usize]
+    }
+
+    pub fn get_snapshot_count(&self) -> u64 {
+        self.get_length(StreamKind::Spans) / LOCATION_ITEM_BYTES
+    }
+}
+
+/// Everything that is needed to continue a log after a record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct LogState {
+    pub position: Position,
+    pub next_sequences: BTreeMap<PrincipalId, u64>,
+}
+
+/// What encoding some records adds to a log.
+#[derive(Default)]
+pub(super) struct Increment {
+    pub streams: [Vec<u8>; STREAM_COUNT],
+    /// The completed tree nodes by level, leaves included.
+    pub nodes: Vec<Vec<Hash>>,
+    /// The client and the first index of each record.
+    pub submissions: Vec<(PrincipalId, u64)>,
+}
+
+impl Increment {
+    fn add_node(&mut self, level: u32, hash: Hash) {
+        if self.nodes.len() <= level as usize {
+            self.nodes.resize(level as usize + 1, Vec::new());
+        }
+        self.nodes[level as usize].push(hash);
+    }
+
+    fn add_item(&mut self, lengths: &mut [u64; STREAM_COUNT], kind: StreamKind, value: &impl BorshSerialize) {
+        let buffer = &mut self.streams[kind as usize];
+        let start = buffer.len();
+        encode_item(buffer, lengths[kind as usize], value);
+        lengths[kind as usize] += (buffer.len() - start) as u64;
+    }
+}
+
+impl LogState {
+    pub fn get_next_sequence(&self, client: PrincipalId) -> u64 {
+        self.next_sequences.get(&client).copied().unwrap_or(0)
+    }
+
+    /// Encodes submissions in order. On an error the state is unchanged.
+    pub fn encode_submissions<'a>(
+        &mut self,
+        format: &LogFormat,
+        submissions: impl Iterator<Item = (MissionTime, &'a SignedSubmission)> + Clone,
+    ) -> Result<Increment, RecordError> {
+        self.check_submissions(format, submissions.clone())?;
+        let mut increment = Increment::default();
+        for (time, signed) in submissions {
+            self.encode_submission(time, signed, &mut increment);
+            let span_bytes = self.position.get_length(StreamKind::Records) - self.position.span_start_offset;
+            if span_bytes >= format.span_bytes.max(self.next_sequences.len() as u64 * SPAN_BYTES_PER_CLIENT) {
+                self.encode_snapshot(&mut increment);
+            }
+        }
+        Ok(increment)
+    }
+
+    /// Like [`Self::encode_submissions`], and checks each record's `first_index`.
+    pub fn encode_records(&mut self, format: &LogFormat, records: &[LogRecord]) -> Result<Increment, RecordError> {
+        records.iter().try_fold(self.position.get_size(), |expected_index, record| match record.first_index {
+            first_index if first_index == expected_index => Ok(record.get_indexes().end),
+            first_index => Err(RecordError::WrongIndex { first_index, expected_index }),
+        })?;
+        self.encode_submissions(format, records.iter().map(|record| (record.time, &record.signed)))
+    }
+
+    fn check_submissions<'a>(
+        &self,
+        format: &LogFormat,
+        submissions: impl Iterator<Item = (MissionTime, &'a SignedSubmission)>,
+    ) -> Result<(), RecordError> {
+        let mut next_sequences = HashMap::new();
+        let mut previous_time = self.position.last_time;
+        for (time, SignedSubmission { submission, .. }) in submissions {
+            let (client, sequence) = (submission.client, submission.sequence);
+            let (entry_count, encoded_bytes) = (submission.entries.len(), get_encoded_size(submission));
+            let expected_sequence = next_sequences.entry(client).or_insert_with(|| self.get_next_sequence(client));
+            if submission.log != format.log {
+                return Err(RecordError::WrongLog { log: submission.log, expected_log: format.log });
+            }
+            if sequence != *expected_sequence {
+                return Err(RecordError::WrongSequence { client, sequence, expected_sequence: *expected_sequence });
+            }
+            if time < previous_time {
+                return Err(RecordError::TimeDecreased { time, previous_time });
+            }
+            if !(1..=MAX_SUBMISSION_ENTRY_COUNT).contains(&entry_count)
+                || encoded_bytes > MAX_SUBMISSION_BYTES + MAX_RECORD_OVERHEAD_BYTES
+            {
+                return Err(RecordError::InvalidSize { entry_count, encoded_bytes });
+            }
+            *expected_sequence += 1;
+            previous_time = time;
+        }
+        Ok(())
+    }
+
+    fn encode_submission(&mut self, time: MissionTime, signed: &SignedSubmission, increment: &mut Increment) {
+        let submission = &signed.submission;
+        let Position { frontier, last_time, stream_lengths: lengths, group_start_offset, .. } = &mut self.position;
+        let record = (frontier.get_end(), time, signed);
+        let record_offset = lengths[StreamKind::Records as usize];
+        increment.add_item(lengths, StreamKind::Records, &(get_encoded_size(&record) as u32, record));
+        increment.submissions.push((submission.client, frontier.get_end()));
+        self.next_sequences.insert(submission.client, submission.sequence + 1);
+        *last_time = time;
+
+        for (entry, leaf_hash) in submission.entries.iter().zip(submission.hash_leaves(time)) {
+            let index = frontier.get_end();
+            if entry.is_control() {
+                increment.add_item(lengths, StreamKind::Control, &index);
+            }
+            if index % GROUP_LEAF_COUNT == 0 {
+                *group_start_offset = record_offset;
+            } else if index % GROUP_LEAF_COUNT == GROUP_LEAF_COUNT - 1 {
+                let location = Location::from_range(*group_start_offset..lengths[StreamKind::Records as usize]);
+                increment.add_item(lengths, StreamKind::Tree, &location);
+            }
+            increment.add_node(0, leaf_hash);
+            frontier.append_subtree(0, leaf_hash, |level, _, hash| {
+                increment.add_node(level, *hash);
+                if level >= GROUP_LEVEL {
+                    increment.add_item(lengths, StreamKind::Tree, hash);
+                }
+            });
+        }
+    }
+
+    /// The snapshot holds the state *after* it, so that a replay from the snapshot needs no adjustment.
+    fn encode_snapshot(&mut self, increment: &mut Increment) {
+        let offset = self.position.get_length(StreamKind::Snapshots);
+        let end_offset = offset + (get_encoded_size(self) + CHECKSUM_BYTES) as u64;
+        let position = &mut self.position;
+        increment.add_item(&mut position.stream_lengths, StreamKind::Spans, &Location::from_range(offset..end_offset));
+        position.stream_lengths[StreamKind::Snapshots as usize] = end_offset;
+        position.span_start_offset = position.get_length(StreamKind::Records);
+        encode_item(&mut increment.streams[StreamKind::Snapshots as usize], offset, self);
+    }
+}

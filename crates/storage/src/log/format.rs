@@ -1,0 +1,117 @@
+//! The bytes of each stream. Every item ends with a checksum that is seeded with the item's stream offset.
+
+use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{Leaf, MissionTime, SignedSubmission};
+use std::ops::Range;
+
+/// Tree nodes are stored from this level up. Lower nodes are recomputed from the records of one *group*.
+pub(super) const GROUP_LEVEL: u32 = 8;
+pub(super) const GROUP_LEAF_COUNT: u64 = 1 << GROUP_LEVEL;
+
+const LENGTH_PREFIX_BYTES: usize = 4;
+pub(super) const NODE_ITEM_BYTES: u64 = 32 + CHECKSUM_BYTES as u64;
+pub(super) const LOCATION_ITEM_BYTES: u64 = 12 + CHECKSUM_BYTES as u64;
+pub(super) const CONTROL_ITEM_BYTES: u64 = 8 + CHECKSUM_BYTES as u64;
+
+/// The streams of a log. All others are functions of `Records`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum StreamKind {
+    /// Length-prefixed [`LogRecord`]s.
+    Records,
+    /// Per complete group: the [`Location`] of its records, then the nodes that its last leaf completes.
+    Tree,
+    /// The index of each control entry.
+    Control,
+    /// The appender's state at each span boundary.
+    Snapshots,
+    /// The [`Location`] of each snapshot.
+    Spans,
+}
+
+pub(super) const STREAM_COUNT: usize = StreamKind::ALL.len();
+
+impl StreamKind {
+    pub const ALL: [Self; 5] = [Self::Records, Self::Tree, Self::Control, Self::Snapshots, Self::Spans];
+
+    pub fn get_name(self) -> &'static str {
+        ["records", "tree", "control", "snapshots", "spans"][self as usize]
+    }
+}
+
+/// A byte range of a stream.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Location {
+    pub offset: u64,
+    pub length: u32,
+}
+
+impl Location {
+    pub fn from_range(range: Range<u64>) -> Self {
+        let length = u32::try_from(range.end - range.start).expect("a group or a snapshot is smaller than 4 GiB");
+        Self { offset: range.start, length }
+    }
+
+    pub fn get_range(self) -> Range<u64> {
+        self.offset..self.offset + u64::from(self.length)
+    }
+}
+
+/// One committed submission and its position in the log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogRecord {
+    pub first_index: u64,
+    pub time: MissionTime,
+    pub signed: SignedSubmission,
+}
+
+impl LogRecord {
+    /// The indexes of the record's entries.
+    pub fn get_indexes(&self) -> Range<u64> {
+        self.first_index..self.first_index.saturating_add(self.signed.submission.entries.len() as u64)
+    }
+
+    /// Returns the leaf at log index `index`, if this record holds it.
+    pub fn create_leaf(&self, index: u64) -> Option<Leaf> {
+        self.signed.submission.create_leaf(self.time, index.checked_sub(self.first_index)?.try_into().ok()?)
+    }
+}
+
+/// Appends `value` and its checksum to `buffer`. `offset` is the stream offset of the item.
+pub(super) fn encode_item(buffer: &mut Vec<u8>, offset: u64, value: &impl BorshSerialize) {
+    let start = buffer.len();
+    value.serialize(buffer).expect("writing to a Vec cannot fail");
+    append_checksum(buffer, start, offset);
+}
+
+pub(super) fn decode_item<T: BorshDeserialize>(bytes: &[u8], offset: u64) -> Option<T> {
+    T::try_from_slice(strip_checksum(bytes, offset)?).ok()
+}
+
+/// Decodes consecutive records that start at stream offset `offset`, up to the first incomplete or corrupt one.
+/// Returns them and the number of bytes that they occupy.
+pub fn decode_records(bytes: &[u8], offset: u64) -> (Vec<LogRecord>, usize) {
+    let (mut records, mut decoded_bytes) = (Vec::new(), 0);
+    let decode_record = |start: usize| {
+        let length = u32::from_le_bytes(*bytes[start..].first_chunk()?) as usize;
+        let item = bytes[start..].get(..LENGTH_PREFIX_BYTES + length + CHECKSUM_BYTES)?;
+        let (_, record): (u32, LogRecord) = decode_item(item, offset + start as u64)?;
+        Some((record, item.len()))
+    };
+    while let Some((record, item_bytes)) = decode_record(decoded_bytes) {
+        records.push(record);
+        decoded_bytes += item_bytes;
+    }
+    (records, decoded_bytes)
+}
+
+/// Offset in the tree stream of the [`Location`] of a group. The first `n` groups complete `2n - popcount(n)` nodes.
+pub(super) fn get_group_offset(group_index: u64) -> u64 {
+    group_index * LOCATION_ITEM_BYTES + (2 * group_index - u64::from(group_index.count_ones())) * NODE_ITEM_BYTES
+}
+
+/// Offset in the tree stream of a node at `level >= GROUP_LEVEL`.
+pub(super) fn get_node_offset(level: u32, index: u64) -> u64 {
+    let height = level - GROUP_LEVEL;
+    get_group_offset(((index + 1) << height) - 1) + LOCATION_ITEM_BYTES + u64::from(height) * NODE_ITEM_BYTES
+}

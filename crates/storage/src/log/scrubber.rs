@@ -1,0 +1,182 @@
+//! Finds and repairs corruption in the durable part of a branch, one span at a time.
+//!
+//! A span is checked by encoding its stored records again from the snapshot before it. That rehashes every entry. The
+//! result must have the frontier of the snapshot after it, and must equal the stored bytes of every stream. One pass
+//! from the empty log to the manifest therefore verifies every stored byte against the root.
+
+use super::LogSyncer;
+use super::branch::Branch;
+use super::encoder::{Increment, LogState};
+use super::format::{LogRecord, StreamKind, decode_records};
+use super::syncer::SharedLog;
+use crate::{RecordError, StorageError};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Corrupt snapshots merge adjacent spans. A merged span is held in memory up to this size.
+const MAX_SPAN_BYTES: u64 = 64 << 20;
+
+/// The result of checking one span.
+#[derive(Debug)]
+pub enum ScrubOutcome {
+    /// `byte_count` record bytes were verified.
+    Intact { byte_count: u64 },
+    /// The records were intact, and derived data was rewritten from them.
+    Repaired,
+    /// Records are corrupt. Pass a peer's copy to [`Scrubber::repair_damage`].
+    Damaged(Box<Damage>),
+}
+
+/// A span whose records are corrupt.
+#[derive(Debug)]
+pub struct Damage(Span);
+
+impl Damage {
+    /// The entries to fetch. Both ends are record boundaries.
+    pub fn get_indexes(&self) -> Range<u64> {
+        self.0.start.position.get_size()..self.0.end.position.get_size()
+    }
+}
+
+#[derive(Debug)]
+struct Span {
+    start: LogState,
+    end: LogState,
+}
+
+impl Span {
+    fn get_range(&self, kind: StreamKind) -> Range<u64> {
+        self.start.position.get_length(kind)..self.end.position.get_length(kind)
+    }
+}
+
+/// Scrubs the branch that was active when it was created.
+pub struct Scrubber {
+    shared: Arc<SharedLog>,
+    branch: Arc<Branch>,
+    branch_number: usize,
+    /// The next span starts after this many.
+    span_count: u64,
+    pass_count: u64,
+}
+
+impl LogSyncer {
+    /// Creates a scrubber whose first pass starts at about `start_index`.
+    pub fn create_scrubber(&self, start_index: u64) -> Result<Scrubber, StorageError> {
+        let (branch, branch_number) = {
+            let durable = self.0.durable.lock();
+            (durable.active_branch.clone(), durable.manifest.branches.len() - 1)
+        };
+        let start = branch.search_snapshots(|state| state.position.get_size() <= start_index)?;
+        let span_count = start.position.get_snapshot_count();
+        Ok(Scrubber { shared: self.0.clone(), branch, branch_number, span_count, pass_count: 0 })
+    }
+}
+
+impl Scrubber {
+    /// How often the scrubber has reached the end of the durable log and returned to its start.
+    pub fn get_pass_count(&self) -> u64 {
+        self.pass_count
+    }
+
+    /// Whether a reader has met corruption that [`Self::scrub_span`] has not visited yet.
+    pub fn has_suspects(&self) -> bool {
+        !self.branch.suspects.lock().is_empty()
+    }
+
+    /// Checks a span in which a reader met corruption, or else the next span. The scrubber advances also on an error.
+    pub fn scrub_span(&mut self) -> Result<ScrubOutcome, StorageError> {
+        let durable = self.shared.durable.lock().manifest.branches[self.branch_number].state.clone();
+        let suspect = self.branch.suspects.lock().pop_first();
+        let span = match suspect {
+            Some((kind, offset)) => {
+                let start = self.branch.search_snapshots(|state| state.position.get_length(kind) <= offset)?;
+                self.load_span(start.position.get_snapshot_count(), &durable)?.0
+            }
+            None => {
+                let (span, end_span_count) = self.load_span(self.span_count, &durable)?;
+                self.span_count = end_span_count.unwrap_or(0);
+                if end_span_count.is_none() {
+                    self.pass_count += 1;
+                    self.shared.guard_write(|| self.shared.durable.lock().store.scrub_copies())?;
+                }
+                span
+            }
+        };
+        let outcome = self.check_span(span);
+        if let Ok(ScrubOutcome::Damaged(damage)) = &outcome {
+            self.forget_suspects(&damage.0);
+        }
+        outcome
+    }
+
+    /// Overwrites a damaged span with `records`, durably, if they lead to the frontier stored after the span.
+    /// The tree does not cover signatures; the caller vouches for them. A crash leaves the span no worse than before.
+    pub fn repair_damage(&self, damage: &Damage, records: &[LogRecord]) -> Result<(), StorageError> {
+        let increment = self.encode_span(&damage.0, records)?;
+        self.rewrite_span(&damage.0, &increment).map(drop)
+    }
+
+    /// Returns the smallest span between intact snapshots that follows `span_count` spans, and the span count at its
+    /// end, or `None` if it ends at `durable`.
+    fn load_span(&self, span_count: u64, durable: &LogState) -> Result<(Span, Option<u64>), StorageError> {
+        let durable_count = durable.position.get_snapshot_count();
+        let span_count = span_count.min(durable_count);
+        let start = self.branch.find_intact_snapshot((0..=span_count).rev())?.unwrap_or_default().1;
+        Ok(match self.branch.find_intact_snapshot(span_count + 1..=durable_count)? {
+            Some((end_span_count, end)) => (Span { start, end }, Some(end_span_count)),
+            None => (Span { start, end: durable.clone() }, None),
+        })
+    }
+
+    fn check_span(&self, span: Span) -> Result<ScrubOutcome, StorageError> {
+        let range = span.get_range(StreamKind::Records);
+        let Some(byte_count) = range.end.checked_sub(range.start).filter(|count| *count <= MAX_SPAN_BYTES) else {
+            self.forget_suspects(&span);
+            let Range { start, end } = Damage(span).get_indexes();
+            return Err(StorageError::Unrepairable { start, end });
+        };
+        let stored = self.branch.get_stream(StreamKind::Records).read_stored_bytes(range.clone())?;
+        let Ok(increment) = self.encode_span(&span, &decode_records(&stored, range.start).0) else {
+            return Ok(ScrubOutcome::Damaged(Box::new(Damage(span))));
+        };
+        Ok(if self.rewrite_span(&span, &increment)? {
+            ScrubOutcome::Repaired
+        } else {
+            ScrubOutcome::Intact { byte_count }
+        })
+    }
+
+    fn encode_span(&self, span: &Span, records: &[LogRecord]) -> Result<Increment, RecordError> {
+        let mut state = span.start.clone();
+        let increment = state.encode_records(&self.branch.format, records)?;
+        match state.position == span.end.position {
+            true => Ok(increment),
+            false => Err(RecordError::RootMismatch { size: span.end.position.get_size() }),
+        }
+    }
+
+    /// Writes the streams whose bytes differ from `increment`, on disk or in memory. Returns whether any did.
+    fn rewrite_span(&self, span: &Span, increment: &Increment) -> Result<bool, StorageError> {
+        let mut was_damaged = false;
+        for (kind, expected) in StreamKind::ALL.into_iter().zip(&increment.streams) {
+            let (stream, range) = (self.branch.get_stream(kind), span.get_range(kind));
+            if stream.holds_bytes(range.start, expected)? {
+                continue;
+            }
+            was_damaged = true;
+            let _sync_guard = self.shared.durable.lock();
+            self.shared.guard_write(|| {
+                stream.overwrite_bytes(range.start, expected)?;
+                stream.sync_files()?;
+                self.shared.directory.sync_names()
+            })?;
+        }
+        self.forget_suspects(span);
+        Ok(was_damaged)
+    }
+
+    fn forget_suspects(&self, span: &Span) {
+        self.branch.suspects.lock().retain(|(kind, offset)| !span.get_range(*kind).contains(offset));
+    }
+}

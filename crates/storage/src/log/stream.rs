@@ -1,0 +1,247 @@
+//! An append-only byte stream over segment files, with its newest bytes in memory.
+//!
+//! Appending only copies to memory. Another thread writes and syncs, and readers hold a lock only to copy bytes.
+
+use crate::directory::File;
+use crate::disk::{Caching, PAGE_BYTES};
+use crate::{Directory, StorageError};
+use parking_lot::{Mutex, RwLock};
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+const CHUNK_BYTES: usize = 64 << 10;
+/// Largest single write. A write-ahead log on the same disk queues behind it.
+const MAX_WRITE_BYTES: u64 = 1 << 20;
+const MAX_OPEN_FILE_COUNT: usize = 32;
+
+/// From `start_offset` on, the stream is stored in the files of `branch_number`.
+#[derive(Clone, Copy)]
+pub(super) struct Extent {
+    pub branch_number: u32,
+    pub start_offset: u64,
+}
+
+pub(super) struct StreamLayout {
+    pub name: &'static str,
+    pub caching: Caching,
+    pub segment_bytes: u64,
+    /// Written bytes that stay in memory for readers.
+    pub retained_bytes: u64,
+    /// Oldest first; a later extent overrides an earlier one. The last receives the appends.
+    pub extents: Vec<Extent>,
+}
+
+pub(super) struct Stream {
+    directory: Directory,
+    layout: StreamLayout,
+    tail: RwLock<Tail>,
+    open_files: Mutex<HashMap<String, Arc<File>>>,
+    /// Serializes writes to the files. Holds the files that have unsynced writes.
+    dirty_files: Mutex<HashMap<String, Arc<File>>>,
+}
+
+/// The bytes from the page-aligned `start_offset` to `end_offset`. All chunks but the last are full.
+struct Tail {
+    start_offset: u64,
+    written_offset: u64,
+    end_offset: u64,
+    chunks: VecDeque<Vec<u8>>,
+}
+
+impl Tail {
+    fn append_bytes(&mut self, mut bytes: &[u8]) {
+        self.end_offset += bytes.len() as u64;
+        while !bytes.is_empty() {
+            if self.chunks.back().is_none_or(|chunk| chunk.len() == CHUNK_BYTES) {
+                self.chunks.push_back(Vec::with_capacity(CHUNK_BYTES));
+            }
+            let chunk = self.chunks.back_mut().expect("a chunk was just added");
+            let (head, rest) = bytes.split_at(bytes.len().min(CHUNK_BYTES - chunk.len()));
+            chunk.extend_from_slice(head);
+            bytes = rest;
+        }
+    }
+
+    /// Splits the part of `range` that is in memory into (chunk index, range within the chunk).
+    fn split_range(&self, range: &Range<u64>) -> impl Iterator<Item = (usize, Range<usize>)> + use<> {
+        let start = range.start.saturating_sub(self.start_offset) as usize;
+        let end = range.end.min(self.end_offset).saturating_sub(self.start_offset) as usize;
+        (start / CHUNK_BYTES..end.div_ceil(CHUNK_BYTES)).filter(move |_| start < end).map(move |index| {
+            let chunk_start = index * CHUNK_BYTES;
+            (index, start.saturating_sub(chunk_start)..(end - chunk_start).min(CHUNK_BYTES))
+        })
+    }
+
+    fn copy_bytes(&self, range: &Range<u64>) -> Vec<u8> {
+        let slices: Vec<_> = self.split_range(range).map(|(index, part)| &self.chunks[index][part]).collect();
+        slices.concat()
+    }
+}
+
+impl Stream {
+    /// Opens the first `length` bytes of a stream. Whatever the files hold after them is overwritten by appends.
+    pub fn open(directory: &Directory, layout: StreamLayout, length: u64) -> Result<Self, StorageError> {
+        let start_offset = align_down(length);
+        let tail = Tail { start_offset, written_offset: length, end_offset: start_offset, chunks: VecDeque::new() };
+        let (open_files, dirty_files) = Default::default();
+        let stream = Self { directory: directory.clone(), layout, tail: RwLock::new(tail), open_files, dirty_files };
+        let last_page = stream.read_stored_bytes(start_offset..length)?;
+        stream.tail.write().append_bytes(&last_page);
+        Ok(stream)
+    }
+
+    pub fn append_bytes(&self, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            self.tail.write().append_bytes(bytes);
+        }
+    }
+
+    pub fn get_unwritten_bytes(&self) -> u64 {
+        let tail = self.tail.read();
+        tail.end_offset - tail.written_offset
+    }
+
+    /// Reads from memory where possible. `range` must have been appended.
+    pub fn read_bytes(&self, range: Range<u64>) -> Result<Vec<u8>, StorageError> {
+        let (memory_offset, newer_bytes) = {
+            let tail = self.tail.read();
+            (tail.start_offset, tail.copy_bytes(&range))
+        };
+        if range.start >= memory_offset {
+            return Ok(newer_bytes);
+        }
+        let mut bytes = self.read_stored_bytes(range.start..range.end.min(memory_offset))?;
+        bytes.extend_from_slice(&newer_bytes);
+        Ok(bytes)
+    }
+
+    /// Reads from the files. Missing files and missing ends read as zeros, which no checksum accepts.
+    pub fn read_stored_bytes(&self, range: Range<u64>) -> Result<Vec<u8>, StorageError> {
+        let mut bytes = Vec::new();
+        for (name, part) in self.split_by_file(range.clone()) {
+            if let Some(file) = self.find_file(&name)? {
+                let piece = file.read_at(part.start % self.layout.segment_bytes, (part.end - part.start) as usize)?;
+                if bytes.is_empty() { bytes = piece } else { bytes.extend_from_slice(&piece) }
+            }
+            bytes.resize((part.end - range.start) as usize, 0);
+        }
+        Ok(bytes)
+    }
+
+    /// Whether the files, and memory where it overlaps, hold `expected` at `offset`.
+    pub fn holds_bytes(&self, offset: u64, expected: &[u8]) -> Result<bool, StorageError> {
+        let range = offset..offset + expected.len() as u64;
+        let newer_bytes = self.tail.read().copy_bytes(&range);
+        Ok(expected.ends_with(&newer_bytes) && self.read_stored_bytes(range)? == expected)
+    }
+
+    /// Writes everything appended before this call to the files, without a sync.
+    pub fn write_tail(&self) -> Result<(), StorageError> {
+        let mut dirty_files = self.dirty_files.lock();
+        let own_offset = self.layout.extents.last().map_or(0, |extent| extent.start_offset);
+        let (mut written_offset, end_offset) = {
+            let tail = self.tail.read();
+            (tail.written_offset, tail.end_offset)
+        };
+        while written_offset < end_offset {
+            let start = align_down(written_offset);
+            let segment_end = (start + 1).next_multiple_of(self.layout.segment_bytes);
+            let end = end_offset.min(start + MAX_WRITE_BYTES).min(segment_end);
+            let mut pages = self.tail.read().copy_bytes(&(start..end));
+            pages.resize(pages.len().next_multiple_of(PAGE_BYTES), 0);
+            let file = self.open_dirty_file(&mut dirty_files, self.get_file_name(start.max(own_offset)))?;
+            file.write_at(start % self.layout.segment_bytes, &pages)?;
+            written_offset = end;
+
+            let mut tail = self.tail.write();
+            tail.written_offset = written_offset;
+            while tail.start_offset + CHUNK_BYTES as u64 + self.layout.retained_bytes <= written_offset {
+                tail.chunks.pop_front();
+                tail.start_offset += CHUNK_BYTES as u64;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces written bytes in the files and in memory, without a sync.
+    pub fn overwrite_bytes(&self, offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
+        let mut dirty_files = self.dirty_files.lock();
+        let range = offset..offset + bytes.len() as u64;
+        for (name, part) in self.split_by_file(range.clone()) {
+            // A cached handle may refer to a file that has been deleted.
+            self.open_files.lock().remove(&name);
+            let file = self.open_dirty_file(&mut dirty_files, name)?;
+            let start = align_down(part.start);
+            let length = (part.end - start).next_multiple_of(PAGE_BYTES as u64) as usize;
+            let mut pages = file.read_at(start % self.layout.segment_bytes, length)?;
+            pages.resize(length, 0);
+            let replacement = &bytes[(part.start - offset) as usize..(part.end - offset) as usize];
+            pages[(part.start - start) as usize..][..replacement.len()].copy_from_slice(replacement);
+            file.write_at(start % self.layout.segment_bytes, &pages)?;
+        }
+        let mut tail = self.tail.write();
+        for (index, part) in tail.split_range(&range) {
+            let source = (tail.start_offset + (index * CHUNK_BYTES + part.start) as u64 - offset) as usize;
+            tail.chunks[index][part.clone()].copy_from_slice(&bytes[source..][..part.len()]);
+        }
+        Ok(())
+    }
+
+    /// Syncs the content of the files written since the last call. The caller syncs the directory.
+    pub fn sync_files(&self) -> Result<(), StorageError> {
+        let files = std::mem::take(&mut *self.dirty_files.lock());
+        files.values().try_for_each(|file| file.sync_data())
+    }
+
+    /// The error for a failed integrity check at stream offset `offset`.
+    pub fn describe_corruption(&self, offset: u64) -> StorageError {
+        let path: PathBuf = self.directory.get_path().join(self.get_file_name(offset));
+        StorageError::Corrupt { path, offset: offset % self.layout.segment_bytes }
+    }
+
+    fn get_file_name(&self, offset: u64) -> String {
+        let extent = self.layout.extents.iter().rfind(|extent| extent.start_offset <= offset);
+        let branch_number = extent.map_or(0, |extent| extent.branch_number);
+        format!("{}-{branch_number}-{:06}", self.layout.name, offset / self.layout.segment_bytes)
+    }
+
+    fn split_by_file(&self, mut range: Range<u64>) -> Vec<(String, Range<u64>)> {
+        let mut parts = Vec::new();
+        while !range.is_empty() {
+            let extent_starts = self.layout.extents.iter().map(|extent| extent.start_offset);
+            let segment_end = (range.start + 1).next_multiple_of(self.layout.segment_bytes);
+            let end = extent_starts.filter(|start| *start > range.start).fold(range.end.min(segment_end), u64::min);
+            parts.push((self.get_file_name(range.start), range.start..end));
+            range.start = end;
+        }
+        parts
+    }
+
+    fn find_file(&self, name: &str) -> Result<Option<Arc<File>>, StorageError> {
+        if let Some(file) = self.open_files.lock().get(name) {
+            return Ok(Some(file.clone()));
+        }
+        let Some(file) = self.directory.find_file(name, self.layout.caching)?.map(Arc::new) else { return Ok(None) };
+        let mut open_files = self.open_files.lock();
+        if open_files.len() >= MAX_OPEN_FILE_COUNT {
+            open_files.clear();
+        }
+        open_files.insert(name.to_owned(), file.clone());
+        Ok(Some(file))
+    }
+
+    fn open_dirty_file(&self, files: &mut HashMap<String, Arc<File>>, name: String) -> Result<Arc<File>, StorageError> {
+        if let Some(file) = files.get(&name) {
+            return Ok(file.clone());
+        }
+        let file = Arc::new(self.directory.create_file(&name, self.layout.caching)?);
+        files.insert(name, file.clone());
+        Ok(file)
+    }
+}
+
+fn align_down(offset: u64) -> u64 {
+    offset - offset % PAGE_BYTES as u64
+}
