@@ -12,9 +12,11 @@ mod checksum;
 mod directory;
 pub mod disk;
 mod error;
+pub mod fork;
 mod lock;
 pub mod log;
 mod state_store;
+pub mod transfer;
 pub mod wal;
 
 pub use directory::Directory;

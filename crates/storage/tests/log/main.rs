@@ -1,0 +1,7 @@
+//! Tests of the entry log against an independent model.
+
+mod append;
+mod corruption;
+mod crash;
+mod fork;
+mod model;
