@@ -7,8 +7,11 @@ use std::sync::Arc;
 pub const MAX_COMMAND_PACKET_BYTES: usize = 4096;
 pub const MAX_COMMAND_SIGNATURE_COUNT: usize = 4;
 
-/// The hash of a [`CommandOrder`].
+/// Identifies a [`CommandOrder`]; see [`CommandOrder::compute_id`].
 pub type CommandId = Hash;
+
+/// The largest software image or contact plan that a satellite stores.
+pub const MAX_BLOB_BYTES: u32 = 8 << 20;
 
 /// Names a software image or a contact plan, which travels apart from whatever refers to it.
 #[derive(
@@ -39,8 +42,9 @@ pub enum CommandAction {
     SoftwareLoad {
         image: BlobId,
     },
+    /// Made by [`CommandOrder::create_cancellation`].
     Cancel {
-        command: CommandId,
+        order_hash: Hash,
     },
 }
 
@@ -68,7 +72,33 @@ impl Statement for CommandOrder {
 
 impl CommandOrder {
     pub fn compute_id(&self) -> CommandId {
-        self.compute_hash()
+        self.derive_id(self.compute_hash())
+    }
+
+    /// Returns the order that cancels this one. It is valid at once, and expires with this one.
+    pub fn create_cancellation(&self, nonce: [u8; 16], now: MissionTime) -> Self {
+        Self {
+            nonce,
+            not_before: now.min(MissionTime(self.not_after.0.saturating_sub(1))),
+            execute_at: None,
+            predecessor: None,
+            action: CommandAction::Cancel { order_hash: self.compute_hash() },
+            ..*self
+        }
+    }
+
+    /// Returns the command that this order cancels, if it is a cancellation.
+    pub fn compute_cancelled_id(&self) -> Option<CommandId> {
+        match self.action {
+            CommandAction::Cancel { order_hash } => Some(self.derive_id(order_hash)),
+            _ => None,
+        }
+    }
+
+    /// A cancellation can name only a command with its own satellite, incarnation and `not_after`. A gate that
+    /// accepts the cancellation therefore still remembers that command, and knows for how long to block it.
+    fn derive_id(&self, order_hash: Hash) -> CommandId {
+        codec::hash_value("orbital/1/command-id", &(self.satellite, self.incarnation, self.not_after, order_hash))
     }
 }
 
@@ -84,6 +114,8 @@ pub enum CommandError {
     UnknownSatellite(NodeId),
     #[error("packet has {0} bytes, expected 1..={MAX_COMMAND_PACKET_BYTES}")]
     InvalidPacketSize(usize),
+    #[error("image has {0} bytes, expected 1..={MAX_BLOB_BYTES}")]
+    InvalidImageSize(u32),
     #[error("validity window from {not_before} to {not_after} is empty or longer than {max_validity_ms} ms")]
     InvalidWindow { not_before: MissionTime, not_after: MissionTime, max_validity_ms: u64 },
     #[error("execute_at {0} is outside the validity window")]
@@ -160,6 +192,11 @@ impl SignedCommand {
             && !(1..=MAX_COMMAND_PACKET_BYTES).contains(&bytes.len())
         {
             return Err(CommandError::InvalidPacketSize(bytes.len()));
+        }
+        if let CommandAction::SoftwareLoad { image } = action
+            && !(1..=MAX_BLOB_BYTES).contains(&image.size)
+        {
+            return Err(CommandError::InvalidImageSize(image.size));
         }
         if self.signatures.len() > MAX_COMMAND_SIGNATURE_COUNT {
             return Err(CommandError::TooManySignatures(self.signatures.len()));
@@ -238,7 +275,9 @@ pub enum DeliveryEvent {
     Expired,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum OutcomeKind {
     /// The gate holds the command until its execution time, predecessor or image arrives.
@@ -250,6 +289,7 @@ pub enum OutcomeKind {
     Cancelled,
     /// For a cancellation: its target command had already started.
     CancelledTooLate,
+    /// The satellite has lost its state since the command was signed. An earlier incarnation may have executed it.
     WrongIncarnation,
     PredecessorFailed,
     /// A key was revoked or the class changed between acceptance and execution.
@@ -263,7 +303,7 @@ impl OutcomeKind {
 }
 
 /// What the target did with a command.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Outcome {
     pub command: CommandId,
     /// The center that logged the command.
@@ -282,6 +322,12 @@ impl Statement for Outcome {
 pub struct SignedOutcome {
     pub outcome: Outcome,
     pub signature: Ed25519Signature,
+}
+
+impl Outcome {
+    pub fn sign(self, context: &CryptoContext, signer: &dyn Signer) -> SignedOutcome {
+        SignedOutcome { signature: context.sign_ed25519(signer, &self), outcome: self }
+    }
 }
 
 impl SignedOutcome {

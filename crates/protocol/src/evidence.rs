@@ -104,7 +104,10 @@ impl ForkEvidence {
                 proof.compute_prefix_root(smaller.size, larger.size, larger.root)?
             }
             _ => {
-                return Err(EvidenceError::WrongPrefixPresence { smaller_size: smaller.size, larger_size: larger.size });
+                return Err(EvidenceError::WrongPrefixPresence {
+                    smaller_size: smaller.size,
+                    larger_size: larger.size,
+                });
             }
         };
         if prefix_root == smaller.root { Err(EvidenceError::Consistent(smaller.size)) } else { Ok(()) }

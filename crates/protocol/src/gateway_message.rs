@@ -9,6 +9,8 @@ pub enum ToGateway {
     Evidence(Box<ForkEvidence>),
     Governance(SignedGovernance),
     Command(Box<CommandBundle>),
+    /// The validator has committed this entry. It is sent once, and only spares other gateways a duplicate entry.
+    OutcomeLogged(Box<SignedOutcome>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
