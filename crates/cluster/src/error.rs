@@ -21,6 +21,10 @@ pub enum ClusterError {
     NoFreePort { range: Range<u16> },
     #[error("port {port}, which locks a block of this cluster's ports, is in use by another process: {cause}")]
     PortBlockInUse { port: u16, cause: io::Error },
+    #[error("the cluster in {0} is already up")]
+    ServiceRunning(PathBuf),
+    #[error("the supervisor with process id {supervisor_pid} did not exit within {timeout:?}")]
+    StopTimeout { supervisor_pid: u32, timeout: Duration },
     #[error("the cluster has no process {0}")]
     UnknownProcess(ProcessId),
     #[error("{0} is already running")]

@@ -24,6 +24,7 @@ mod creation;
 mod error;
 mod ports;
 mod process_id;
+mod service;
 mod supervisor;
 
 pub use cleanup::{ChildProcess, TemporaryDirectory};
@@ -32,4 +33,5 @@ pub use creation::{ClusterOptions, create_cluster, create_fleet_spec};
 pub use error::ClusterError;
 pub use ports::PortReservation;
 pub use process_id::ProcessId;
+pub use service::{START_TIMEOUT, ServiceState};
 pub use supervisor::{Supervisor, wait_until};

@@ -1,0 +1,116 @@
+//! `orbital scenario`: runs and generates scenarios.
+
+use anyhow::ensure;
+use orbital_protocol::MAX_CENTER_COUNT;
+use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
+use orbital_scenario::{FleetSize, Report, Scenario};
+use std::path::PathBuf;
+
+/// Run or generate a scenario: days of passes, faults and hazardous commands.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Run a scenario and check the promises. Exits nonzero on a violation.
+    Run(RunArguments),
+    /// Write a scenario with a generated contact plan and commands.
+    Generate(GenerateArguments),
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Mode {
+    /// On virtual time, in one process. The same seed gives the same report.
+    Simulation,
+    /// On real processes, sockets and disks.
+    Cluster,
+}
+
+#[derive(clap::Args)]
+struct RunArguments {
+    /// The scenario.toml.
+    file: PathBuf,
+    #[arg(long, value_enum, default_value_t = Mode::Simulation)]
+    mode: Mode,
+    /// Mission seconds per wall second, in cluster mode.
+    #[arg(long, default_value_t = 600.0)]
+    speed: f64,
+    /// A workload that repeats for the whole run, in cluster mode.
+    #[arg(long)]
+    workload: Option<PathBuf>,
+    /// Replaces the scenario's seed.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Where to write the JSON report.
+    #[arg(long)]
+    report: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct GenerateArguments {
+    #[arg(long, value_enum, default_value_t = PlanShape::Random)]
+    shape: PlanShape,
+    #[arg(long, default_value_t = 31, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    satellite_count: u16,
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..=MAX_CENTER_COUNT as i64))]
+    center_count: u16,
+    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u16).range(1..=3650))]
+    days: u16,
+    #[arg(long, default_value_t = 300)]
+    command_count: u16,
+    /// Let centers reach each other only through satellites.
+    #[arg(long)]
+    no_wan: bool,
+    #[arg(long, default_value_t = 1)]
+    seed: u32,
+    #[arg(long)]
+    output_directory: PathBuf,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    match arguments.action {
+        Action::Run(arguments) => run_scenario(&arguments),
+        Action::Generate(arguments) => write_generated_scenario(&arguments),
+    }
+}
+
+fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
+    let mut scenario = Scenario::read_file(&arguments.file)?;
+    scenario.seed = arguments.seed.unwrap_or(scenario.seed);
+    let report = match arguments.mode {
+        Mode::Simulation => {
+            ensure!(
+                arguments.workload.is_none(),
+                "--workload needs --mode cluster; a simulated log is filled without clients"
+            );
+            anyhow::bail!("simulation mode is not available yet")
+        }
+        Mode::Cluster => run_on_cluster(&scenario, arguments)?,
+    };
+    println!("{report}");
+    if let Some(path) = &arguments.report {
+        report.write_file(path)?;
+    }
+    ensure!(report.violations.is_empty(), "the run broke a promise {} times", report.violations.len());
+    Ok(())
+}
+
+fn run_on_cluster(_scenario: &Scenario, arguments: &RunArguments) -> anyhow::Result<Report> {
+    anyhow::bail!("cluster mode at speed {} is not available yet", arguments.speed)
+}
+
+fn write_generated_scenario(arguments: &GenerateArguments) -> anyhow::Result<()> {
+    let scenario = generate_scenario(&GeneratorOptions {
+        shape: arguments.shape,
+        fleet: FleetSize { satellite_count: arguments.satellite_count, center_count: arguments.center_count },
+        duration_s: f64::from(arguments.days) * 86_400.0,
+        command_count: arguments.command_count.into(),
+        has_wan: !arguments.no_wan,
+        seed: arguments.seed.into(),
+    });
+    println!("{}", scenario.write_directory(&arguments.output_directory)?.display());
+    Ok(())
+}
