@@ -1,0 +1,44 @@
+use crate::branch::*;
+use orbital_protocol::*;
+
+fn list_classes(branch: &Branch, messages: &[ToGateway], snapshot: &RootSnapshot) -> Vec<CommandClass> {
+    let verify = |message: &ToGateway| match message {
+        ToGateway::Command(bundle) => Some(bundle.verify(&branch.fleet.create_verifier(), &snapshot.state).unwrap()),
+        _ => None,
+    };
+    messages.iter().filter_map(verify).collect()
+}
+
+#[test]
+fn release_hazardous_command_only_when_root_final() {
+    let fleet = create_fleet();
+    let genesis = fleet.genesis.create_snapshot();
+    let mut branch = Branch::new(&fleet, &ALL);
+    branch.commit_entry(50, create_command(&fleet, BURN_APID, 1));
+    branch.commit_action(100, "load");
+    assert_eq!(branch.gateway_messages, []);
+    let index = branch.commit_entry(103, create_command(&fleet, BURN_APID, 2));
+    branch.commit_action(120, "load");
+    assert!(branch.list_anchors()[0].get_checkpoint().size > index);
+    assert_eq!(list_classes(&branch, &branch.gateway_messages, &genesis), []);
+
+    let snapshot = branch.finalize_anchors(&genesis);
+    branch.receive_snapshot(&snapshot);
+    branch.receive_snapshot(&fleet.finalize_block(&snapshot, |_| {}));
+    assert_eq!(list_classes(&branch, &branch.gateway_messages, &snapshot), [CommandClass::Hazardous]);
+    let repeated = branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
+    assert_eq!(list_classes(&branch, &repeated, &snapshot), [CommandClass::Hazardous]);
+}
+
+#[test]
+fn release_routine_command_with_receipt_until_it_expires() {
+    let fleet = create_fleet();
+    let genesis = fleet.genesis.create_snapshot();
+    let mut branch = Branch::new(&fleet, &ALL);
+    branch.commit_entry(50, create_command(&fleet, HOUSEKEEPING_APID, 1));
+    assert_eq!(list_classes(&branch, &branch.gateway_messages, &genesis), [CommandClass::Routine]);
+    branch.commit_action(90_000, "load");
+    branch.receive_snapshot(&branch.finalize_anchors(&genesis));
+    let repeated = branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
+    assert_eq!(list_classes(&branch, &repeated, &genesis), []);
+}
