@@ -1,0 +1,81 @@
+//! The blobs that a node holds or is collecting.
+
+use crate::{Blob, Chunk, ChunkError};
+use orbital_protocol::{BlobId, MissionTime};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+pub struct BlobStore {
+    max_bytes: u64,
+    blobs: BTreeMap<BlobId, Blob>,
+    /// What a held command or the registry names, most important first, as far as it fits in `max_bytes`.
+    needed: Vec<BlobId>,
+    /// Blobs that a client has uploaded ahead of their command, with the time of the upload.
+    uploads: BTreeMap<BlobId, MissionTime>,
+    changed: BTreeSet<BlobId>,
+}
+
+impl BlobStore {
+    pub fn new(max_bytes: u64, stored: Vec<Blob>, uploads: BTreeMap<BlobId, MissionTime>) -> Self {
+        let blobs = stored.into_iter().map(|blob| (blob.get_id(), blob.verify_chunks())).collect();
+        Self { max_bytes, blobs, needed: Vec::new(), uploads, changed: BTreeSet::new() }
+    }
+
+    pub fn get_blob(&self, id: BlobId) -> Option<&Blob> {
+        self.blobs.get(&id)
+    }
+
+    pub fn get_uploads(&self) -> &BTreeMap<BlobId, MissionTime> {
+        &self.uploads
+    }
+
+    /// Lists the incomplete blobs that this node needs, each with its number of missing chunks.
+    pub fn list_requests(&self) -> Vec<(BlobId, u32)> {
+        let requests = self.needed.iter().filter_map(|id| Some((*id, self.blobs.get(id)?.get_missing_count())));
+        requests.filter(|(_, missing_count)| *missing_count > 0).collect()
+    }
+
+    /// Deletes every blob that is neither in `candidates` nor uploaded after `upload_cutoff`.
+    pub fn set_needed_blobs(&mut self, candidates: impl IntoIterator<Item = BlobId>, upload_cutoff: MissionTime) {
+        self.needed.clear();
+        let mut free_bytes = self.max_bytes;
+        for id in candidates {
+            if u64::from(id.size) <= free_bytes && !self.needed.contains(&id) {
+                free_bytes -= u64::from(id.size);
+                self.needed.push(id);
+                self.blobs.entry(id).or_insert_with(|| Blob::create_empty(id));
+            }
+        }
+        self.uploads.retain(|_, time| *time >= upload_cutoff);
+        let is_obsolete = |id: &BlobId, _: &mut Blob| !self.needed.contains(id) && !self.uploads.contains_key(id);
+        self.changed.extend(self.blobs.extract_if(.., is_obsolete).map(|(id, _)| id));
+    }
+
+    /// Returns whether the chunk was new. A chunk that is not needed now is ignored.
+    pub fn insert_chunk(&mut self, id: BlobId, index: u32, chunk: Arc<Chunk>) -> Result<bool, ChunkError> {
+        let blob = self.blobs.get_mut(&id).filter(|blob| blob.get_missing_count().checked_sub(1) == Some(index));
+        let Some(blob) = blob else { return Ok(false) };
+        blob.prepend_chunk(chunk)?;
+        self.changed.insert(id);
+        Ok(true)
+    }
+
+    /// Returns `false` if the uploads that no command names would exceed the limits.
+    pub fn insert_upload(&mut self, now: MissionTime, blob: Blob, max_count: usize) -> bool {
+        let id = blob.get_id();
+        let others = self.uploads.keys().filter(|other| **other != id && !self.needed.contains(other));
+        let total_bytes: u64 = others.clone().chain([&id]).map(|id| u64::from(id.size)).sum();
+        if !self.needed.contains(&id) && (total_bytes > self.max_bytes || others.count() >= max_count) {
+            return false;
+        }
+        self.uploads.insert(id, now);
+        self.blobs.insert(id, blob);
+        self.changed.insert(id);
+        true
+    }
+
+    /// Returns the blobs to write, and with `None` those to delete.
+    pub fn take_changes(&mut self) -> Vec<(BlobId, Option<Blob>)> {
+        std::mem::take(&mut self.changed).into_iter().map(|id| (id, self.blobs.get(&id).cloned())).collect()
+    }
+}

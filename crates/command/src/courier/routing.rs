@@ -1,0 +1,66 @@
+//! Decides from the contact plan whether a satellite is worth a copy of another satellite's command.
+//!
+//! The plan only saves bytes. Any contact with the target delivers, and an overdue command is flooded.
+
+use crate::HOUR_MS;
+use orbital_contact_plan::{ContactPlan, NodeTimes, Topology};
+use orbital_protocol::{MissionTime, NodeId, Registry};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// Routes use this much of the plan, so that their cost does not depend on its length.
+const WINDOW_MS: u64 = 36 * HOUR_MS;
+const WINDOW_REFRESH_MS: u64 = 12 * HOUR_MS;
+/// A carrier must beat this ground pass of the target. With 2, one missed pass costs nothing.
+const GROUND_PASS_RANK: usize = 2;
+
+pub struct Router {
+    plan: Arc<ContactPlan>,
+    window: Option<Window>,
+}
+
+struct Window {
+    start: MissionTime,
+    contacts: ContactPlan,
+    crosslinks: Topology,
+}
+
+/// When a satellite can reach the others without the ground.
+pub struct CarrierRoutes {
+    arrivals: NodeTimes,
+}
+
+impl Router {
+    pub fn new(plan: Arc<ContactPlan>) -> Self {
+        Self { plan, window: None }
+    }
+
+    pub fn compute_routes(&mut self, now: MissionTime, registry: &Registry, carrier: NodeId) -> CarrierRoutes {
+        self.window.take_if(|window| now < window.start || now.get_ms_since(window.start) > WINDOW_REFRESH_MS);
+        let window = self.window.get_or_insert_with(|| {
+            let started = self.plan.get_contacts().iter().take_while(|contact| contact.start < now.add_ms(WINDOW_MS));
+            let contacts = ContactPlan::new(started.filter(|contact| contact.end > now).copied());
+            let satellites = registry.committee.members.iter().map(|member| member.id);
+            Window { start: now, crosslinks: Topology::new(&contacts, satellites, [], false), contacts }
+        });
+        CarrierRoutes { arrivals: window.crosslinks.compute_arrivals(carrier, now) }
+    }
+
+    /// Returns whether the carrier of `routes` can reach `target` before the `antennas` are likely to.
+    pub fn is_shortcut(
+        &self,
+        now: MissionTime,
+        routes: &CarrierRoutes,
+        target: NodeId,
+        antennas: &BTreeSet<NodeId>,
+    ) -> bool {
+        let contacts = self.window.iter().flat_map(|window| window.contacts.get_contacts_from(now));
+        let mut ground_passes =
+            contacts.filter(|contact| contact.receiver == target && antennas.contains(&contact.sender));
+        match ground_passes.nth(GROUND_PASS_RANK - 1) {
+            Some(pass) => routes.arrivals.get(&target).is_some_and(|arrival| *arrival < pass.start),
+            // The route may need another center's antenna, or a contact that the plan lacks.
+            None => true,
+        }
+    }
+}

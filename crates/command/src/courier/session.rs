@@ -1,0 +1,384 @@
+//! What a courier sends to one peer, and in which order.
+
+use super::bundles::{HeldBundle, Priority};
+use super::outcomes::{HeldOutcome, is_circulating};
+use super::routing::CarrierRoutes;
+use super::{Courier, Event, Message, Routing, Tag, is_overdue};
+use crate::{Blob, CHUNK_BYTES};
+use orbital_protocol::*;
+use std::collections::{BTreeSet, VecDeque};
+
+const MAX_INVENTORY_TAG_COUNT: usize = 8192;
+const MAX_BLOB_REQUEST_COUNT: usize = 256;
+const MAX_OUTCOMES_PER_MESSAGE: usize = 16;
+const MAX_RETURNED_OUTCOME_COUNT: usize = 4096;
+const MAX_BUNDLES_PER_MESSAGE: usize = 8;
+/// Per pass, for data that is neither for the peer nor from this node.
+const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SessionKind {
+    TwoWayPass,
+    /// No inventory will arrive.
+    OneWayPass,
+    Wan,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// The opening exchange and cancellations, which precede all other traffic of a pass.
+    Immediate,
+    Normal,
+}
+
+/// The order of transmission.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Cancellation,
+    DirectBundle(Priority),
+    OwnOutcome,
+    CarriedBundle(Priority),
+    CarriedOutcome,
+}
+
+enum Item {
+    Bundle(CommandId),
+    Outcome(HeldOutcome),
+}
+
+pub struct Session {
+    kind: SessionKind,
+    is_inventory_due: bool,
+    has_peer_inventory: bool,
+    is_return_due: bool,
+    /// What the peer has listed, sent or been sent.
+    known: BTreeSet<Tag>,
+    /// The peer's requests. A count decreases with each chunk sent.
+    blob_requests: Vec<(BlobId, u32)>,
+    announced_blobs: Vec<BlobId>,
+    queue: VecDeque<(Rank, Item)>,
+    /// The courier's revision when `queue` was built.
+    queue_revision: Option<u64>,
+    routes: Option<CarrierRoutes>,
+    carriage_budget: usize,
+}
+
+impl Session {
+    /// Lets a session that lasts for days recover what the peer has dropped or refused.
+    pub fn refresh_knowledge(&mut self) {
+        self.routes = None;
+        match self.kind {
+            SessionKind::Wan => (self.is_inventory_due, self.announced_blobs) = (true, Vec::new()),
+            SessionKind::TwoWayPass | SessionKind::OneWayPass => self.carriage_budget = CARRIAGE_BUDGET_BYTES,
+        }
+    }
+
+    fn charge_budget(&mut self, byte_count: usize) {
+        if self.kind != SessionKind::Wan {
+            self.carriage_budget = self.carriage_budget.saturating_sub(byte_count);
+        }
+    }
+}
+
+impl Courier {
+    pub fn open_session(&mut self, peer: NodeId, kind: SessionKind) {
+        let session = Session {
+            kind,
+            is_inventory_due: kind != SessionKind::OneWayPass,
+            has_peer_inventory: false,
+            is_return_due: false,
+            known: BTreeSet::new(),
+            blob_requests: Vec::new(),
+            announced_blobs: Vec::new(),
+            queue: VecDeque::new(),
+            queue_revision: None,
+            routes: None,
+            carriage_budget: CARRIAGE_BUDGET_BYTES,
+        };
+        self.sessions.insert(peer, session);
+    }
+
+    pub fn close_session(&mut self, peer: NodeId) {
+        if let Some(session) = self.sessions.remove(&peer)
+            && session.kind == SessionKind::OneWayPass
+        {
+            self.blind_cursors.extend(session.blob_requests.into_iter().map(|(id, count)| ((peer, id), count)));
+        }
+    }
+
+    /// Returns the next message for `peer`, if there is one that is at least as urgent as `urgency`.
+    pub fn poll_message(&mut self, now: MissionTime, peer: NodeId, urgency: Urgency) -> Option<Message> {
+        let mut session = self.sessions.remove(&peer)?;
+        let message = self.select_message(now, peer, &mut session, urgency);
+        self.sessions.insert(peer, session);
+        message
+    }
+
+    pub(super) fn handle_inventory(&mut self, peer: NodeId, mut tags: Vec<Tag>, is_starting: bool) {
+        let Some(session) = self.sessions.get_mut(&peer) else { return };
+        // One inventory per pass, or a peer could make this node send everything again and again.
+        if std::mem::replace(&mut session.has_peer_inventory, true) && session.kind != SessionKind::Wan {
+            return;
+        }
+        tags.truncate(MAX_INVENTORY_TAG_COUNT);
+        if session.kind == SessionKind::Wan {
+            session.known.clear();
+        }
+        session.known.extend(tags);
+        session.is_return_due = is_starting && peer.is_satellite();
+        session.queue_revision = None;
+        if peer.is_center() {
+            for held in self.outcomes.list_signed_by(self.config.node).filter(|held| session.known.contains(&held.tag))
+            {
+                self.is_dirty |= held.confirmed_by.insert(peer);
+            }
+        }
+    }
+
+    pub(super) fn handle_blob_requests(&mut self, peer: NodeId, requests: Vec<(BlobId, u32)>) {
+        let Some(session) = self.sessions.get_mut(&peer) else { return };
+        // Chunks in flight are not yet reflected in a repeated request.
+        let get_progress = |(id, missing_count): (BlobId, u32)| {
+            let previous = session.blob_requests.iter().find(|request| request.0 == id && request.1 > 0);
+            (id, previous.map_or(missing_count, |previous| previous.1.min(missing_count)))
+        };
+        session.blob_requests = requests.into_iter().take(MAX_BLOB_REQUEST_COUNT).map(get_progress).collect();
+    }
+
+    pub(super) fn mark_known(&mut self, peer: NodeId, tag: Tag) {
+        if let Some(session) = self.sessions.get_mut(&peer)
+            && session.known.len() < 4 * MAX_INVENTORY_TAG_COUNT
+        {
+            session.known.insert(tag);
+        }
+    }
+
+    fn select_message(
+        &mut self,
+        now: MissionTime,
+        peer: NodeId,
+        session: &mut Session,
+        urgency: Urgency,
+    ) -> Option<Message> {
+        if std::mem::take(&mut session.is_inventory_due) {
+            return Some(self.create_inventory(now, peer));
+        }
+        if !session.has_peer_inventory && session.kind != SessionKind::OneWayPass {
+            return None;
+        }
+        if std::mem::take(&mut session.is_return_due) {
+            let missing = self.outcomes.list_signed_by(peer).filter(|held| session.known.insert(held.tag));
+            let missing = missing.take(MAX_RETURNED_OUTCOME_COUNT).map(|held| (*held.signed).clone());
+            return Some(Message::ReturnedOutcomes(missing.collect()));
+        }
+        if session.queue_revision.replace(self.revision) != Some(self.revision) {
+            self.build_queue(now, peer, session);
+        }
+        self.pop_queued_message(now, peer, session, urgency).or_else(|| match urgency {
+            Urgency::Immediate => None,
+            Urgency::Normal => self.announce_blob_requests(session).or_else(|| self.select_chunk(peer, session)),
+        })
+    }
+
+    fn create_inventory(&self, now: MissionTime, peer: NodeId) -> Message {
+        let bundle_tags = self.bundles.get_bundles().keys().map(|command| Tag::from_command(*command));
+        let mut outcomes: Vec<_> = (self.outcomes.list_outcomes())
+            .filter(|held| {
+                let is_offered_by_signer = held.signed.outcome.satellite == peer && self.config.node.is_center();
+                is_offered_by_signer || is_circulating(now, &held.signed.outcome)
+            })
+            .collect();
+        outcomes.sort_by_key(|held| std::cmp::Reverse(held.received_at));
+        // A command that has just been retired here is listed too, since the peer may not have the outcome yet.
+        let retired_tags = (outcomes.iter())
+            .filter(|held| held.signed.outcome.kind.is_terminal() || self.config.node.is_satellite())
+            .filter(|held| !self.has_known_retirement(now, held))
+            .map(|held| Tag::from_command(held.signed.outcome.command));
+        let tags = bundle_tags.chain(outcomes.iter().map(|held| held.tag)).chain(retired_tags);
+        Message::Inventory {
+            tags: tags.take(MAX_INVENTORY_TAG_COUNT).collect(),
+            is_starting: !self.has_returned_outcomes,
+        }
+    }
+
+    /// Returns whether most nodes should have learned of this outcome by now.
+    fn has_known_retirement(&self, now: MissionTime, held: &HeldOutcome) -> bool {
+        now.get_ms_since(held.signed.outcome.time) > super::OVERDUE_MS
+    }
+
+    fn build_queue(&mut self, now: MissionTime, peer: NodeId, session: &mut Session) {
+        let node = self.config.node;
+        let is_uplink_blocked = self.is_paused && peer.is_satellite();
+        let mut candidates: Vec<_> = (self.bundles.get_bundles().iter())
+            .filter(|(command, _)| !is_uplink_blocked && !session.known.contains(&Tag::from_command(**command)))
+            .map(|(command, held)| (*command, held.clone()))
+            .collect();
+        candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
+        let mut queue = Vec::new();
+        for (command, held) in candidates {
+            let rank = match held.priority {
+                _ if !self.is_worth_sending(now, peer, session, command, &held) => continue,
+                Priority::Cancellation => Rank::Cancellation,
+                priority if held.get_order().satellite == peer => Rank::DirectBundle(priority),
+                priority => Rank::CarriedBundle(priority),
+            };
+            queue.push((rank, Item::Bundle(command)));
+        }
+        for held in self.outcomes.list_outcomes().filter(|held| !session.known.contains(&held.tag)) {
+            let is_own = held.signed.outcome.satellite == node;
+            let is_unconfirmed = is_own && peer.is_center() && !held.confirmed_by.contains(&peer);
+            if is_unconfirmed || is_circulating(now, &held.signed.outcome) {
+                queue.push((if is_own { Rank::OwnOutcome } else { Rank::CarriedOutcome }, Item::Outcome(held.clone())));
+            }
+        }
+        queue.sort_by_key(|(rank, _)| *rank);
+        session.queue = queue.into();
+        if session.kind == SessionKind::OneWayPass {
+            self.guess_blob_requests(peer, session);
+        }
+    }
+
+    fn is_worth_sending(
+        &mut self,
+        now: MissionTime,
+        peer: NodeId,
+        session: &mut Session,
+        command: CommandId,
+        held: &HeldBundle,
+    ) -> bool {
+        let (node, target) = (self.config.node, held.get_order().satellite);
+        if target == peer || session.kind == SessionKind::Wan {
+            return true;
+        }
+        // An accepted software load still travels, because it entitles carriers to the image.
+        let is_accepted = self.outcomes.find_kind(target, command).is_some();
+        if target == node || is_accepted {
+            return held.get_image().is_some() && is_overdue(now, held);
+        }
+        if is_overdue(now, held) || held.priority == Priority::Cancellation || self.config.routing == Routing::Flooding
+        {
+            return true;
+        }
+        let registry = &self.root.registry;
+        if peer.is_center() {
+            return session.kind == SessionKind::TwoWayPass || !registry.parameters.has_wan;
+        }
+        if !registry.parameters.has_wan {
+            return true;
+        }
+        let is_connected =
+            |center: &NodeId| node.is_satellite() || *center == node || self.sessions.contains_key(center);
+        let antennas = registry.centers.keys().copied().filter(is_connected).collect();
+        let routes = session.routes.get_or_insert_with(|| self.router.compute_routes(now, registry, peer));
+        self.router.is_shortcut(now, routes, target, &antennas)
+    }
+
+    /// Without requests, continues with each blob that the peer may need, where the last one-way pass stopped.
+    fn guess_blob_requests(&self, peer: NodeId, session: &mut Session) {
+        let loads = self.bundles.get_bundles().values().filter(|held| held.get_order().satellite == peer);
+        let plan = Some(self.root.registry.contact_plan).filter(|plan| *plan != self.config.plan_id);
+        for id in loads.filter_map(HeldBundle::get_image).chain(plan) {
+            if session.blob_requests.iter().all(|request| request.0 != id) {
+                let cursor = self.blind_cursors.get(&(peer, id)).copied().filter(|count| *count > 0);
+                session.blob_requests.push((id, cursor.unwrap_or(Blob::count_chunks(id))));
+            }
+        }
+    }
+
+    fn pop_queued_message(
+        &mut self,
+        now: MissionTime,
+        peer: NodeId,
+        session: &mut Session,
+        urgency: Urgency,
+    ) -> Option<Message> {
+        let is_carriage = |rank| matches!(rank, Rank::CarriedBundle(_) | Rank::CarriedOutcome);
+        let (rank, item) = session.queue.front()?;
+        let rank = *rank;
+        if (urgency == Urgency::Immediate && rank != Rank::Cancellation)
+            || (is_carriage(rank) && session.carriage_budget == 0)
+        {
+            return None;
+        }
+        let message = match *item {
+            Item::Bundle(first) => self.pop_bundles(now, peer, session, rank, first)?,
+            Item::Outcome(_) => pop_outcomes(session, rank),
+        };
+        if is_carriage(rank) {
+            session.charge_budget(codec::get_encoded_size(&message));
+        }
+        Some(message)
+    }
+
+    /// Takes `first` and the other queued bundles of its rank that share its finality proof.
+    fn pop_bundles(
+        &mut self,
+        now: MissionTime,
+        peer: NodeId,
+        session: &mut Session,
+        rank: Rank,
+        first: CommandId,
+    ) -> Option<Message> {
+        let bundles = self.bundles.get_bundles();
+        let finality = &bundles.get(&first)?.bundle.finality;
+        let mut selected = Vec::new();
+        session.queue.retain(|(other_rank, item)| {
+            let held = match item {
+                Item::Bundle(command) if *other_rank == rank && selected.len() < MAX_BUNDLES_PER_MESSAGE => {
+                    bundles.get_key_value(command).filter(|(_, held)| held.bundle.finality == *finality)
+                }
+                _ => None,
+            };
+            selected.extend(held);
+            held.is_none()
+        });
+        for &(&command, held) in &selected {
+            session.known.insert(Tag::from_command(command));
+            if self.config.node.is_center() && peer.is_satellite() {
+                let delivery = Delivery { command, event: DeliveryEvent::Uplinked { satellite: peer }, time: now };
+                self.events.push_back(Event::Delivery { center: held.get_center(), delivery });
+            }
+        }
+        Message::from_bundles(selected.iter().map(|(_, held)| &*held.bundle))
+    }
+
+    fn announce_blob_requests(&self, session: &mut Session) -> Option<Message> {
+        let requests = self.blobs.list_requests();
+        let ids: Vec<_> = requests.iter().map(|request| request.0).collect();
+        if session.kind == SessionKind::OneWayPass || ids == session.announced_blobs {
+            return None;
+        }
+        session.announced_blobs = ids;
+        Some(Message::BlobRequests(requests))
+    }
+
+    fn select_chunk(&self, peer: NodeId, session: &mut Session) -> Option<Message> {
+        let is_for_peer = |id: BlobId| {
+            let mut bundles = self.bundles.get_bundles().values();
+            id == self.root.registry.contact_plan
+                || bundles.any(|held| held.get_order().satellite == peer && held.get_image() == Some(id))
+        };
+        let has_budget = session.carriage_budget > 0;
+        let (blob, index, chunk) = session.blob_requests.iter_mut().find_map(|(id, missing_count)| {
+            let index = missing_count.checked_sub(1)?;
+            let chunk = self.blobs.get_blob(*id)?.get_chunk(index).filter(|_| has_budget || is_for_peer(*id))?;
+            *missing_count = index;
+            Some((*id, index, chunk.clone()))
+        })?;
+        if !is_for_peer(blob) {
+            session.charge_budget(CHUNK_BYTES);
+        }
+        Some(Message::Chunk { blob, index, chunk })
+    }
+}
+
+fn pop_outcomes(session: &mut Session, rank: Rank) -> Message {
+    let mut outcomes = Vec::new();
+    while outcomes.len() < MAX_OUTCOMES_PER_MESSAGE
+        && let Some((_, Item::Outcome(held))) = session.queue.pop_front_if(|(other_rank, _)| *other_rank == rank)
+    {
+        session.known.insert(held.tag);
+        outcomes.push((*held.signed).clone());
+    }
+    Message::Outcomes(outcomes)
+}

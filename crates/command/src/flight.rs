@@ -1,0 +1,54 @@
+//! The interface between the gate and the flight software.
+
+use orbital_protocol::{CommandId, CommandOrder, MissionTime, Outcome};
+
+/// A command that has passed the gate. Its start is on disk before the flight software sees it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Execution {
+    pub command: CommandId,
+    /// Never a cancellation: the gate applies those itself.
+    pub order: CommandOrder,
+    /// For a software load, the image. It matches the digest in `order`.
+    pub image: Option<Vec<u8>>,
+    pub time: MissionTime,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ExecutionResult {
+    Succeeded,
+    /// The command failed, or its effect is unknown. It is not repeated.
+    Failed,
+}
+
+/// What the gate asks of the flight software. It asks nothing more until it has the [`ExecutionResult`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ExecutionRequest {
+    /// Issued at most once per command.
+    Run(Box<Execution>),
+    /// The node restarted between the start of this command and its result. The command must not run again.
+    Recover(CommandId),
+}
+
+/// The spacecraft's command handler.
+pub trait FlightSoftware {
+    /// Runs the command. The node relays and votes again when this returns, so start long activities and return.
+    fn execute_command(&mut self, execution: &Execution) -> ExecutionResult;
+
+    /// Returns the result of a command that was started before a restart.
+    fn recover_result(&mut self, _command: CommandId) -> ExecutionResult {
+        ExecutionResult::Failed
+    }
+
+    /// Reports each decision of the gate, once it is on disk.
+    fn observe_outcome(&mut self, _outcome: &Outcome) {}
+}
+
+impl ExecutionRequest {
+    /// Calls the matching method of `flight_software`.
+    pub fn dispatch_request(&self, flight_software: &mut dyn FlightSoftware) -> (CommandId, ExecutionResult) {
+        match self {
+            Self::Run(execution) => (execution.command, flight_software.execute_command(execution)),
+            Self::Recover(command) => (*command, flight_software.recover_result(*command)),
+        }
+    }
+}
