@@ -12,6 +12,8 @@ use std::{
 /// Older histories are forgotten here and remain in the log.
 const MAX_HISTORY_COUNT: usize = 65_536;
 const MAX_INDEXES_PER_KIND: usize = 16;
+/// An expired command is still delivered for this long, so that its target signs that it did not run.
+const EXPIRED_DELIVERY_MS: u64 = 2 * 86_400_000;
 
 /// The indexes of the entries about one command, in log order.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,7 +29,7 @@ pub struct CommandHistory {
 struct OpenCommand {
     id: CommandId,
     satellite: NodeId,
-    not_after: MissionTime,
+    delivery_end: MissionTime,
     /// `None` while its signatures do not authorize it.
     class: Option<CommandClass>,
     released: Option<EntryStatus>,
@@ -71,10 +73,11 @@ impl CommandTracker {
                 let CommandOrder { satellite, not_after, .. } = command.order;
                 let id = command.order.compute_id();
                 append_index(&mut self.get_or_create_history(id).command_indexes, index);
-                if now <= not_after {
+                let delivery_end = not_after.add_ms(EXPIRED_DELIVERY_MS);
+                if now <= delivery_end {
                     let class = command.authorize(context, registry).ok();
                     self.is_awaiting_receipt |= class == Some(CommandClass::Routine);
-                    self.open.insert(index, OpenCommand { id, satellite, not_after, class, released: None });
+                    self.open.insert(index, OpenCommand { id, satellite, delivery_end, class, released: None });
                 }
             }
             Entry::Delivery(delivery) => {
@@ -114,7 +117,7 @@ impl CommandTracker {
         source: &BundleSource<'_>,
         now: MissionTime,
     ) -> Result<Vec<CommandBundle>, MerkleError> {
-        self.open.retain(|_, command| now <= command.not_after);
+        self.open.retain(|_, command| now <= command.delivery_end);
         let mut releases = Vec::new();
         for (index, command) in &mut self.open {
             let status = source.select_status(*index, command.class);

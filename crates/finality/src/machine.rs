@@ -168,6 +168,12 @@ impl Finality {
                 Entry::Governance(governance) => self.add_governance(governance),
                 entry => {
                     let registry = &prover.knowledge.snapshot.state.registry;
+                    // Old outcomes come from a replay after a start, and no gateway waits for them.
+                    if let Entry::Outcome(outcome) = entry
+                        && now.get_ms_since(leaf.time) < registry.parameters.anchor_interval_ms
+                    {
+                        self.effects.push(Effect::SendToGateways(ToGateway::OutcomeLogged(outcome.clone())));
+                    }
                     self.commands.add_entry(self.verifier.get_context(), registry, now, *index, entry);
                 }
             }

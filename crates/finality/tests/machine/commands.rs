@@ -1,4 +1,5 @@
 use crate::branch::*;
+use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 
 fn list_classes(branch: &Branch, messages: &[ToGateway], snapshot: &RootSnapshot) -> Vec<CommandClass> {
@@ -37,8 +38,27 @@ fn release_routine_command_with_receipt_until_it_expires() {
     let mut branch = Branch::new(&fleet, &ALL);
     branch.commit_entry(50, create_command(&fleet, HOUSEKEEPING_APID, 1));
     assert_eq!(list_classes(&branch, &branch.gateway_messages, &genesis), [CommandClass::Routine]);
-    branch.commit_action(90_000, "load");
+    branch.commit_action(300_000, "load");
     branch.receive_snapshot(&branch.finalize_anchors(&genesis));
     let repeated = branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
     assert_eq!(list_classes(&branch, &repeated, &genesis), []);
+}
+
+#[test]
+fn stop_delivery_only_on_terminal_outcome_of_target() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    branch.commit_entry(50, create_command(&fleet, HOUSEKEEPING_APID, 1));
+    let command = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 0).compute_id();
+    for (signer, satellite, kind, expected_count) in [
+        (2, 1, OutcomeKind::Executed, 1),
+        (2, 2, OutcomeKind::Executed, 1),
+        (1, 1, OutcomeKind::Accepted, 1),
+        (1, 1, OutcomeKind::Executed, 0),
+    ] {
+        let outcome = Outcome { command, center: LOG.center, satellite: NodeId(satellite), kind, time: branch.now };
+        let signed = outcome.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(NodeId(signer))));
+        branch.commit_entry(60, Entry::Outcome(Box::new(signed)));
+        assert_eq!(branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap().len(), expected_count);
+    }
 }
