@@ -1,6 +1,7 @@
 //! One module per subcommand.
 
 mod cluster;
+mod bench;
 mod emulator;
 mod plan;
 mod scenario;
@@ -10,6 +11,7 @@ mod verify;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Cluster(cluster::Arguments),
+    Bench(bench::Arguments),
     Emulator(emulator::Arguments),
     Plan(plan::Arguments),
     Scenario(scenario::Arguments),
@@ -21,6 +23,7 @@ impl Command {
     pub fn run_command(self) -> anyhow::Result<()> {
         match self {
             Self::Cluster(arguments) => cluster::run_command(arguments),
+            Self::Bench(arguments) => bench::run_command(arguments),
             Self::Emulator(arguments) => emulator::run_command(arguments),
             Self::Plan(arguments) => plan::run_command(arguments),
             Self::Scenario(arguments) => scenario::run_command(arguments),
