@@ -1,1 +1,41 @@
-//! Admission, ordering and receipts of a ground ledger.
+//! One validator's share of one ground log, without I/O: admission, ordering, receipts and catch-up.
+//!
+//! # The path of a submission
+//!
+//! 1. Any validator admits it ([`Ledger::handle_submission`]), verifies it, and forwards it to the leader.
+//! 2. The leader verifies it and proposes it in a [`Batch`]. Every other validator verifies it before it votes.
+//! 3. When the block commits, each validator appends it to its [`LedgerLog`] and signs the new checkpoint.
+//! 4. The admitting validator collects a quorum of those signatures and emits a [`Reply`] with the receipt.
+//!
+//! # Driver contract
+//!
+//! Call [`Ledger::set_time`], then any number of `handle_*` and `set_*` methods, then [`Ledger::poll_effect`] until it
+//! returns `None`. Repeat no later than [`Ledger::get_deadline`]; an idle ledger has no deadline. Inputs that arrive
+//! before one poll share verification batches, messages and blocks. The driver authenticates peers, may lose their
+//! messages, and handles the write-ahead log as [`orbital_bft`] specifies.
+
+mod admission;
+mod batch;
+mod catch_up;
+mod config;
+mod effect;
+mod ledger;
+mod log;
+mod mempool;
+mod message;
+mod receipts;
+mod tip;
+mod verification;
+
+pub use batch::{Batch, SharedSubmission};
+pub use catch_up::{Chunk, ChunkRequest};
+pub use config::{LedgerConfig, Limits};
+pub use effect::{Effect, Outcome, Placement, Rejection, Reply};
+pub use ledger::{Ledger, LedgerError, LedgerStatus};
+pub use log::{AppendedBatch, LedgerLog, RecordSource};
+pub use message::{Message, Share};
+pub use orbital_bft::{Mode, SyncId};
+pub use verification::{VerificationJob, VerificationResult};
+
+/// A record of the write-ahead log.
+pub type WalRecord = orbital_bft::Record<Batch>;

@@ -1,0 +1,115 @@
+//! The payload of a ground block.
+
+use borsh::{BorshDeserialize, BorshSerialize, io};
+use orbital_protocol::{Hash, MissionTime, PrincipalId, SignedSubmission, codec};
+use std::{borrow::Borrow, ops::Deref, sync::Arc};
+
+/// The weight of a submission beyond its bytes. It makes one limit bound both bytes and signature checks.
+const SUBMISSION_BASE_WEIGHT: usize = 1024;
+/// An entry of a few bytes still costs a decoded value and two hashes.
+const MIN_ENTRY_WEIGHT: usize = 32;
+/// The heaviest valid block. It exceeds the heaviest valid submission.
+pub(crate) const MAX_BATCH_WEIGHT: usize = 512 << 10;
+/// A leader that leaves out a waiting submission for lack of room has proposed at least this weight.
+pub(crate) const LOADED_BATCH_WEIGHT: usize = MAX_BATCH_WEIGHT / 4;
+
+/// A submission with its encoding and the hash of that encoding. Cloning is cheap.
+///
+/// A validator sends, hashes and stores a submission several times, and encodes it once.
+#[derive(Debug, Clone)]
+pub struct SharedSubmission(Arc<EncodedSubmission>);
+
+#[derive(Debug)]
+struct EncodedSubmission {
+    signed: SignedSubmission,
+    bytes: Vec<u8>,
+    hash: Hash,
+}
+
+impl SharedSubmission {
+    pub fn new(signed: SignedSubmission) -> Self {
+        let bytes = codec::encode(&signed);
+        Self(Arc::new(EncodedSubmission { hash: Hash::compute(&bytes), signed, bytes }))
+    }
+
+    pub fn get_client(&self) -> PrincipalId {
+        self.submission.client
+    }
+
+    pub fn get_sequence(&self) -> u64 {
+        self.submission.sequence
+    }
+
+    pub fn get_entry_count(&self) -> u64 {
+        self.submission.entries.len() as u64
+    }
+
+    /// Returns the cost against which queues and blocks are bounded.
+    pub fn get_weight(&self) -> usize {
+        self.0.bytes.len().max(self.submission.entries.len() * MIN_ENTRY_WEIGHT) + SUBMISSION_BASE_WEIGHT
+    }
+}
+
+impl Deref for SharedSubmission {
+    type Target = SignedSubmission;
+
+    fn deref(&self) -> &SignedSubmission {
+        &self.0.signed
+    }
+}
+
+impl Borrow<SignedSubmission> for SharedSubmission {
+    fn borrow(&self) -> &SignedSubmission {
+        self
+    }
+}
+
+impl PartialEq for SharedSubmission {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.hash == other.0.hash
+    }
+}
+
+impl Eq for SharedSubmission {}
+
+impl BorshSerialize for SharedSubmission {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.0.bytes)
+    }
+}
+
+impl BorshDeserialize for SharedSubmission {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        SignedSubmission::deserialize_reader(reader).map(Self::new)
+    }
+}
+
+/// The submissions of one block, in log order.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// The time of every leaf of the batch.
+    pub time: MissionTime,
+    pub submissions: Vec<SharedSubmission>,
+}
+
+impl Batch {
+    pub fn get_entry_count(&self) -> u64 {
+        self.submissions.iter().map(SharedSubmission::get_entry_count).sum()
+    }
+
+    pub fn get_weight(&self) -> usize {
+        self.submissions.iter().map(SharedSubmission::get_weight).sum()
+    }
+}
+
+impl orbital_bft::Payload for Batch {
+    fn compute_digest(&self) -> orbital_bft::Digest {
+        let hashes: Vec<_> = self.submissions.iter().map(|submission| submission.0.hash).collect();
+        codec::hash_value("orbital/1/batch", &(self.time, hashes)).0
+    }
+
+    /// Counts the decoded entries as well as the encoding.
+    fn get_byte_count(&self) -> usize {
+        2 * self.get_weight()
+    }
+}

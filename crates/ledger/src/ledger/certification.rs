@@ -1,0 +1,97 @@
+//! Signs checkpoints and turns the validators' shares into receipts.
+
+use super::{Ledger, LedgerError};
+use crate::{Effect, LedgerLog, Message, Share};
+use orbital_merkle::compute_root;
+use orbital_protocol::{Hash, Receipt, ValidatorId};
+use std::{sync::Arc, time::Duration};
+
+/// While no client waits, one receipt per interval is verified instead of one per block.
+const IDLE_CERTIFICATION_INTERVAL: Duration = Duration::from_millis(10);
+
+impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
+    pub(super) fn publish_share(&mut self, size: u64, root: Hash) {
+        let share = self.shares.sign_checkpoint(size, root);
+        self.handle_share(self.own_id, share);
+        self.effects.push_back(Effect::Broadcast(Message::Share(share)));
+    }
+
+    /// Signs the state that a restart or a transfer has reached without a commit.
+    pub(super) fn sign_durable_checkpoint(&mut self) -> Result<(), LedgerError> {
+        if self.durable_size > self.get_certified_size() {
+            self.publish_share(self.durable_size, compute_root(self.log.get_view(), self.durable_size)?);
+            self.request_shares_at = Some(self.now);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_share(&mut self, sender: ValidatorId, share: Share) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.record_share(sender, share);
+        }
+        if share.size > self.get_certified_size() {
+            self.shares.insert_share(sender, share);
+            self.has_new_shares = true;
+            self.certify_at.get_or_insert(self.now + IDLE_CERTIFICATION_INTERVAL);
+        }
+    }
+
+    pub(super) fn handle_share_request(&mut self, sender: ValidatorId, size: u64) {
+        // A checkpoint that cannot be read is left unsigned.
+        if (1..=self.durable_size).contains(&size)
+            && let Ok(root) = compute_root(self.log.get_view(), size)
+        {
+            self.send_message(sender, Message::Share(self.shares.sign_checkpoint(size, root)));
+        }
+        if let Some(receipt) = self.receipt.as_deref().filter(|receipt| receipt.checkpoint.size >= size) {
+            self.send_message(sender, Message::Receipt(receipt.clone()));
+        }
+    }
+
+    pub(super) fn handle_receipt(&mut self, receipt: Receipt) {
+        let size = receipt.checkpoint.size;
+        if size > self.get_certified_size()
+            && size <= self.get_size()
+            && self.shares.verify_receipt(&receipt)
+            && let Ok(root) = compute_root(self.log.get_view(), size)
+        {
+            match root == receipt.checkpoint.root {
+                true => self.adopt_receipt(receipt),
+                false => self.effects.push_back(Effect::Conflict(receipt)),
+            }
+        }
+    }
+
+    pub(super) fn certify_log(&mut self) {
+        if self.is_due(self.certify_at) || (self.has_new_shares && self.admission.needs_receipt()) {
+            self.has_new_shares = false;
+            self.certify_at = self.certify_at.filter(|deadline| *deadline > self.now);
+            if let Some(receipt) = self.shares.assemble_receipt() {
+                self.adopt_receipt(receipt);
+            }
+        }
+        if let Some(receipt) = &self.receipt {
+            self.admission.reply_certified(receipt);
+        }
+        let Some(share) = self.shares.get_newest_own_share() else {
+            (self.request_shares_at, self.certify_at) = (None, None);
+            return;
+        };
+        let retry_at = self.now + self.replica.get_status().timeout;
+        if self.is_due(self.request_shares_at) {
+            self.effects.push_back(Effect::Broadcast(Message::ShareRequest { size: share.size }));
+            self.request_shares_at = None;
+        }
+        self.request_shares_at.get_or_insert(retry_at);
+    }
+
+    fn adopt_receipt(&mut self, receipt: Receipt) {
+        self.shares.remove_shares_up_to(receipt.checkpoint.size);
+        self.request_shares_at = None;
+        self.effects.push_back(Effect::Certified(Arc::clone(self.receipt.insert(Arc::new(receipt)))));
+    }
+
+    fn get_certified_size(&self) -> u64 {
+        self.receipt.as_ref().map_or(0, |receipt| receipt.checkpoint.size)
+    }
+}

@@ -1,0 +1,324 @@
+//! The state machine that connects admission, consensus, the log and receipts.
+
+mod certification;
+mod intake;
+mod ordering;
+mod transfer;
+
+use crate::{
+    Batch, Effect, LedgerConfig, LedgerLog, Limits, Message, Mode, Rejection, SharedSubmission, SyncId,
+    VerificationResult, WalRecord,
+    admission::Admission,
+    catch_up::Transfer,
+    mempool::{Mempool, Origin, PeerWeights},
+    receipts::ShareCollector,
+    tip::Tip,
+    verification::Purpose,
+};
+use orbital_bft::{BlockId, CommitteeKeys, Replica};
+use orbital_merkle::{MerkleError, SourceError};
+use orbital_protocol::{CryptoContext, Hashed, LogId, MissionTime, PrincipalId, Receipt, Registry, ValidatorId, codec};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+/// The memory for committed blocks that lagging peers can fetch, as [`orbital_bft::Payload`] counts it.
+const RETAINED_BYTE_COUNT: usize = 64 << 20;
+
+/// A failure after which the ledger must not be used again.
+#[derive(Debug, thiserror::Error)]
+pub enum LedgerError {
+    #[error("the signer's key is not among the validators of {0}")]
+    NotAValidator(LogId),
+    #[error("the committed block at height {height} does not continue the log at size {size}: the center has forked")]
+    DivergentBlock { height: u64, size: u64 },
+    #[error(transparent)]
+    Config(#[from] orbital_bft::ConfigError),
+    #[error("the entry log failed: {0}")]
+    Log(#[from] MerkleError),
+}
+
+impl From<SourceError> for LedgerError {
+    fn from(error: SourceError) -> Self {
+        Self::Log(error.into())
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LedgerStatus {
+    pub mode: Mode,
+    pub view: u64,
+    pub leader: Option<ValidatorId>,
+    pub size: u64,
+    /// The log holds its closing entry.
+    pub is_closed: bool,
+}
+
+impl LedgerStatus {
+    /// Returns whether the validator has caught up since its start, and may answer clients.
+    pub fn is_ready(&self) -> bool {
+        matches!(self.mode, Mode::Observing | Mode::Voting)
+    }
+}
+
+/// One validator's state for one log. The crate documentation has the driver contract.
+pub struct Ledger<Log, Ticket> {
+    log_id: LogId,
+    own_id: ValidatorId,
+    validator_count: usize,
+    context: CryptoContext,
+    registry: Hashed<Registry>,
+    limits: Limits,
+    now: Duration,
+    mission_time: MissionTime,
+    log: Log,
+    replica: Replica<Batch>,
+    /// Drained before the next input.
+    effects: VecDeque<Effect<Ticket>>,
+    /// Whether anything has happened since the last pass over timers, queues and the proposal slot.
+    has_new_input: bool,
+    failure: Option<LedgerError>,
+
+    admission: Admission<Ticket>,
+    /// Bounded by `admission` for clients and by `unverified_weights` for peers.
+    unverified: VecDeque<(Origin, SharedSubmission)>,
+    unverified_weights: PeerWeights,
+    admission_job_count: usize,
+    mempool: Mempool,
+    /// Newly verified submissions for the leader.
+    unforwarded: Vec<SharedSubmission>,
+    /// The view whose leader has been sent the mempool.
+    forwarded_view: u64,
+    inspect_mempool_at: Option<Duration>,
+
+    /// The state after the block that was last proposed or validated.
+    tip: Option<Tip>,
+    block_jobs: BTreeMap<BlockId, ordering::BlockJobs>,
+    /// When this validator learned that the root has replaced its set.
+    closing_since: Option<Duration>,
+    /// A proposed closing block that waits for that news.
+    deferred_closing: Option<BlockId>,
+
+    shares: ShareCollector,
+    /// This validator signs checkpoints up to this size: they are in the write-ahead log or in the synced entry log.
+    durable_size: u64,
+    receipt: Option<Arc<Receipt>>,
+    has_new_shares: bool,
+    /// When to verify shares although no client waits for them.
+    certify_at: Option<Duration>,
+    request_shares_at: Option<Duration>,
+
+    transfer: Option<Transfer>,
+}
+
+impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
+    /// Starts from the durable `log` and the records of the write-ahead log. `nonce` is a fresh random number.
+    pub fn new(
+        now: Duration,
+        LedgerConfig { log: log_id, context, registry, signer, limits }: LedgerConfig,
+        log: Log,
+        wal_records: impl IntoIterator<Item = WalRecord>,
+        nonce: u64,
+    ) -> Result<Self, LedgerError> {
+        let validators = registry.get_validators(log_id).ok_or(LedgerError::NotAValidator(log_id))?.clone();
+        let own_id = validators.find_validator(&signer.get_ed25519_key()).ok_or(LedgerError::NotAValidator(log_id))?;
+        let validator_count = validators.members.len();
+        let instance = codec::hash_value("orbital/1/ground-consensus", &(context.genesis_hash, log_id)).0;
+        let consensus_config = orbital_bft::Config {
+            base_timeout: limits.base_timeout,
+            retained_byte_count: RETAINED_BYTE_COUNT,
+            ..orbital_bft::Config::new(instance, validator_count as u8, own_id.0 - 1)
+        };
+        let member_keys = validators.members.iter().map(|member| member.ed25519).collect();
+        let authenticator = Arc::new(CommitteeKeys { context: context.clone(), signer: signer.clone(), member_keys });
+        let durable_size = log.get_view().get_size();
+        let mut ledger = Self {
+            log_id,
+            own_id,
+            validator_count,
+            shares: ShareCollector::new(log_id, context.clone(), validators, signer, own_id),
+            context,
+            registry,
+            limits,
+            now,
+            mission_time: MissionTime::ZERO,
+            log,
+            replica: Replica::new(now, consensus_config, authenticator, nonce, wal_records, durable_size)?,
+            effects: VecDeque::new(),
+            has_new_input: true,
+            failure: None,
+            admission: Admission::new(limits.max_waiting_weight),
+            unverified: VecDeque::new(),
+            unverified_weights: PeerWeights::default(),
+            admission_job_count: 0,
+            mempool: Mempool::default(),
+            unforwarded: Vec::new(),
+            forwarded_view: 0,
+            inspect_mempool_at: None,
+            tip: None,
+            block_jobs: BTreeMap::new(),
+            closing_since: None,
+            deferred_closing: None,
+            durable_size,
+            receipt: None,
+            has_new_shares: false,
+            certify_at: None,
+            request_shares_at: None,
+            transfer: None,
+        };
+        ledger.sign_durable_checkpoint()?;
+        Ok(ledger)
+    }
+
+    /// Sets both clocks. `now` is monotonic wall time since any fixed origin.
+    pub fn set_time(&mut self, now: Duration, mission_time: MissionTime) {
+        (self.now, self.mission_time, self.has_new_input) = (now, mission_time, true);
+    }
+
+    /// Adopts a newer root-final registry, and drops the pending submissions of clients whose key or roles changed.
+    pub fn set_registry(&mut self, registry: Hashed<Registry>) {
+        let has_changed = |client: &PrincipalId| self.registry.get_client(*client) != registry.get_client(*client);
+        let clients = self.mempool.list_clients().chain(self.admission.list_clients());
+        for client in clients.filter(has_changed).collect::<Vec<_>>() {
+            self.mempool.remove_client(client);
+            self.admission.reject_client(client, &Rejection::NotReady);
+        }
+        self.registry = registry;
+    }
+
+    /// Reports that the root has opened the center's next epoch, so that this log must commit its closing entry.
+    pub fn begin_closing(&mut self) {
+        self.has_new_input = true;
+        self.closing_since.get_or_insert(self.now);
+        if let Some(block) = self.deferred_closing.take() {
+            self.replica.handle_validated(self.now, block, true);
+        }
+    }
+
+    /// Peers start as connected. A lost connection to the leader starts a view change without a timeout.
+    pub fn set_peer_connected(&mut self, peer: ValidatorId, is_connected: bool) {
+        self.has_new_input = true;
+        self.replica.set_peer_connected(self.now, peer.0 - 1, is_connected);
+        if is_connected && self.get_status().leader == Some(peer) {
+            self.forwarded_view = 0;
+        }
+    }
+
+    /// `sender` is an authenticated member of the log's validator set.
+    pub fn handle_message(&mut self, sender: ValidatorId, message: Message) {
+        if sender == self.own_id || sender.get_index() >= self.validator_count {
+            return;
+        }
+        self.has_new_input = true;
+        match message {
+            Message::Consensus(message) => self.replica.handle_message(self.now, sender.0 - 1, message),
+            Message::Forward(submissions) => self.handle_forwarded(sender, submissions),
+            Message::Share(share) => self.handle_share(sender, share),
+            Message::ShareRequest { size } => self.handle_share_request(sender, size),
+            Message::Receipt(receipt) => self.handle_receipt(receipt),
+            Message::ChunkRequest(request) => self.handle_chunk_request(sender, request),
+            Message::Chunk(chunk) => {
+                let result = self.handle_chunk(sender, &chunk);
+                self.record_failure(result);
+            }
+        }
+        self.drain_replica();
+    }
+
+    pub fn handle_verified(&mut self, VerificationResult { job, verdicts }: VerificationResult) {
+        self.has_new_input = true;
+        match job.purpose {
+            Purpose::Admission(origins) => self.admit_verified(&job.registry, origins, job.submissions, verdicts),
+            Purpose::Block(block) => self.finish_block_job(block, verdicts.iter().all(Result::is_ok)),
+        }
+        self.drain_replica();
+    }
+
+    pub fn handle_wal_synced(&mut self, sync_id: SyncId) {
+        self.has_new_input = true;
+        self.replica.handle_synced(self.now, sync_id);
+        self.drain_replica();
+    }
+
+    /// Returns the next effect, or the failure that ends this ledger.
+    pub fn poll_effect(&mut self) -> Result<Option<Effect<Ticket>>, LedgerError> {
+        if self.effects.is_empty() && std::mem::take(&mut self.has_new_input) {
+            self.drain_replica();
+            self.start_admission_jobs();
+            self.forward_submissions();
+            self.propose_blocks();
+            self.watch_leader();
+            self.advance_transfer();
+            self.certify_log();
+        }
+        if let Some(failure) = self.failure.take() {
+            return Err(failure);
+        }
+        Ok(self.effects.pop_front().or_else(|| self.admission.replies.pop_front().map(Effect::Reply)))
+    }
+
+    /// Returns when [`Self::set_time`] and [`Self::poll_effect`] are next due, if no input arrives before.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let retry_transfer_at = self.transfer.as_ref().map(|transfer| transfer.retry_at);
+        let own_deadlines = [self.inspect_mempool_at, self.certify_at, self.request_shares_at, retry_transfer_at];
+        own_deadlines.into_iter().chain([self.replica.get_deadline()]).flatten().min()
+    }
+
+    pub fn get_status(&self) -> LedgerStatus {
+        let status = self.replica.get_status();
+        let leader = status.leader.map(|index| ValidatorId::from_index(index.into()));
+        LedgerStatus {
+            mode: status.mode,
+            view: status.view,
+            leader,
+            size: self.get_size(),
+            is_closed: self.is_closed(),
+        }
+    }
+
+    pub fn get_own_id(&self) -> ValidatorId {
+        self.own_id
+    }
+
+    pub fn get_log(&self) -> &Log {
+        &self.log
+    }
+
+    /// Gives the driver the log's writer for maintenance. Only the ledger may append.
+    pub fn get_log_mut(&mut self) -> &mut Log {
+        &mut self.log
+    }
+
+    pub fn into_log(self) -> Log {
+        self.log
+    }
+
+    /// Returns the records that replace the write-ahead log once they and the entry log's current size are durable.
+    /// Call it after draining the effects.
+    pub fn create_wal_snapshot(&self) -> Vec<WalRecord> {
+        self.replica.create_snapshot()
+    }
+
+    fn get_size(&self) -> u64 {
+        self.log.get_view().get_size()
+    }
+
+    fn is_closed(&self) -> bool {
+        self.log.get_next_sequence(PrincipalId::LEDGER) > 0
+    }
+
+    fn send_message(&mut self, recipient: ValidatorId, message: Message) {
+        self.effects.push_back(Effect::Send { recipient, message });
+    }
+
+    fn record_failure(&mut self, result: Result<(), LedgerError>) {
+        self.failure = self.failure.take().or(result.err());
+    }
+
+    /// Returns whether `deadline` is set and has passed.
+    fn is_due(&self, deadline: Option<Duration>) -> bool {
+        deadline.is_some_and(|deadline| deadline <= self.now)
+    }
+}

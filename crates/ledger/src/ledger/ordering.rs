@@ -1,0 +1,165 @@
+//! Proposes, validates and applies blocks.
+
+use super::{Ledger, LedgerError};
+use crate::{
+    AppendedBatch, Batch, Effect, LedgerLog, Message, Placement, Rejection, SharedSubmission,
+    batch::LOADED_BATCH_WEIGHT,
+    tip::Tip,
+    verification::{JOB_WEIGHT, Purpose, split_by_weight},
+};
+use orbital_bft::{Block, BlockId, Effect as ConsensusEffect};
+use orbital_protocol::{SignedSubmission, ValidatorId};
+use std::sync::Arc;
+
+impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
+    pub(super) fn drain_replica(&mut self) {
+        while self.failure.is_none()
+            && let Some(effect) = self.replica.poll_effect()
+        {
+            match effect {
+                ConsensusEffect::Send { recipient, message } => {
+                    self.send_message(ValidatorId::from_index(recipient.into()), Message::Consensus(message));
+                }
+                ConsensusEffect::Broadcast(message) => {
+                    self.effects.push_back(Effect::Broadcast(Message::Consensus(message)));
+                }
+                ConsensusEffect::Append(record) => self.effects.push_back(Effect::AppendWal(record)),
+                ConsensusEffect::Sync(sync_id) => self.effects.push_back(Effect::SyncWal(sync_id)),
+                ConsensusEffect::Validate { id, block, ancestors } => self.validate_block(id, &block, &ancestors),
+                ConsensusEffect::Commit { id, block } => {
+                    let result = self.apply_block(id, &block);
+                    self.record_failure(result);
+                }
+                ConsensusEffect::CatchUp { certificate, peer } => {
+                    self.start_transfer(certificate, ValidatorId::from_index(peer.into()));
+                }
+            }
+        }
+    }
+
+    pub(super) fn propose_blocks(&mut self) {
+        while (!self.mempool.is_empty() || self.closing_since.is_some())
+            && let Some(slot) = self.replica.get_proposal_slot()
+            && let Some(tip) = self.take_tip(slot.parent, &slot.ancestors)
+        {
+            let tip = self.tip.insert(tip);
+            let submissions = if tip.is_closed(&self.log) {
+                Vec::new()
+            } else if self.closing_since.is_some() {
+                vec![SharedSubmission::new(SignedSubmission::create_closing(self.log_id))]
+            } else {
+                let min_weight =
+                    if slot.ancestors.len() < self.limits.eager_block_count { 0 } else { LOADED_BATCH_WEIGHT };
+                self.mempool.select_submissions(min_weight, |client| tip.get_next_sequence(&self.log, client))
+            };
+            if submissions.is_empty() {
+                return;
+            }
+            let batch = Batch { time: self.mission_time.max(tip.time), submissions };
+            let position = tip.compute_position(&self.log, &batch);
+            let Ok(id) = self.replica.propose(self.now, batch.clone(), position) else { return };
+            tip.apply_batch(id, &batch);
+            self.drain_replica();
+        }
+    }
+
+    /// Returns the state after `block`, unless the log is already beyond it.
+    fn take_tip(&mut self, block: BlockId, ancestors: &[Arc<Block<Batch>>]) -> Option<Tip> {
+        let cached = self.tip.take().filter(|tip| tip.block == block);
+        (block.position >= self.get_size()).then(|| cached.unwrap_or_else(|| Tip::build(&self.log, block, ancestors)))
+    }
+
+    fn validate_block(&mut self, id: BlockId, block: &Block<Batch>, ancestors: &[Arc<Block<Batch>>]) {
+        let batch = &block.payload;
+        let tolerance_ms = self.limits.max_clock_difference_ms;
+        let mission_time = self.mission_time;
+        // After a clock has stepped back, the parent's time stays valid.
+        let is_timely = |tip: &Tip| {
+            batch.time <= tip.time.max(mission_time.add_ms(tolerance_ms))
+                && batch.time.add_ms(tolerance_ms) >= mission_time
+        };
+        let tip = self.take_tip(block.parent, ancestors);
+        let Some(mut tip) = tip.filter(|tip| tip.is_valid_child(&self.log, block) && is_timely(tip)) else {
+            return self.replica.handle_validated(self.now, id, false);
+        };
+        tip.apply_batch(id, batch);
+        self.tip = Some(tip);
+
+        let is_closing =
+            matches!(&batch.submissions[..], [only] if only.is_closing() && only.submission.log == self.log_id);
+        if is_closing && self.closing_since.is_none() {
+            self.deferred_closing = Some(id);
+            return;
+        }
+        let unverified = batch.submissions.iter().filter(|item| !is_closing && !self.mempool.contains_submission(item));
+        let parts: Vec<_> = split_by_weight(unverified.cloned(), JOB_WEIGHT).collect();
+        if parts.is_empty() {
+            self.replica.handle_validated(self.now, id, true);
+        } else {
+            self.block_jobs.entry(id).or_default().unfinished_count += parts.len();
+            parts.into_iter().for_each(|part| self.start_job(Purpose::Block(id), part));
+        }
+    }
+
+    pub(super) fn finish_block_job(&mut self, block: BlockId, is_valid: bool) {
+        let Some(jobs) = self.block_jobs.get_mut(&block) else { return };
+        jobs.unfinished_count -= 1;
+        jobs.has_failure |= !is_valid;
+        if jobs.unfinished_count == 0 {
+            self.replica.handle_validated(self.now, block, !jobs.has_failure);
+            self.block_jobs.remove(&block);
+        }
+    }
+
+    fn apply_block(&mut self, id: BlockId, block: &Block<Batch>) -> Result<(), LedgerError> {
+        let (batch, size) = (&block.payload, self.get_size());
+        if id.position <= size {
+            return Ok(());
+        }
+        // A transfer may have ended inside the block.
+        let mut first_index = self.log.get_batch_start(block.parent.position, batch.time);
+        let mut submissions = &batch.submissions[..];
+        while first_index < size
+            && let Some(held) = submissions.split_off_first()
+        {
+            first_index += held.get_entry_count();
+        }
+        let entry_count: u64 = submissions.iter().map(SharedSubmission::get_entry_count).sum();
+        if first_index != self.log.get_batch_start(size, batch.time) || first_index + entry_count != id.position {
+            return Err(LedgerError::DivergentBlock { height: id.height, size });
+        }
+        let appended = self.log.append_batch(batch.time, submissions)?;
+        for submission in submissions {
+            self.admission.mark_committed(submission, Placement { first_index, time: batch.time }, id.position);
+            first_index += submission.get_entry_count();
+        }
+        let is_loaded = batch.get_weight() >= LOADED_BATCH_WEIGHT;
+        for run in submissions.chunk_by(|left, right| left.get_client() == right.get_client()) {
+            let client = run[0].get_client();
+            self.mempool.remove_committed(self.now, client, self.log.get_next_sequence(client), is_loaded);
+        }
+        // Consensus commits only blocks that are durable, and only on top of a durable position.
+        self.durable_size = appended.size;
+        self.publish_share(appended.size, appended.root);
+        self.announce_append(appended);
+        Ok(())
+    }
+
+    pub(super) fn announce_append(&mut self, appended: AppendedBatch) {
+        self.has_new_input = true;
+        self.effects.push_back(Effect::Appended(appended));
+        if self.is_closed() {
+            for client in self.mempool.list_clients().chain(self.admission.list_clients()).collect::<Vec<_>>() {
+                self.mempool.remove_client(client);
+                self.admission.reject_client(client, &Rejection::Closed);
+            }
+        }
+    }
+}
+
+/// The verification of one proposed block.
+#[derive(Default)]
+pub(super) struct BlockJobs {
+    unfinished_count: usize,
+    has_failure: bool,
+}

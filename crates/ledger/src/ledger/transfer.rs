@@ -1,0 +1,116 @@
+//! Runs the transfer that [`crate::catch_up`] describes.
+
+use super::{Ledger, LedgerError};
+use crate::{Chunk, ChunkRequest, Effect, LedgerLog, Message, catch_up::Transfer};
+use orbital_bft::Certificate;
+use orbital_protocol::ValidatorId;
+use std::time::Duration;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A sync starts at half of this, and the transfer pauses at all of it.
+const MAX_UNSYNCED_BYTES: usize = 32 << 20;
+
+impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
+    /// Reports that the first `size` entries of the entry log are durable. The driver may call it at any time.
+    pub fn handle_log_synced(&mut self, size: u64) {
+        self.has_new_input = true;
+        self.durable_size = self.durable_size.max(size);
+        if let Some(transfer) = &mut self.transfer {
+            transfer.finish_sync(size);
+        }
+    }
+
+    pub(super) fn start_transfer(&mut self, certificate: Certificate, peer: ValidatorId) {
+        if self.transfer.is_none() {
+            // The leader is the busiest validator.
+            let source = if self.get_status().leader == Some(peer) { self.get_next_peer(peer) } else { peer };
+            self.transfer = Some(Transfer::new(self.now, certificate, source));
+            self.has_new_input = true;
+        }
+    }
+
+    pub(super) fn advance_transfer(&mut self) {
+        let Some(mut transfer) = self.transfer.take() else { return };
+        let (first_index, target_size) = (self.get_size(), transfer.get_target_size());
+        if self.durable_size >= target_size {
+            self.replica.handle_caught_up(self.now, transfer.certificate);
+            let result = self.sign_durable_checkpoint();
+            self.record_failure(result);
+            self.has_new_input = true;
+            return self.drain_replica();
+        }
+        let is_retry = transfer.retry_at <= self.now;
+        if is_retry {
+            transfer.retry_at = self.now + RETRY_INTERVAL;
+        }
+        if transfer.syncing.is_none()
+            && (first_index >= target_size || transfer.unsynced_bytes >= MAX_UNSYNCED_BYTES / 2)
+        {
+            transfer.syncing = Some((first_index, transfer.unsynced_bytes));
+            self.effects.push_back(Effect::SyncLog);
+        }
+        if first_index < target_size {
+            if transfer.target_root.is_none() {
+                transfer.target_root = self.shares.find_attested_root(&mut transfer.shares);
+            }
+            if is_retry && transfer.request.take().is_some() {
+                transfer.source = self.get_next_peer(transfer.source);
+            }
+            if transfer.target_root.is_some() {
+                self.request_chunk(&mut transfer, first_index);
+            } else if is_retry {
+                self.effects.push_back(Effect::Broadcast(Message::ShareRequest { size: target_size }));
+            }
+        }
+        self.transfer = Some(transfer);
+    }
+
+    fn request_chunk(&mut self, transfer: &mut Transfer, first_index: u64) {
+        if transfer.request.is_none() && transfer.unsynced_bytes < MAX_UNSYNCED_BYTES {
+            let request = ChunkRequest { first_index, target_size: transfer.get_target_size() };
+            (transfer.request, transfer.retry_at) = (Some(request), self.now + RETRY_INTERVAL);
+            self.send_message(transfer.source, Message::ChunkRequest(request));
+        }
+    }
+
+    pub(super) fn handle_chunk_request(&mut self, sender: ValidatorId, request: ChunkRequest) {
+        if request.first_index < request.target_size && request.target_size <= self.get_size() {
+            self.effects.push_back(Effect::ServeChunk { recipient: sender, request });
+        }
+    }
+
+    /// Accepts the chunk from any peer, so that a reply that outlasts [`RETRY_INTERVAL`] still counts.
+    pub(super) fn handle_chunk(&mut self, sender: ValidatorId, chunk: &Chunk) -> Result<(), LedgerError> {
+        let size = self.get_size();
+        let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.request == Some(chunk.request)) else {
+            return Ok(());
+        };
+        let expected_end = transfer.target_root.and_then(|root| chunk.verify_end(root));
+        let appended = match expected_end.filter(|_| chunk.request.first_index == size) {
+            Some(expected_end) => {
+                self.log.append_records(&chunk.records, &|size, root| (size, root) == expected_end)?
+            }
+            None => None,
+        };
+        let Some(appended) = appended else {
+            if sender == transfer.source {
+                transfer.retry_at = self.now;
+            }
+            return Ok(());
+        };
+        transfer.request = None;
+        transfer.unsynced_bytes += chunk.records.len();
+        for client in self.mempool.list_clients().chain(self.admission.list_clients()).collect::<Vec<_>>() {
+            let next_sequence = self.log.get_next_sequence(client);
+            self.mempool.remove_committed(self.now, client, next_sequence, true);
+            self.admission.mark_sequences_used(client, next_sequence, appended.size);
+        }
+        self.announce_append(appended);
+        Ok(())
+    }
+
+    fn get_next_peer(&self, peer: ValidatorId) -> ValidatorId {
+        let next = ValidatorId::from_index(usize::from(peer.0) % self.validator_count);
+        if next == self.own_id { self.get_next_peer(next) } else { next }
+    }
+}

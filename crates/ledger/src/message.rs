@@ -1,0 +1,28 @@
+//! Messages between the validators of one log.
+
+use crate::{Batch, Chunk, ChunkRequest, SharedSubmission};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{Ed25519Signature, Hash, Receipt};
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Consensus(orbital_bft::Message<Batch>),
+    /// Submissions for the leader. Any other recipient relays them and starts to watch for their commit.
+    Forward(Vec<SharedSubmission>),
+    Share(Share),
+    /// Requests the recipient's [`Share`] for `size`, and its receipt if that has at least this size.
+    ShareRequest {
+        size: u64,
+    },
+    Receipt(Receipt),
+    ChunkRequest(ChunkRequest),
+    Chunk(Box<Chunk>),
+}
+
+/// The sender's signature on a checkpoint of its committed, durable log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Share {
+    pub size: u64,
+    pub root: Hash,
+    pub signature: Ed25519Signature,
+}

@@ -1,0 +1,69 @@
+//! Signature and role checks, packaged so that the driver can run them on any thread.
+
+use crate::{Rejection, SharedSubmission, mempool::Origin};
+use orbital_bft::BlockId;
+use orbital_protocol::{CryptoContext, Hashed, LogId, Registry};
+
+/// The weight of one job: about 120 single-entry submissions, beyond which a larger batch saves little per signature.
+pub(crate) const JOB_WEIGHT: usize = 128 << 10;
+
+pub(crate) enum Purpose {
+    /// Entry to the mempool, with the origin of each submission.
+    Admission(Vec<Origin>),
+    /// One part of a proposed block.
+    Block(BlockId),
+}
+
+pub struct VerificationJob {
+    pub(crate) log: LogId,
+    pub(crate) context: CryptoContext,
+    pub(crate) registry: Hashed<Registry>,
+    pub(crate) purpose: Purpose,
+    pub(crate) submissions: Vec<SharedSubmission>,
+}
+
+pub struct VerificationResult {
+    pub(crate) job: VerificationJob,
+    /// One per submission.
+    pub(crate) verdicts: Vec<Result<(), Rejection>>,
+}
+
+impl VerificationJob {
+    /// Returns a measure of the job's cost, in the unit of [`SharedSubmission::get_weight`].
+    pub fn get_weight(&self) -> usize {
+        self.submissions.iter().map(SharedSubmission::get_weight).sum()
+    }
+
+    /// Verifies all signatures in one batch, and one by one only if that fails.
+    pub fn verify_submissions(self) -> VerificationResult {
+        let authorize = |signed: &SharedSubmission| match signed.submission.log == self.log {
+            true => Ok(signed.authorize(&self.context, &self.registry)?),
+            false => Err(Rejection::WrongLog),
+        };
+        let claims: Vec<_> = self.submissions.iter().map(authorize).collect();
+        let scheme = &self.context.scheme;
+        let are_all_valid = scheme.verify_ed25519(&claims.iter().flatten().copied().collect::<Vec<_>>());
+        let check_claim =
+            |claim| (are_all_valid || scheme.verify_ed25519(&[claim])).then_some(()).ok_or(Rejection::InvalidSignature);
+        let verdicts = claims.into_iter().map(|claim| claim.and_then(check_claim)).collect();
+        VerificationResult { job: self, verdicts }
+    }
+}
+
+/// Splits `submissions` into consecutive groups of at least `weight`, except for the last.
+pub(crate) fn split_by_weight(
+    submissions: impl IntoIterator<Item = SharedSubmission>,
+    weight: usize,
+) -> impl Iterator<Item = Vec<SharedSubmission>> {
+    let mut submissions = submissions.into_iter();
+    std::iter::from_fn(move || {
+        let (mut group, mut group_weight) = (Vec::new(), 0);
+        while group_weight < weight
+            && let Some(submission) = submissions.next()
+        {
+            group_weight += submission.get_weight();
+            group.push(submission);
+        }
+        (!group.is_empty()).then_some(group)
+    })
+}
