@@ -4,9 +4,9 @@
 use crate::{AppendedBatch, EntryLog, LogReader, LogRecord, RecordError, StorageError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{CompactRange, Hash, MerkleError, NodeSource, PrefixProof};
-use orbital_protocol::{Checkpoint, LogView};
+use orbital_protocol::{Checkpoint, Leaf, LogView};
 
-/// Limit on the records of one response. A response exceeds it by less than one proof.
+/// Limit on the records of one response. A response exceeds it by less than one leaf and one proof.
 pub const MAX_RESPONSE_RECORD_BYTES: u32 = 1 << 20;
 pub const MAX_RESPONSE_NODE_COUNT: u16 = 256;
 
@@ -35,6 +35,9 @@ pub enum LogResponse {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecordChunk {
     pub records: Vec<LogRecord>,
+    /// The leaf after the records, unless they reach the tree size. It shows that the last submission is complete.
+    pub successor: Option<Leaf>,
+    /// Covers the leaves after `successor`.
     pub suffix: CompactRange,
 }
 
@@ -96,8 +99,10 @@ fn read_chunk(reader: &LogReader, from_index: u64, tree_size: u64) -> Option<Rec
     }
     let mut records = reader.read_records(from_index, MAX_RESPONSE_RECORD_BYTES as usize).ok()?;
     records.truncate(records.partition_point(|record| record.get_indexes().end <= tree_size).max(1));
-    let end_index = records.last()?.get_indexes().end.min(tree_size);
-    Some(RecordChunk { records, suffix: CompactRange::read(reader, end_index, tree_size).ok()? })
+    let end_index = records.last()?.get_indexes().end;
+    let successor = (end_index < tree_size).then(|| reader.read_leaf(end_index)).transpose().ok()?;
+    let suffix = CompactRange::read(reader, tree_size.min(end_index + 1), tree_size).ok()?;
+    Some(RecordChunk { records, successor, suffix })
 }
 
 /// Requests the records from `from_index` toward `tree_size`. The chunk is not empty, and not yet verified.
@@ -132,7 +137,9 @@ pub fn append_chunk(
         [] => Err(RecordError::RootMismatch { size: log.get_size() }.into()),
         records => log.append_records(records, marker, |frontier| {
             let mut frontier = frontier.clone();
-            frontier.append_range(&chunk.suffix).is_ok() && is_target(&frontier)
+            let Some(successor) = &chunk.successor else { return is_target(&frontier) };
+            frontier.append_leaf(successor.compute_hash());
+            successor.position == 0 && frontier.append_range(&chunk.suffix).is_ok() && is_target(&frontier)
         }),
     }
 }

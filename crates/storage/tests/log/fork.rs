@@ -1,5 +1,6 @@
 use crate::model::*;
 use orbital_faulty_disk::FaultyDisk;
+use orbital_merkle::CompactRange;
 use orbital_protocol::*;
 use orbital_storage::EntryLog;
 use orbital_storage::fork::find_first_difference;
@@ -127,6 +128,32 @@ fn reject_lying_peer_at_every_step() {
     }
     fetch_branch(&mut log, &mut create_peer(&winner), &checkpoint).unwrap();
     winner.assert_matches(&log.get_reader());
+}
+
+#[test]
+fn reject_chunk_with_truncated_last_submission() {
+    // Its leaves are a true prefix of the winner, but the rest of the submission could never be appended.
+    let winner = Model::create_with_size(11, 1000);
+    let (reader, checkpoint) = (create_peer(&winner).0, winner.compute_checkpoint(winner.get_size()));
+    let last = winner.records.iter().position(|record| record.signed.submission.entries.len() > 1).unwrap();
+    let mut records = winner.records[..=last].to_vec();
+    records[last].signed.submission.entries.pop();
+    let end_index = records[last].get_indexes().end;
+    let mut log = open_log(&FaultyDisk::new(0));
+    for (successor, suffix_start) in [(None, end_index), (reader.read_leaf(end_index).ok(), end_index + 1)] {
+        let suffix = CompactRange::read(&reader, suffix_start, checkpoint.size).unwrap();
+        let chunk = RecordChunk { records: records.clone(), successor, suffix };
+        assert!(append_chunk(&mut log, &chunk, &checkpoint, b"").is_err());
+    }
+    assert_eq!(log.get_size(), 0);
+}
+
+#[test]
+fn fetch_branch_in_several_chunks() {
+    let winner = Model::create_with_size(12, 70_000);
+    let (mut log, checkpoint) = (open_log(&FaultyDisk::new(0)), winner.compute_checkpoint(winner.get_size()));
+    fetch_branch(&mut log, &mut create_peer(&winner), &checkpoint).unwrap();
+    assert_eq!(log.get_reader().compute_checkpoint(), checkpoint);
 }
 
 #[test]
