@@ -243,6 +243,8 @@ impl ClusterWriter<'_> {
             data_directory: DATA_DIRECTORY.into(),
             clock: Path::new("..").join(CLOCK_FILE),
             clock_offset_ms: 0,
+            next_key: None,
+            log_directory: NodeFiles::get_default_log_directory(),
         })
     }
 

@@ -21,9 +21,19 @@ pub struct NodeFiles {
     /// Mission milliseconds by which this node's clock is ahead of the shared clock.
     #[serde(default)]
     pub clock_offset_ms: i64,
+    /// A second key of a satellite or gateway. The node switches to it when the registry does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_key: Option<PathBuf>,
+    /// Receives a satellite's or gateway's `events.jsonl`, and a satellite's `executions.jsonl`.
+    #[serde(default = "NodeFiles::get_default_log_directory")]
+    pub log_directory: PathBuf,
 }
 
 impl NodeFiles {
+    pub fn get_default_log_directory() -> PathBuf {
+        "logs".into()
+    }
+
     pub fn read_genesis(&self) -> Result<Genesis, ConfigError> {
         crate::read_genesis(&self.genesis)
     }
@@ -37,7 +47,9 @@ impl NodeFiles {
     }
 
     fn get_paths(&mut self) -> Vec<&mut PathBuf> {
-        vec![&mut self.genesis, &mut self.key, &mut self.data_directory, &mut self.clock]
+        let paths =
+            [&mut self.genesis, &mut self.key, &mut self.data_directory, &mut self.clock, &mut self.log_directory];
+        paths.into_iter().chain(&mut self.next_key).collect()
     }
 }
 

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{BlobId, Hash, MissionTime, NodeId, RootUpdate, View};
 use serde::Serialize;
 
-/// The largest software image or contact plan. At 16 kbps it needs 18 passes of 8 minutes.
-pub const MAX_BLOB_BYTES: usize = 16 << 20;
+/// The largest software image or contact plan. At 16 kbps it needs about 10 passes of 8 minutes.
+pub const MAX_BLOB_BYTES: usize = orbital_protocol::MAX_BLOB_BYTES as usize;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum GatewayRequest {
@@ -41,4 +41,8 @@ pub struct GatewayStatus {
     pub satellites_in_contact: Vec<NodeId>,
     /// Commands that it holds and for which it has no terminal outcome.
     pub pending_command_count: u32,
+    /// Uplinks, expiries and outcomes that no ledger has confirmed yet.
+    pub unlogged_entry_count: u32,
+    /// The other gateways that it is connected to.
+    pub connected_gateways: Vec<NodeId>,
 }
