@@ -102,15 +102,25 @@ impl Endpoint {
 
     /// Dials `peer` and returns once it has accepted this endpoint's key for `service`.
     pub async fn connect_peer(&self, peer: &RemotePeer, service: Service) -> Result<Connection, NetError> {
+        self.connect_address(peer.address, Some(peer.key), service).await
+    }
+
+    /// Like [`Self::connect_peer`]. Without `expected_key` the server may prove any key, and the caller must check
+    /// [`Connection::peer_key`].
+    pub async fn connect_address(
+        &self,
+        address: SocketAddr,
+        expected_key: Option<PeerKey>,
+        service: Service,
+    ) -> Result<Connection, NetError> {
         limit_handshake(async {
-            let socket = TcpStream::connect(peer.address).await?;
+            let socket = TcpStream::connect(address).await?;
             socket.set_nodelay(true)?;
-            let server_name = ServerName::from(peer.address.ip());
+            let server_name = ServerName::from(address.ip());
             let (peer_key, mut reader, mut writer) =
                 split_stream(self.connector.connect(server_name, socket).await?.into())?;
-            if peer_key != peer.key {
-                let (expected_key, actual_key) = (peer.key, peer_key);
-                return Err(NetError::UnexpectedKey { expected_key, actual_key });
+            if let Some(expected_key) = expected_key.filter(|key| *key != peer_key) {
+                return Err(NetError::UnexpectedKey { expected_key, actual_key: peer_key });
             }
             self.write_hello(&mut writer, service).await?;
             let verdict: Result<(), String> = self.parse_hello(&reader.read_frame().await?)?;

@@ -1,0 +1,141 @@
+//! One key's handle on a session: its identity, its connections and the root head.
+
+use crate::channel::{Channel, expect_response};
+use crate::session::ValidatorSlot;
+use crate::trust::TrustStore;
+use crate::{ClientError, Session, SessionOptions, Timeouts};
+use orbital_config::{ClientProfile, ValidatorAddress};
+use orbital_net::ledger::Request;
+use orbital_net::{Connection, Endpoint, PeerKey, Service};
+use orbital_protocol::{LogId, NodeId, PrincipalId, SecretKeys, Signer};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::Arc;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Reads, submits and issues commands with one key. Cloning is cheap.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<ClientState>);
+
+pub(crate) struct ClientState {
+    pub session: Session,
+    pub keys: SecretKeys,
+    pub endpoint: Endpoint,
+    /// Per center, the index of the validator that gave the last usable answer.
+    pub preferred_validators: Mutex<HashMap<NodeId, usize>>,
+    _monitor_task: AbortOnDropHandle<()>,
+}
+
+impl Client {
+    pub(crate) fn new(session: Session, keys: SecretKeys) -> Self {
+        let interval = session.0.timeouts.monitor_interval;
+        Self(Arc::new_cyclic(|state| ClientState {
+            endpoint: Endpoint::new(&keys, session.get_context().genesis_hash),
+            session,
+            keys,
+            preferred_validators: Mutex::default(),
+            _monitor_task: AbortOnDropHandle::new(tokio::spawn(crate::monitor::run_monitor(state.clone(), interval))),
+        }))
+    }
+
+    /// Creates a session of its own, with the profile's genesis, key and saved state. Must be called inside a tokio
+    /// runtime.
+    pub fn from_profile(profile: &ClientProfile) -> Result<Self, ClientError> {
+        Self::from_profile_with_timeouts(profile, Timeouts::default())
+    }
+
+    pub fn from_profile_with_timeouts(profile: &ClientProfile, timeouts: Timeouts) -> Result<Self, ClientError> {
+        let options =
+            SessionOptions { timeouts, ..SessionOptions::new(profile.validators.clone(), profile.gateways.clone()) };
+        let session = Session::new(&orbital_config::read_genesis(&profile.genesis)?, options);
+        session.load_state(&profile.data_directory)?;
+        Ok(session.create_client(orbital_config::read_secret_keys(&profile.key)?))
+    }
+
+    pub fn get_session(&self) -> &Session {
+        &self.0.session
+    }
+
+    /// Returns the principal or gateway that the newest head lists for the client's key.
+    pub fn get_principal(&self) -> Result<PrincipalId, ClientError> {
+        let key = self.0.keys.get_ed25519_key();
+        let registry = &self.get_session().get_head().state.registry;
+        let principals = registry.principals.iter().map(|(id, principal)| (*id, principal.key));
+        let gateways =
+            registry.centers.iter().map(|(id, center)| (PrincipalId::from_gateway(*id), center.gateway.ed25519));
+        let mut clients = principals.chain(gateways);
+        clients.find_map(|(id, client_key)| (client_key == key).then_some(id)).ok_or(ClientError::UnknownKey(key))
+    }
+
+    pub(crate) fn get_trust(&self) -> &TrustStore {
+        &self.0.session.0.trust
+    }
+
+    pub(crate) fn get_timeouts(&self) -> Timeouts {
+        self.0.session.0.timeouts
+    }
+
+    /// Returns the session's connection to a validator, dialing if there is none.
+    pub(crate) async fn get_channel(&self, slot: &ValidatorSlot) -> Result<Arc<Channel>, ClientError> {
+        let mut pooled = slot.channel.lock().await;
+        let is_usable =
+            |channel: &&Arc<Channel>| channel.is_usable() && self.is_validator_key(slot.address.center, &channel.key);
+        if let Some(channel) = pooled.as_ref().filter(is_usable) {
+            return Ok(channel.clone());
+        }
+        *pooled = None;
+        Ok(pooled.insert(Arc::new(Channel::new(self.dial_validator(slot.address).await?))).clone())
+    }
+
+    /// Opens a new connection to a validator of an epoch that is current or still active.
+    pub(crate) async fn dial_validator(&self, validator: ValidatorAddress) -> Result<Connection, ClientError> {
+        let connection = self.0.endpoint.connect_address(validator.address, None, Service::Ledger).await?;
+        let key = connection.peer_key;
+        if self.is_validator_key(validator.center, &key) {
+            return Ok(connection);
+        }
+        // The validators may have been replaced since the session's head. A head verifies from genesis, so it is the
+        // one thing that can be taken from an unknown server.
+        self.fetch_head(&Channel::new(connection)).await?;
+        if !self.is_validator_key(validator.center, &key) {
+            return Err(ClientError::UnknownServer(key));
+        }
+        Ok(self.0.endpoint.connect_address(validator.address, Some(key), Service::Ledger).await?)
+    }
+
+    fn is_validator_key(&self, center: NodeId, key: &PeerKey) -> bool {
+        let state = &self.get_session().get_head().state;
+        let Some(current_log) = state.registry.get_current_log(center) else { return false };
+        let logs = (0..=current_log.epoch).rev().map(|epoch| LogId { center, epoch });
+        logs.filter(|log| *log == current_log || state.get_active_validators(*log).is_some())
+            .filter_map(|log| state.registry.get_validators(log))
+            .any(|validators| validators.find_validator(key).is_some())
+    }
+
+    /// Takes the validator's root head if it is newer than the session's.
+    pub(crate) async fn fetch_head(&self, channel: &Channel) -> Result<(), ClientError> {
+        let _single_fetch = channel.head_lock.lock().await;
+        let known = self.get_session().get_head();
+        let request = Request::GetHead {
+            known_position: known.head.header.get_position(),
+            known_registry_hash: known.state.registry.get_hash(),
+        };
+        match expect_response!(channel, request, Head) {
+            Some(update) => self.get_trust().accept_head(update.into_snapshot(&known)),
+            None => Ok(()),
+        }
+    }
+
+    /// Fetches the validator's head unless `is_known` holds, before or after a concurrent fetch.
+    pub(crate) async fn fetch_head_unless(
+        &self,
+        channel: &Channel,
+        is_known: impl Fn(&orbital_protocol::RootSnapshot) -> bool,
+    ) -> Result<(), ClientError> {
+        if is_known(&self.get_session().get_head()) {
+            return Ok(());
+        }
+        drop(channel.head_lock.lock().await);
+        if is_known(&self.get_session().get_head()) { Ok(()) } else { self.fetch_head(channel).await }
+    }
+}

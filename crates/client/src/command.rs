@@ -1,0 +1,203 @@
+//! Issues, approves and cancels commands, and reports what became of them.
+
+use crate::{Acknowledgement, Client, ClientError, ProvenEntry, Submitter};
+use orbital_net::ledger::{EntryLocation, Request};
+use orbital_protocol::{
+    CommandAction, CommandClass, CommandError, CommandId, CommandOrder, Delivery, DeliveryEvent, Entry, EntryStatus,
+    MissionTime, NodeId, Outcome, OutcomeKind, PrincipalId, RootSnapshot, SignedCommand, SignedOutcome,
+};
+use serde::Serialize;
+
+/// The parts of an order that the operator chooses besides its action. All times are mission time.
+#[derive(Clone, Copy, Debug)]
+pub struct OrderOptions {
+    pub not_before: MissionTime,
+    pub not_after: MissionTime,
+    pub execute_at: Option<MissionTime>,
+    pub predecessor: Option<CommandId>,
+}
+
+/// How far a command has come. Only `Reported` says anything about the satellite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CommandStage {
+    /// It lacks a valid signature that its class needs.
+    AwaitingApproval,
+    AwaitingRoot,
+    /// It has the finality that its class needs.
+    AwaitingUplink,
+    /// A gateway claims to have sent it.
+    Uplinked,
+    /// A gateway claims that the window ended and no outcome has arrived. One may still arrive.
+    WindowEnded,
+    Contested,
+    /// It was logged on a branch that lost.
+    Orphaned,
+    /// The target signed this outcome.
+    #[serde(untagged)]
+    Reported(OutcomeKind),
+}
+
+/// Everything that one center has logged about a command.
+#[derive(Clone, Debug, Serialize)]
+pub struct CommandReport {
+    pub id: CommandId,
+    pub stage: CommandStage,
+    pub class: CommandClass,
+    /// The logged copy that has come furthest.
+    pub command: SignedCommand,
+    pub location: EntryLocation,
+    pub status: EntryStatus,
+    pub deliveries: Vec<Delivery>,
+    /// Verified against the target's key.
+    pub outcomes: Vec<Outcome>,
+}
+
+impl CommandReport {
+    /// Returns the target's last word on the command, if it has arrived.
+    pub fn get_terminal_outcome(&self) -> Option<OutcomeKind> {
+        self.outcomes.iter().map(|outcome| outcome.kind).find(|kind| kind.is_terminal())
+    }
+
+    pub fn list_signers(&self) -> Vec<PrincipalId> {
+        self.command.signatures.iter().map(|(principal, _)| *principal).collect()
+    }
+}
+
+impl Client {
+    /// Returns an order with a fresh nonce for the target's incarnation in the session's head.
+    pub fn create_order(&self, satellite: NodeId, action: CommandAction, options: OrderOptions) -> CommandOrder {
+        let OrderOptions { not_before, not_after, execute_at, predecessor } = options;
+        let incarnation = self.get_session().get_head().state.get_incarnation(satellite);
+        CommandOrder {
+            nonce: rand::random(),
+            satellite,
+            incarnation,
+            not_before,
+            not_after,
+            execute_at,
+            predecessor,
+            action,
+        }
+    }
+
+    /// Collects the entries about a command from a quorum of the validators of `center`, and verifies each.
+    pub async fn get_command_report(&self, center: NodeId, id: CommandId) -> Result<CommandReport, ClientError> {
+        let is_expected = |_: &EntryLocation, leaf: &orbital_protocol::Leaf| match &leaf.entry {
+            Entry::Command(command) => command.order.compute_id() == id,
+            Entry::Delivery(delivery) => delivery.command == id,
+            Entry::Outcome(signed) => signed.outcome.command == id,
+            _ => false,
+        };
+        let log = orbital_protocol::LogId { center, epoch: u32::MAX };
+        let entries = self.collect_entries(log, Request::FindCommand { command: id }, is_expected).await?;
+        self.summarize_command(id, entries).ok_or(ClientError::CommandNotFound { center, command: id })
+    }
+
+    fn summarize_command(&self, id: CommandId, entries: Vec<(EntryLocation, ProvenEntry)>) -> Option<CommandReport> {
+        let head = self.get_session().get_head();
+        let registry = &head.state.registry;
+        let (mut copies, mut deliveries, mut outcomes) = (Vec::new(), Vec::new(), Vec::new());
+        for (location, ProvenEntry { entry, .. }) in entries {
+            match entry.leaf.entry {
+                Entry::Command(command) => {
+                    let authorization = command.authorize(self.get_session().get_context(), registry);
+                    let has_operator = !matches!(authorization, Err(CommandError::MissingOperator));
+                    let rank = (
+                        entry.status != EntryStatus::Orphaned,
+                        authorization.is_ok(),
+                        has_operator,
+                        entry.status == EntryStatus::RootFinal,
+                    );
+                    copies.push((rank, std::cmp::Reverse(location), entry.status, *command));
+                }
+                Entry::Delivery(delivery) => deliveries.push(*delivery),
+                Entry::Outcome(signed) => outcomes.push(*signed),
+                _ => {}
+            }
+        }
+        let ((_, is_authorized, ..), location, status, command) =
+            copies.into_iter().max_by_key(|copy| (copy.0, copy.1))?;
+        outcomes.retain(|signed| {
+            signed.outcome.satellite == command.order.satellite && self.is_signed_by_satellite(&head, signed)
+        });
+        let mut outcomes: Vec<_> = outcomes.into_iter().map(|signed| signed.outcome).collect();
+        outcomes.sort_by_key(|outcome| (outcome.kind.is_terminal(), outcome.time));
+        outcomes.dedup();
+        let class = registry.hazard_table.classify_action(&command.order.action);
+        let stage = match (outcomes.last(), status) {
+            (Some(outcome), _) => CommandStage::Reported(outcome.kind),
+            (None, EntryStatus::Orphaned) => CommandStage::Orphaned,
+            (None, EntryStatus::Contested) => CommandStage::Contested,
+            _ if deliveries.iter().any(|delivery| delivery.event == DeliveryEvent::Expired) => {
+                CommandStage::WindowEnded
+            }
+            _ if !is_authorized => CommandStage::AwaitingApproval,
+            _ if class == CommandClass::Hazardous && status != EntryStatus::RootFinal => CommandStage::AwaitingRoot,
+            _ if deliveries.is_empty() => CommandStage::AwaitingUplink,
+            _ => CommandStage::Uplinked,
+        };
+        Some(CommandReport { id, stage, class, command, location: location.0, status, deliveries, outcomes })
+    }
+
+    /// Accepts the satellite's key in any committee, so that an outcome stays valid after a key rotation.
+    fn is_signed_by_satellite(&self, head: &RootSnapshot, signed: &SignedOutcome) -> bool {
+        let verifier = &self.get_trust().verifier;
+        let committees =
+            (0..=head.state.registry.committee.epoch).rev().filter_map(|epoch| verifier.get_committee(epoch).ok());
+        committees
+            .filter_map(|committee| Some(committee.get_keys(signed.outcome.satellite)?.ed25519))
+            .any(|key| verifier.get_context().verify_ed25519(&key, &signed.outcome, &signed.signature))
+    }
+}
+
+impl Submitter {
+    /// Signs `order` as its operator and logs it. A hazardous command then needs [`Self::approve_command`].
+    pub async fn issue_command(&self, order: CommandOrder) -> Result<Acknowledgement, ClientError> {
+        let command = self.sign_command(SignedCommand::create_unsigned(order))?;
+        match self.authorize_command(&command) {
+            Ok(_) | Err(CommandError::MissingApprover) => {
+                self.submit_entries(vec![Entry::Command(Box::new(command))]).await
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Adds this client's signature to a command that another operator has signed, and logs it again with both.
+    pub async fn approve_command(&self, command: SignedCommand) -> Result<Acknowledgement, ClientError> {
+        let command = self.sign_command(command)?;
+        self.authorize_command(&command)?;
+        self.submit_entries(vec![Entry::Command(Box::new(command))]).await
+    }
+
+    /// Logs a cancellation of the command in `report` and returns the cancellation's own identifier.
+    ///
+    /// Success does not mean that the command is cancelled: that holds only once the target has signed
+    /// [`OutcomeKind::Cancelled`]. Fails if the target has already reported a terminal outcome, or the window has ended.
+    pub async fn cancel_command(
+        &self,
+        report: &CommandReport,
+        now: MissionTime,
+    ) -> Result<(CommandId, Acknowledgement), ClientError> {
+        let target = &report.command.order;
+        if let Some(kind) = report.get_terminal_outcome() {
+            return Err(ClientError::CommandFinished { command: report.id, kind });
+        }
+        if now > target.not_after {
+            return Err(ClientError::CommandExpired(report.id));
+        }
+        let order = target.create_cancellation(rand::random(), now);
+        Ok((order.compute_id(), self.issue_command(order).await?))
+    }
+
+    fn sign_command(&self, mut command: SignedCommand) -> Result<SignedCommand, ClientError> {
+        let client = self.get_client();
+        command.add_signature(client.get_session().get_context(), client.get_principal()?, &client.0.keys);
+        Ok(command)
+    }
+
+    fn authorize_command(&self, command: &SignedCommand) -> Result<CommandClass, CommandError> {
+        let session = self.get_client().get_session();
+        command.authorize(session.get_context(), &session.get_head().state.registry)
+    }
+}

@@ -1,0 +1,138 @@
+//! Keeps the root head fresh, compares certificates and spreads fork evidence.
+
+use crate::client::ClientState;
+use crate::query::{Agreement, Query};
+use crate::session::ValidatorSlot;
+use crate::trust::LogAudit;
+use crate::{Client, ClientError};
+use futures::future::{join_all, ready};
+use orbital_net::ledger::Request;
+use orbital_protocol::{CheckpointCertificate, LogId, NodeId};
+use rand::seq::IteratorRandom;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+
+/// Every client runs this task, and in each interval one of a session's clients does the work.
+pub(crate) async fn run_monitor(client: Weak<ClientState>, interval: Duration) {
+    loop {
+        tokio::time::sleep(interval).await;
+        let Some(client) = client.upgrade().map(Client) else { return };
+        {
+            let mut next_time = client.get_session().0.next_monitor_time.lock();
+            if Instant::now() < *next_time {
+                continue;
+            }
+            *next_time = Instant::now() + interval / 2;
+        }
+        let slot = client.get_session().0.validators.values().flatten().choose(&mut rand::rng());
+        let exchange_state = async {
+            if let Some(slot) = slot
+                && let Err(error) = client.exchange_state(slot).await
+            {
+                client.get_session().record_failure(&slot.address, &error);
+            }
+        };
+        let _ =
+            timeout(client.get_timeouts().request, async { tokio::join!(exchange_state, client.audit_certificates()) })
+                .await;
+    }
+}
+
+impl Client {
+    /// Takes the newest root head from `center` and from every other center that responds promptly.
+    pub async fn refresh_head(&self, center: NodeId) -> Result<(), ClientError> {
+        let other_centers = self.get_session().0.validators.keys().filter(|other| **other != center);
+        let other_timeout = self.get_timeouts().failover * 20;
+        let refresh_others =
+            join_all(other_centers.map(|other| timeout(other_timeout, self.refresh_head_from(*other))));
+        let (result, other_results) = tokio::join!(self.refresh_head_from(center), refresh_others);
+        let mut other_errors = other_results.into_iter().flatten().filter_map(Result::err);
+        other_errors.find(|error| matches!(error, ClientError::ConflictingHeads { .. })).map_or(result, Err)
+    }
+
+    /// Takes the newest root head that an honest validator of `center` has.
+    pub(crate) async fn refresh_head_from(&self, center: NodeId) -> Result<(), ClientError> {
+        // An epoch that never exists selects the center's newest validators, whichever head arrives meanwhile.
+        let query = Query::new(LogId { center, epoch: u32::MAX }, Agreement::OneHonest);
+        self.query_validators(query, |channel| async move { self.fetch_head(&channel).await }).await.map(drop)
+    }
+
+    /// Takes a validator's head, and shows it the certificate of its center that the session compares others with.
+    async fn exchange_state(&self, slot: &ValidatorSlot) -> Result<(), ClientError> {
+        let channel = self.get_channel(slot).await?;
+        self.fetch_head(&channel).await?;
+        let log = self.get_session().get_current_log(slot.address.center)?;
+        let reference = self.get_trust().audits.lock().get(&log).and_then(|audit| audit.reference.clone());
+        if let Some(certificate) = reference {
+            channel.send_request(Request::ReportCertificate(Box::new((*certificate).clone()))).await?;
+        }
+        Ok(())
+    }
+
+    /// Compares the newest certificate from each validator with the earlier ones and with the root's anchor, and sends
+    /// any evidence of a fork to every validator. Returns the logs that are known to have forked and are still active.
+    ///
+    /// A long-lived client does this in the background; a short-lived one should call it before it exits.
+    pub async fn audit_certificates(&self) -> Vec<LogId> {
+        let (trust, head) = (self.get_trust(), self.get_session().get_head());
+        let audits: Vec<_> = {
+            let mut audits = trust.audits.lock();
+            audits.retain(|log, _| {
+                head.state.get_active_validators(*log).is_some() && trust.get_evidence(*log).is_none()
+            });
+            audits.iter().map(|(log, audit)| (*log, audit.clone())).collect()
+        };
+        join_all(audits.into_iter().map(|(log, audit)| {
+            let anchor = head.state.chain.logs.get(&log).and_then(|state| state.certificate.clone());
+            self.audit_log(log, audit, anchor.map(|anchor| Arc::new(CheckpointCertificate::Anchor(anchor))))
+        }))
+        .await;
+        let evidence = trust.list_pending_evidence();
+        let slots = || self.get_session().0.validators.values().flatten();
+        join_all(
+            evidence.iter().map(|evidence| {
+                self.broadcast_request(slots(), Request::ReportEvidence(Box::new((**evidence).clone())))
+            }),
+        )
+        .await;
+        evidence.iter().map(|evidence| evidence.get_log()).collect()
+    }
+
+    async fn audit_log(&self, log: LogId, audit: LogAudit, anchor: Option<Arc<CheckpointCertificate>>) {
+        let mut certificates: Vec<_> =
+            audit.reference.iter().chain(audit.samples.values()).chain(&anchor).cloned().collect();
+        certificates.sort_by_key(|certificate| certificate.get_checkpoint().size);
+        certificates.dedup_by_key(|certificate| *certificate.get_checkpoint());
+        let Some(largest) = certificates.pop() else { return };
+        let compare_with_largest = |certificate| {
+            self.query_any(log, {
+                let largest = &*largest;
+                move |channel| async move {
+                    match self.compare_certificates(certificate, largest, None, ready(Ok(channel))).await {
+                        Err(ClientError::Forked(_)) => Ok(()),
+                        result => result,
+                    }
+                }
+            })
+        };
+        let comparisons = join_all(certificates.iter().map(|certificate| compare_with_largest(certificate)));
+        let results = timeout(self.get_timeouts().failover * 20, comparisons).await;
+        if results.is_ok_and(|results| results.iter().all(Result::is_ok)) {
+            if let Some(current) = self.get_trust().audits.lock().get_mut(&log) {
+                current.samples.retain(|source, sample| audit.samples.get(source) != Some(sample));
+                current.reference = Some(largest);
+            }
+        } else if let Ok(slots) = self.get_session().get_slots(log.center) {
+            // No validator proves the larger tree. One that holds another branch can compare it with its own log.
+            self.broadcast_request(slots.iter(), Request::ReportCertificate(Box::new((*largest).clone()))).await;
+        }
+    }
+
+    /// Sends `request` to each validator once, without regard to the answers.
+    async fn broadcast_request(&self, slots: impl Iterator<Item = &ValidatorSlot>, request: Request) {
+        let request = &request;
+        let send_request = |slot| async move { self.get_channel(slot).await?.send_request(request.clone()).await };
+        let _ = timeout(self.get_timeouts().failover * 20, join_all(slots.map(send_request))).await;
+    }
+}

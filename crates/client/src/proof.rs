@@ -1,0 +1,203 @@
+//! Reads one entry with a proof of its status under the session's newest head.
+
+use crate::channel::{Channel, expect_response};
+use crate::tree::{fetch_prefix_proof, get_anchor_size};
+use crate::trust::check_same_block;
+use crate::{Client, ClientError};
+use orbital_merkle::{CompactRange, NodeSource, SourceError, hash_leaf, prove_inclusion};
+use orbital_net::ledger::{EntryLocation, Refusal, Request};
+use orbital_protocol::{
+    Checkpoint, CheckpointCertificate, EntryProof, EntryStatus, GroundCertificate, Hash, RootSnapshot, Verdict,
+    VerifiedEntry, WinningLeaf,
+};
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// An entry, its status, and the proof that `orbital verify` accepts.
+#[derive(Clone, Debug)]
+pub struct ProvenEntry {
+    pub entry: VerifiedEntry,
+    pub proof: EntryProof,
+}
+
+impl Client {
+    /// Reads the entry at `location`. After a fork, `leaf_hash` selects a branch's entry; without it, validators
+    /// answer from the winning branch.
+    ///
+    /// Fails with [`ClientError::EntryNotFound`] if a quorum has no such index, and with [`Refusal::Unavailable`] if
+    /// the root has anchored the index and a quorum does not have its data.
+    pub async fn get_entry(
+        &self,
+        location: EntryLocation,
+        leaf_hash: Option<Hash>,
+    ) -> Result<ProvenEntry, ClientError> {
+        match self.query_any(location.log, |channel| self.fetch_entry(channel, location, leaf_hash)).await {
+            Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => {
+                let anchor_size = get_anchor_size(&self.get_session().get_head(), location.log);
+                let is_anchored = leaf_hash.is_none() && anchor_size.is_some_and(|size| location.index < size);
+                Err(if is_anchored { Refusal::Unavailable.into() } else { ClientError::EntryNotFound(location) })
+            }
+            result => result,
+        }
+    }
+
+    /// Waits, without a timeout, until the entry is root-final or orphaned. It outlasts outages of the center.
+    pub async fn wait_until_ruled(
+        &self,
+        location: EntryLocation,
+        leaf_hash: Option<Hash>,
+    ) -> Result<ProvenEntry, ClientError> {
+        let mut result = self.get_entry(location, leaf_hash).await;
+        loop {
+            match &result {
+                Ok(answer) if matches!(answer.entry.status, EntryStatus::RootFinal | EntryStatus::Orphaned) => {
+                    return result;
+                }
+                Ok(_) | Err(ClientError::Timeout { .. }) => {}
+                Err(_) => return result,
+            }
+            self.wait_for_ruling(location).await;
+            result = self.get_entry(location, leaf_hash).await;
+        }
+    }
+
+    /// Waits until the session's head has anchored `location` or closed its epoch. Of all concurrent waiters for a
+    /// center, one polls its validators in turn.
+    async fn wait_for_ruling(&self, EntryLocation { log, index }: EntryLocation) {
+        let is_ruled = |head: &Arc<RootSnapshot>| {
+            head.state.chain.logs.get(&log).is_some_and(|state| index < state.get_size() || !state.status.is_active())
+        };
+        let poll_heads = async {
+            let Some(validators) = self.get_session().0.validators.get(&log.center) else { return };
+            let _single_poller = self.get_session().0.head_pollers[&log.center].lock().await;
+            for slot in validators.iter().cycle() {
+                let fetch_head = async { self.fetch_head(&*self.get_channel(slot).await?).await };
+                if let Ok(Err(error)) = tokio::time::timeout(self.get_timeouts().failover * 20, fetch_head).await {
+                    self.get_session().record_failure(&slot.address, &error);
+                }
+                tokio::time::sleep(HEAD_POLL_INTERVAL).await;
+            }
+        };
+        let mut heads = self.get_trust().watch_head();
+        tokio::select! {
+            biased;
+            () = async { drop(heads.wait_for(is_ruled).await) } => {}
+            () = poll_heads => {}
+        }
+    }
+
+    pub(crate) async fn fetch_entry(
+        &self,
+        channel: Arc<Channel>,
+        EntryLocation { log, index }: EntryLocation,
+        leaf_hash: Option<Hash>,
+    ) -> Result<ProvenEntry, ClientError> {
+        let trust = self.get_trust();
+        let mut proof = *expect_response!(channel, Request::GetEntry { log, index, leaf_hash }, Entry);
+        let mut entry = proof.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
+        if (entry.log, entry.index) != (log, index)
+            || leaf_hash.is_some_and(|hash| hash != hash_leaf(&proof.leaf_bytes))
+        {
+            return Err(ClientError::InvalidAnswer(format!(
+                "the proof is for another entry, index {} of {}",
+                entry.index, entry.log
+            )));
+        }
+        let position = proof.root_record.head.header.get_position();
+        let is_known = |head: &RootSnapshot| head.head.header.get_position() >= position;
+        self.fetch_head_unless(&channel, is_known).await?;
+        let head = trust.get_head();
+        if !is_known(&head) {
+            return Err(ClientError::from_invalid_answer("the validator withholds the head that its proof names"));
+        }
+        check_same_block(&head, &proof.root_record.head.header)?;
+        let ground = match &proof.verdict {
+            Verdict::RootFinal {} | Verdict::Orphaned { .. } => return Ok(ProvenEntry { entry, proof }),
+            Verdict::GroundFinal { ground, .. } => ground.clone(),
+            Verdict::Contested { ground, evidence } => {
+                trust.accept_evidence((**evidence).clone())?;
+                ground.clone()
+            }
+        };
+        trust.sample_certificate(channel.key, &Arc::new(ground.certificate.clone()));
+        let has_same_record = head.state.get_record(log).as_ref() == Some(&proof.root_record.record);
+        if !has_same_record || (entry.status == EntryStatus::GroundFinal && trust.get_evidence(log).is_some()) {
+            self.rebase_proof(&channel, &mut proof, ground, &head).await?;
+            entry = proof.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
+        }
+        Ok(ProvenEntry { entry, proof })
+    }
+
+    /// Rewrites a ground-final or contested proof for what the session knows and the validator does not: a newer
+    /// `head`, or evidence. A validator that was paused or is cut off from the root thus cannot serve a stale status.
+    async fn rebase_proof(
+        &self,
+        channel: &Arc<Channel>,
+        proof: &mut EntryProof,
+        ground: GroundCertificate,
+        head: &RootSnapshot,
+    ) -> Result<(), ClientError> {
+        let tree = proof.get_checkpoint();
+        proof.root_record = head.prove_record(tree.log).ok_or(ClientError::UnknownCenter(tree.log.center))?;
+        proof.handovers = head.handovers.clone();
+        let anchor = proof.root_record.record.checkpoint;
+        let state = &head.state.chain.logs[&tree.log];
+        if proof.index < anchor.size {
+            let (leaf_hash, inclusion) = fetch_inclusion(channel, proof.index, &anchor).await?;
+            if leaf_hash == hash_leaf(&proof.leaf_bytes) {
+                (proof.tree_size, proof.root, proof.inclusion) = (anchor.size, anchor.root, inclusion);
+                proof.verdict = Verdict::RootFinal {};
+            } else {
+                proof.verdict = Verdict::Orphaned { ground, winner: Some(WinningLeaf { leaf_hash, inclusion }) };
+            }
+            return Ok(());
+        }
+        if !state.status.is_active() {
+            proof.verdict = Verdict::Orphaned { ground, winner: None };
+            return Ok(());
+        }
+        let (extension, _) = fetch_prefix_proof(channel, anchor.size, &tree).await?;
+        if let Some(certificate) = state.certificate.clone().map(CheckpointCertificate::Anchor) {
+            match self
+                .compare_certificates(&certificate, &ground.certificate, Some(&extension), ready(Ok(channel.clone())))
+                .await
+            {
+                Ok(()) | Err(ClientError::Forked(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        proof.verdict = match self.get_trust().get_evidence(tree.log) {
+            Some(evidence) => Verdict::Contested { ground, evidence: Box::new((*evidence).clone()) },
+            None => Verdict::GroundFinal { ground, extension },
+        };
+        Ok(())
+    }
+}
+
+/// Returns the leaf hash at `index` of `tree` and its inclusion proof, from the splits before and after that leaf.
+async fn fetch_inclusion(channel: &Channel, index: u64, tree: &Checkpoint) -> Result<(Hash, Vec<Hash>), ClientError> {
+    let (before, _) = fetch_prefix_proof(channel, index, tree).await?;
+    let mut ranges = vec![before.prefix, before.suffix];
+    if index + 1 < tree.size {
+        let (after, _) = fetch_prefix_proof(channel, index + 1, tree).await?;
+        ranges.extend([after.prefix, after.suffix]);
+    }
+    let source = RangeSource(ranges);
+    let leaf_hash = source.get_subtree_hash(0, index).map_err(ClientError::from_invalid_answer)?;
+    Ok((leaf_hash, prove_inclusion(&source, index, tree.size).map_err(ClientError::from_invalid_answer)?))
+}
+
+struct RangeSource(Vec<CompactRange>);
+
+impl NodeSource for RangeSource {
+    fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash, SourceError> {
+        let mut subtrees = self.0.iter().flat_map(CompactRange::list_subtrees);
+        let subtree = subtrees.find(|subtree| (subtree.0, subtree.1) == (level, index));
+        subtree
+            .map(|subtree| subtree.2)
+            .ok_or_else(|| SourceError(format!("no subtree at level {level}, index {index}")))
+    }
+}

@@ -1,0 +1,217 @@
+//! Reads ranges of entries, looks up submissions and asks validators for their status.
+
+use crate::channel::{Channel, expect_response};
+use crate::query::{Agreement, Query};
+use crate::{Client, ClientError};
+use futures::future::join_all;
+use orbital_merkle::{CompactRange, hash_leaf};
+use orbital_net::ledger::{
+    EntryLocation, MAX_BATCH_ENTRY_COUNT, MAX_LOCATION_COUNT, Refusal, Request, ValidatorStatus,
+};
+use orbital_protocol::{CheckpointCertificate, Leaf, LogId, NodeId, PrincipalId, ValidatorId, codec};
+use std::collections::BTreeSet;
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How long a validator may wait for the receipt of an entry that it has just committed.
+const CERTIFICATION_WAIT: Duration = Duration::from_millis(500);
+
+/// Consecutive entries that are at least ground-final under the session's head.
+#[derive(Clone, Debug)]
+pub struct VerifiedBatch {
+    /// The location of the first leaf.
+    pub start: EntryLocation,
+    /// Never empty.
+    pub leaves: Vec<Leaf>,
+    /// The entries of the log below this index are root-final.
+    pub root_final_size: u64,
+    pub certificate: Arc<CheckpointCertificate>,
+    /// The tree before the first leaf, and after the last one.
+    pub(crate) frontiers: [CompactRange; 2],
+}
+
+impl Client {
+    /// Reads from 1 to `max_count` entries from `start`.
+    pub async fn read_entries(&self, start: EntryLocation, max_count: u32) -> Result<VerifiedBatch, ClientError> {
+        match self.poll_entries(start, max_count, Duration::ZERO).await {
+            Err(ClientError::Refused(Refusal::NotFound)) => Err(ClientError::EntryNotFound(start)),
+            result => result,
+        }
+    }
+
+    pub(crate) async fn poll_entries(
+        &self,
+        start: EntryLocation,
+        max_count: u32,
+        wait: Duration,
+    ) -> Result<VerifiedBatch, ClientError> {
+        let query = Query { server_wait: wait, ..Query::new(start.log, Agreement::One) };
+        let fetch_entries = |channel| async move {
+            // A ruling of the root is the same at every validator, so it ends the query.
+            match self.fetch_entries(channel, start, max_count, wait).await {
+                Err(error @ (ClientError::Orphaned(_) | ClientError::Forked(_))) if !self.is_anchored(start) => {
+                    Ok(Err(error))
+                }
+                result => result.map(Ok),
+            }
+        };
+        self.query_validators(query, fetch_entries).await?.swap_remove(0)
+    }
+
+    fn is_anchored(&self, location: EntryLocation) -> bool {
+        crate::tree::get_anchor_size(&self.get_session().get_head(), location.log)
+            .is_some_and(|size| location.index < size)
+    }
+
+    /// Reads entries from one validator's own store, with no failover. For checking each replica.
+    pub async fn read_entries_from(
+        &self,
+        number: ValidatorId,
+        start: EntryLocation,
+        max_count: u32,
+    ) -> Result<VerifiedBatch, ClientError> {
+        let center = start.log.center;
+        let slot = self.get_session().get_slots(center)?.iter().find(|slot| slot.address.number == number);
+        let slot = slot.ok_or(ClientError::UnknownCenter(center))?;
+        let fetch_entries =
+            async { self.fetch_entries(self.get_channel(slot).await?, start, max_count, Duration::ZERO).await };
+        limit_request(center, self.get_timeouts().request, fetch_entries).await
+    }
+
+    async fn fetch_entries(
+        &self,
+        channel: Arc<Channel>,
+        start: EntryLocation,
+        max_count: u32,
+        wait: Duration,
+    ) -> Result<VerifiedBatch, ClientError> {
+        let max_count = max_count.clamp(1, MAX_BATCH_ENTRY_COUNT);
+        let request = Request::ReadEntries {
+            log: start.log,
+            start_index: start.index,
+            max_count,
+            wait_ms: wait.as_millis() as u32,
+        };
+        let batch = *expect_response!(channel, request, Entries);
+        if batch.proof.get_first_index() != start.index || !(1..=max_count as usize).contains(&batch.leaves.len()) {
+            return Err(ClientError::from_invalid_answer("the batch is not the requested range"));
+        }
+        let checkpoint = *batch.tree.certificate.get_checkpoint();
+        let tree = self.accept_tree(start.log, &batch.tree, channel.key, ready(Ok(channel))).await?;
+        let leaf_hashes: Vec<_> = batch.leaves.iter().map(|bytes| hash_leaf(bytes)).collect();
+        let final_count = leaf_hashes.len().min(tree.final_size.saturating_sub(start.index) as usize);
+        let mut frontier = batch.proof.before.clone();
+        leaf_hashes[..final_count].iter().for_each(|leaf_hash| frontier.append_leaf(*leaf_hash));
+        let rest = orbital_merkle::RangeProof { before: frontier, after: batch.proof.after };
+        rest.verify(leaf_hashes[final_count..].iter().copied(), checkpoint.size, checkpoint.root)
+            .map_err(ClientError::from_invalid_answer)?;
+        tree.check_final(start.index + 1)?;
+        let leaves = batch.leaves[..final_count].iter().map(|bytes| codec::decode(bytes)).collect::<Result<_, _>>();
+        Ok(VerifiedBatch {
+            start,
+            leaves: leaves.map_err(ClientError::from_invalid_answer)?,
+            root_final_size: tree.root_final_size,
+            certificate: tree.certificate,
+            frontiers: [batch.proof.before, rest.before],
+        })
+    }
+
+    /// Returns the first entry of the submission `sequence` of `client`, or of its newest one if `sequence` is `None`.
+    /// The result accounts for every submission that was ground-final before the call.
+    pub async fn find_submission(
+        &self,
+        log: LogId,
+        client: PrincipalId,
+        sequence: Option<u64>,
+    ) -> Result<Option<(EntryLocation, Leaf)>, ClientError> {
+        let fetch_location = |channel: Arc<Channel>| async move {
+            let Some(location) = expect_response!(channel, Request::FindSubmission { log, client, sequence }, Location)
+            else {
+                return Ok(None);
+            };
+            let start = EntryLocation { log, index: location.index };
+            let leaf = self.fetch_entries(channel, start, 1, CERTIFICATION_WAIT).await?.leaves.swap_remove(0);
+            if (leaf.client, leaf.position) != (client, 0) || sequence.is_some_and(|sequence| sequence != leaf.sequence)
+            {
+                return Err(ClientError::InvalidAnswer(format!(
+                    "index {} does not start the requested submission",
+                    start.index
+                )));
+            }
+            Ok(Some((start, leaf)))
+        };
+        let answers = self.query_validators(Query::new(log, Agreement::Quorum), fetch_location).await?;
+        Ok(answers.into_iter().flatten().max_by_key(|(location, _)| location.index))
+    }
+
+    /// Returns up to `MAX_LOCATION_COUNT` command, delivery, outcome and governance entries from `start`, in log order.
+    /// The result is empty at the end of the log.
+    pub async fn list_control_entries(&self, start: EntryLocation) -> Result<Vec<(EntryLocation, Leaf)>, ClientError> {
+        let request =
+            Request::ListControlEntries { log: start.log, start_index: start.index, max_count: MAX_LOCATION_COUNT };
+        let is_expected = |location: &EntryLocation, leaf: &Leaf| {
+            location.log == start.log && *location >= start && leaf.entry.is_control()
+        };
+        let mut entries = self.collect_entries(start.log, request, is_expected).await?;
+        // Beyond this count, an entry that an honest validator's answer had no room for could be missing.
+        entries.truncate(MAX_LOCATION_COUNT as usize);
+        Ok(entries.into_iter().map(|(location, proven)| (location, proven.entry.leaf)).collect())
+    }
+
+    /// Sends a request for locations to a quorum, and returns each entry that any of them names and that verifies and
+    /// satisfies `is_expected`. A faulty validator can neither hide an entry nor add one.
+    pub(crate) async fn collect_entries(
+        &self,
+        log: LogId,
+        request: Request,
+        is_expected: impl Fn(&EntryLocation, &Leaf) -> bool,
+    ) -> Result<Vec<(EntryLocation, crate::ProvenEntry)>, ClientError> {
+        let fetch_locations = |channel: Arc<Channel>| {
+            let request = request.clone();
+            async move {
+                let locations = expect_response!(channel, request, Locations);
+                if locations.len() > MAX_LOCATION_COUNT as usize
+                    || locations.iter().any(|location| location.log.center != log.center)
+                {
+                    return Err(ClientError::from_invalid_answer("the locations are too many or of another center"));
+                }
+                Ok(locations)
+            }
+        };
+        let answers = self.query_validators(Query::new(log, Agreement::Quorum), fetch_locations).await?;
+        let mut entries = Vec::new();
+        for location in answers.into_iter().flatten().collect::<BTreeSet<_>>() {
+            match self.get_entry(location, None).await {
+                Ok(proven) if is_expected(&location, &proven.entry.leaf) => entries.push((location, proven)),
+                Ok(_) | Err(ClientError::EntryNotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(entries)
+    }
+
+    /// Asks each validator of `center` for its own, unproven account of its state, by validator number.
+    pub async fn get_validator_statuses(
+        &self,
+        center: NodeId,
+        timeout: Duration,
+    ) -> Result<Vec<(ValidatorId, Result<ValidatorStatus, ClientError>)>, ClientError> {
+        let fetch_statuses = self.get_session().get_slots(center)?.iter().map(|slot| async move {
+            let fetch_status =
+                async { Ok(expect_response!(self.get_channel(slot).await?, Request::GetStatus, Status)) };
+            (slot.address.number, limit_request(center, timeout, fetch_status).await)
+        });
+        Ok(join_all(fetch_statuses).await)
+    }
+}
+
+pub(crate) async fn limit_request<T>(
+    center: NodeId,
+    timeout: Duration,
+    request: impl Future<Output = Result<T, ClientError>>,
+) -> Result<T, ClientError> {
+    let create_error =
+        |_| ClientError::Timeout { center, timeout_ms: timeout.as_millis(), failures: "no answer".into() };
+    tokio::time::timeout(timeout, request).await.map_err(create_error)?
+}

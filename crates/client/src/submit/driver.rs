@@ -1,0 +1,265 @@
+//! Chooses validators for a pipeline, and resolves what one validator's word cannot: conflicts, refusals and epochs.
+
+use super::connection::{AdaptiveTimeout, ConnectionEnd, SubmitConnection};
+use super::pipeline::Position;
+use super::{Acknowledgement, SharedState};
+use crate::ClientError;
+use crate::query::Agreement;
+use crate::read::limit_request;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use orbital_net::ledger::Refusal;
+use orbital_net::{Connection, PeerKey};
+use orbital_protocol::{LogId, PrincipalId, Submission};
+use rand::seq::SliceRandom;
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+struct Driver<'a> {
+    shared: &'a SharedState,
+    /// Indexes of the center's validators, in the order in which to try them.
+    candidates: VecDeque<usize>,
+    timeout: AdaptiveTimeout,
+    /// The validators that have refused the submission with this log and sequence number for good.
+    refusals: Option<((LogId, u64), HashSet<PeerKey>)>,
+}
+
+pub(super) async fn run_driver(shared: Arc<SharedState>) {
+    let validator_count = shared.client.get_session().get_slots(shared.center).map_or(0, <[_]>::len);
+    // Each client has its own order, so that the clients of a failed validator spread over the others.
+    let home_index = shared.client.get_preferred_validator(shared.center) % validator_count.max(1);
+    let mut candidates: Vec<_> = (0..validator_count).collect();
+    candidates.shuffle(&mut rand::rng());
+    candidates.sort_by_key(|index| *index != home_index);
+    let timeout = AdaptiveTimeout::new(shared.client.get_timeouts().failover);
+    let mut driver = Driver { shared: &shared, candidates: candidates.into(), timeout, refusals: None };
+    let mut quick_failure_count = 0;
+    loop {
+        let start_time = Instant::now();
+        if let Err(error) = driver.run_attempt().await {
+            if !error.is_retryable() {
+                shared.fail_submissions(&error);
+            }
+            *shared.last_failure.lock() = Some(error);
+        }
+        // The first few validators are tried at once. If all of them fail quickly, the center is down or starting.
+        quick_failure_count = if start_time.elapsed() < MAX_RETRY_DELAY { quick_failure_count + 1 } else { 0 };
+        if quick_failure_count > 3 {
+            sleep((MIN_RETRY_DELAY * (quick_failure_count - 3)).min(MAX_RETRY_DELAY)).await;
+        }
+    }
+}
+
+impl Driver<'_> {
+    /// Uses one validator for as long as it works. A timeout or connection error is retried; any other error ends
+    /// every pending submission.
+    async fn run_attempt(&mut self) -> Result<(), ClientError> {
+        let session = self.shared.client.get_session();
+        let log = self.synchronize_position().await?.log;
+        let (index, connection) = self.connect_validator().await?;
+        let (slot, key) = (&session.get_slots(log.center)?[index], connection.peer_key);
+        self.shared.connected.send_replace(true);
+        let end = SubmitConnection::run_connection(self.shared, slot, connection, log, &mut self.timeout).await;
+        self.shared.connected.send_replace(false);
+        session.0.statistics.lock().failover_count += 1;
+        let error = match &end {
+            ConnectionEnd::Failed(error) => error.clone(),
+            ConnectionEnd::Refused { refusal, .. } => refusal.clone().into(),
+        };
+        session.record_failure(&slot.address, &error);
+        *self.shared.last_failure.lock() = Some(error);
+        match end {
+            ConnectionEnd::Failed(error @ ClientError::ConflictingHeads { .. }) => Err(error),
+            ConnectionEnd::Failed(_) => Ok(()),
+            ConnectionEnd::Refused { sequence, refusal } => self.resolve_refusal(key, log, sequence, refusal).await,
+        }
+    }
+
+    /// Returns the log and sequence number to use, after leaving an epoch that has ended.
+    async fn synchronize_position(&mut self) -> Result<Position, ClientError> {
+        let (client, center) = (&self.shared.client, self.shared.center);
+        let session = client.get_session();
+        let known_position = self.shared.pipeline.lock().position;
+        if let Some(position) = known_position
+            && position.log == session.get_current_log(center)?
+            && self.check_open(position.log).is_ok()
+        {
+            return Ok(position);
+        }
+        client.refresh_head_from(center).await?;
+        let (log, principal) = (session.get_current_log(center)?, client.get_principal()?);
+        let signed_log = self.shared.pipeline.lock().get_first_signed().map(|submission| submission.log);
+        if let Some(signed_log) = signed_log.filter(|signed_log| *signed_log != log || self.check_open(log).is_err()) {
+            self.leave_epoch(signed_log).await;
+        }
+        self.check_open(log)?;
+        let newest = client.find_submission(log, principal, None).await?;
+        let mut pipeline = self.shared.pipeline.lock();
+        let unanswered_sequence = pipeline.list_signed(..).last().map(|(submission, _)| submission.sequence);
+        let last_sequence = newest.map(|(_, leaf)| leaf.sequence).max(unanswered_sequence);
+        let next_sequence = last_sequence.map_or(0, |sequence| sequence + 1);
+        Ok(*pipeline.position.insert(Position { log, client: principal, next_sequence }))
+    }
+
+    fn check_open(&self, log: LogId) -> Result<(), ClientError> {
+        let session = self.shared.client.get_session();
+        let is_open =
+            session.get_head().state.get_active_validators(log).is_some() && session.get_evidence(log).is_none();
+        if is_open { Ok(()) } else { Err(ClientError::Forked(log)) }
+    }
+
+    /// Dials the next validator, and further ones while none has answered.
+    async fn connect_validator(&mut self) -> Result<(usize, Connection), ClientError> {
+        let client = &self.shared.client;
+        let slots = client.get_session().get_slots(self.shared.center)?;
+        let mut dials = FuturesUnordered::new();
+        let mut errors = Vec::new();
+        while errors.len() < slots.len() {
+            if dials.len() + errors.len() < slots.len() {
+                let index = self.candidates[0];
+                self.candidates.rotate_left(1);
+                dials.push(async move { (index, client.dial_validator(slots[index].address).await) });
+            }
+            match timeout(self.timeout.get_timeout(), dials.next()).await {
+                Ok(Some((index, Ok(connection)))) => return Ok((index, connection)),
+                Ok(Some((_, Err(error)))) => errors.push(error),
+                Ok(None) | Err(_) => {}
+            }
+        }
+        // The key may have been revoked. A query applies the rule for refusals.
+        client.refresh_head_from(self.shared.center).await?;
+        let failures = errors.iter().map(ToString::to_string).collect::<Vec<_>>().join("; ");
+        Err(ClientError::Unreachable { center: self.shared.center, failures })
+    }
+
+    async fn resolve_refusal(
+        &mut self,
+        key: PeerKey,
+        log: LogId,
+        sequence: u64,
+        refusal: Refusal,
+    ) -> Result<(), ClientError> {
+        let client = &self.shared.client;
+        match refusal {
+            Refusal::SequenceConflict => return self.resolve_submissions(false).await,
+            Refusal::EpochClosed { .. } | Refusal::Forked => client.refresh_head_from(log.center).await?,
+            Refusal::Invalid(_) => {}
+            _ => return Ok(()),
+        }
+        if matches!(refusal, Refusal::EpochClosed { .. }) {
+            return Ok(());
+        }
+        let voters = client.get_voters(log)?;
+        self.refusals.take_if(|(refused, _)| *refused != (log, sequence));
+        let (_, keys) = self.refusals.get_or_insert_with(|| ((log, sequence), HashSet::new()));
+        keys.extend(voters.find_validator(&key).map(|_| key));
+        if keys.len() < Agreement::OneHonest.get_answer_count(&voters) {
+            return Ok(());
+        }
+        self.refusals = None;
+        if refusal == Refusal::Forked {
+            return Err(ClientError::Forked(log));
+        }
+        let error = ClientError::from(refusal);
+        self.shared.complete_submission(sequence, Err(error.clone()));
+        // Later submissions are already signed, and would be valid again once another one takes the sequence number.
+        self.shared.fail_signed(&error);
+        Ok(())
+    }
+
+    /// Settles the submissions that were signed for an epoch that has ended.
+    async fn leave_epoch(&self, log: LogId) {
+        let client = &self.shared.client;
+        let resolve_submissions = async {
+            // Until the closing entry is committed, the old validators may still commit a submission.
+            while self.check_open(log).is_ok()
+                && client.find_submission(log, PrincipalId::LEDGER, Some(0)).await?.is_none()
+            {
+                sleep(client.get_timeouts().failover).await;
+            }
+            self.resolve_submissions(true).await
+        };
+        let result = limit_request(log.center, client.get_timeouts().request, resolve_submissions).await;
+        self.shared.fail_signed(&result.err().unwrap_or(ClientError::Forked(log)));
+    }
+
+    /// Looks the signed submissions up in the log, oldest first. Those that are there are acknowledged. Those whose
+    /// sequence number another submission has taken are signed again, and so are absent ones after a planned end.
+    async fn resolve_submissions(&self, has_epoch_ended: bool) -> Result<(), ClientError> {
+        let submissions = self.shared.pipeline.lock().list_signed(..);
+        let mut unlogged_sequences = Vec::new();
+        for (index, (submission, _)) in submissions.iter().enumerate() {
+            match self.look_up_submission(submission).await? {
+                Lookup::Logged(acknowledgement) => {
+                    self.shared.complete_submission(submission.sequence, Ok(acknowledgement))
+                }
+                Lookup::Taken => unlogged_sequences.push(submission.sequence),
+                Lookup::Absent => {
+                    // After a fork, an absent submission may be on the losing branch, and is never replayed.
+                    if has_epoch_ended && !self.has_forked(submission.log) {
+                        unlogged_sequences.extend(submissions[index..].iter().map(|(later, _)| later.sequence));
+                    }
+                    break;
+                }
+            }
+        }
+        if !unlogged_sequences.is_empty() {
+            self.shared.pipeline.lock().requeue_submissions(&unlogged_sequences);
+        }
+        Ok(())
+    }
+
+    fn has_forked(&self, log: LogId) -> bool {
+        let session = self.shared.client.get_session();
+        let head = session.get_head();
+        let is_planned = head.state.chain.logs.get(&log).is_some_and(|state| {
+            state.status.is_active() || state.certificate.as_ref().is_some_and(|anchor| anchor.statement.is_closing)
+        });
+        !is_planned || session.get_evidence(log).is_some()
+    }
+
+    async fn look_up_submission(&self, submission: &Submission) -> Result<Lookup, ClientError> {
+        let Submission { log, client: principal, sequence, ref entries } = *submission;
+        let client = &self.shared.client;
+        let Some((start, first_leaf)) = client.find_submission(log, principal, Some(sequence)).await? else {
+            return Ok(Lookup::Absent);
+        };
+        let mut position = 0;
+        loop {
+            let location = crate::EntryLocation { log, index: start.index + position as u64 };
+            let batch = match client.read_entries(location, (entries.len() - position) as u32).await {
+                Err(ClientError::EntryNotFound(_)) => return Ok(Lookup::Taken),
+                batch => batch?,
+            };
+            for leaf in &batch.leaves {
+                if (leaf.client, leaf.sequence, &leaf.entry) != (principal, sequence, &entries[position]) {
+                    return Ok(Lookup::Taken);
+                }
+                position += 1;
+            }
+            if position == entries.len() {
+                return Ok(Lookup::Logged(Acknowledgement {
+                    log,
+                    client: principal,
+                    sequence,
+                    first_index: start.index,
+                    entry_count: entries.len() as u32,
+                    time: first_leaf.time,
+                    certificate: batch.certificate,
+                }));
+            }
+        }
+    }
+}
+
+enum Lookup {
+    Logged(Acknowledgement),
+    /// Another process with the same key has used the sequence number.
+    Taken,
+    Absent,
+}

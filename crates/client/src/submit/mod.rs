@@ -1,0 +1,182 @@
+//! Pipelined submission with idempotent retry and failover.
+//!
+//! A submission waits unsigned in a bounded queue until the send window has room. It then gets the next sequence
+//! number and a signature, and from then on only those same bytes are sent, to whichever validator responds, until
+//! its result is proven. `pipeline` has that state, `connection` runs it against one validator, and `driver` chooses
+//! validators and handles epochs.
+
+mod connection;
+mod driver;
+mod pipeline;
+
+use crate::{Client, ClientError};
+use orbital_net::ledger::EntryLocation;
+use orbital_protocol::{CheckpointCertificate, Entry, LogId, MissionTime, NodeId, PrincipalId, Submission};
+use parking_lot::Mutex;
+use pipeline::Pipeline;
+use std::sync::Arc;
+use tokio::sync::{Notify, oneshot};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Proof has been checked that a submission's entries are ground-final at consecutive indexes.
+#[derive(Clone, Debug)]
+pub struct Acknowledgement {
+    pub log: LogId,
+    pub client: PrincipalId,
+    pub sequence: u64,
+    pub first_index: u64,
+    pub entry_count: u32,
+    /// The time in the entries' leaves.
+    pub time: MissionTime,
+    /// The receipt of a tree that holds the entries.
+    pub certificate: Arc<CheckpointCertificate>,
+}
+
+impl Acknowledgement {
+    /// Returns the location of the submission's entry at `position`.
+    pub fn get_location(&self, position: u32) -> EntryLocation {
+        EntryLocation { log: self.log, index: self.first_index + u64::from(position) }
+    }
+}
+
+/// Bounds on the submissions of one [`Submitter`] that have no result yet.
+#[derive(Clone, Copy, Debug)]
+pub struct SubmitLimits {
+    pub max_submission_count: usize,
+    /// Encoded size.
+    pub max_bytes: usize,
+}
+
+impl Default for SubmitLimits {
+    fn default() -> Self {
+        Self { max_submission_count: 4096, max_bytes: 4 << 20 }
+    }
+}
+
+/// One key's ordered pipeline to one center, over a connection of its own.
+///
+/// Submissions are logged in the order of the calls. A key should have one submitter per center at a time: several
+/// compete for sequence numbers, which is safe but slow. Dropping it ends every submission that has no result.
+pub struct Submitter {
+    shared: Arc<SharedState>,
+    _driver_task: AbortOnDropHandle<()>,
+}
+
+struct SharedState {
+    client: Client,
+    center: NodeId,
+    pipeline: Mutex<Pipeline>,
+    /// Wakes the driver when the pipeline stops being empty.
+    work_added: Notify,
+    connected: tokio::sync::watch::Sender<bool>,
+    last_failure: Mutex<Option<ClientError>>,
+}
+
+impl Client {
+    /// Starts connecting in the background. Submissions may be made at once.
+    pub fn open_submitter(&self, center: NodeId) -> Submitter {
+        self.open_submitter_with_limits(center, SubmitLimits::default())
+    }
+
+    pub fn open_submitter_with_limits(&self, center: NodeId, limits: SubmitLimits) -> Submitter {
+        let shared = Arc::new(SharedState {
+            client: self.clone(),
+            center,
+            pipeline: Mutex::new(Pipeline::new(self.clone(), limits)),
+            work_added: Notify::new(),
+            connected: Default::default(),
+            last_failure: Mutex::default(),
+        });
+        Submitter { _driver_task: AbortOnDropHandle::new(tokio::spawn(driver::run_driver(shared.clone()))), shared }
+    }
+}
+
+impl Submitter {
+    pub fn get_client(&self) -> &Client {
+        &self.shared.client
+    }
+
+    /// Queues the entries as one submission and returns a future for its verified receipt.
+    ///
+    /// There is no timeout: the submission is retried through any outage, and dropping the future does not withdraw
+    /// it. Call this repeatedly before awaiting to pipeline.
+    pub fn submit_entries(
+        &self,
+        entries: Vec<Entry>,
+    ) -> impl Future<Output = Result<Acknowledgement, ClientError>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        let queued = self.submit_with_callback(entries, move |result| drop(sender.send(result)));
+        async move {
+            queued?;
+            receiver.await.unwrap_or(Err(ClientError::SubmitterDropped))
+        }
+    }
+
+    /// Like [`Self::submit_entries`], from any thread and without a future. If it returns `Ok`, `handle_result` is
+    /// called exactly once, and must not block.
+    pub fn submit_with_callback(
+        &self,
+        entries: Vec<Entry>,
+        handle_result: impl FnOnce(Result<Acknowledgement, ClientError>) + Send + 'static,
+    ) -> Result<(), ClientError> {
+        let log = LogId { center: self.shared.center, epoch: 0 };
+        let submission = Submission { log, client: PrincipalId(0), sequence: 0, entries };
+        submission.check_limits()?;
+        let was_empty = self.shared.pipeline.lock().queue_submission(submission, Box::new(handle_result))?;
+        if was_empty {
+            self.shared.work_added.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Ends the submissions that have not been signed with [`ClientError::Cancelled`].
+    pub fn cancel_unsent(&self) {
+        let completions = self.shared.pipeline.lock().take_queued();
+        completions.into_iter().for_each(|complete| complete(Err(ClientError::Cancelled)));
+    }
+
+    /// Returns the number of submissions that have no result yet.
+    pub fn get_pending_count(&self) -> usize {
+        self.shared.pipeline.lock().get_pending_count()
+    }
+
+    /// Waits until the submitter knows its sequence number and has a connection.
+    pub async fn wait_until_connected(&self) {
+        let _ = self.shared.connected.subscribe().wait_for(|is_connected| *is_connected).await;
+    }
+
+    /// Returns why the last attempt failed, for the message of a caller that stops waiting.
+    pub fn get_last_failure(&self) -> Option<ClientError> {
+        self.shared.last_failure.lock().clone()
+    }
+}
+
+impl Drop for Submitter {
+    fn drop(&mut self) {
+        self.shared.fail_submissions(&ClientError::SubmitterDropped);
+    }
+}
+
+impl SharedState {
+    /// Ends every submission: signed ones with an unknown result, the others with `cause` itself.
+    fn fail_submissions(&self, cause: &ClientError) {
+        self.fail_signed(cause);
+        let completions = self.pipeline.lock().take_queued();
+        completions.into_iter().for_each(|complete| complete(Err(cause.clone())));
+    }
+
+    fn fail_signed(&self, cause: &ClientError) {
+        let submissions = self.pipeline.lock().take_signed();
+        for (submission, complete) in submissions {
+            let (log, sequence) = (submission.log, submission.sequence);
+            complete(Err(ClientError::UnknownResult { log, sequence, cause: Box::new(cause.clone()) }));
+        }
+    }
+
+    fn complete_submission(&self, sequence: u64, result: Result<Acknowledgement, ClientError>) {
+        let completion = self.pipeline.lock().remove_submission(sequence);
+        if let Some(complete) = completion {
+            complete(result);
+        }
+    }
+}

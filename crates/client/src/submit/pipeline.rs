@@ -1,0 +1,251 @@
+//! The submissions of one submitter that have no result yet, and its send window.
+
+use super::{Acknowledgement, SubmitLimits};
+use crate::{Client, ClientError};
+use orbital_net::ledger::ClientMessage;
+use orbital_net::{Frame, FrameSender};
+use orbital_protocol::{LogId, PrincipalId, Submission, codec};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use tokio::time::Instant;
+
+const INITIAL_WINDOW: f64 = 64.0;
+const MAX_WINDOW: f64 = 1024.0;
+/// Bounds the bytes on one connection that have no answer. One submission always fits.
+pub(super) const MAX_WINDOW_BYTES: usize = 1 << 20;
+
+pub(super) type Completion = Box<dyn FnOnce(Result<Acknowledgement, ClientError>) + Send>;
+
+/// Where the next submission goes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Position {
+    pub log: LogId,
+    pub client: PrincipalId,
+    pub next_sequence: u64,
+}
+
+struct QueuedSubmission {
+    /// Only its entries are set.
+    submission: Submission,
+    byte_count: usize,
+    completion: Completion,
+}
+
+struct SignedSubmission {
+    submission: Arc<Submission>,
+    frame: Frame,
+    byte_count: usize,
+    completion: Completion,
+    /// Copies on the current connection that have no answer. Only the answer to the last one is acted on.
+    unanswered_count: u32,
+    send_time: Instant,
+}
+
+/// The state of sending on the current connection.
+struct Transmission {
+    sender: FrameSender,
+    /// Signed submissions below this sequence number have been sent.
+    next_sequence: u64,
+    sent_count: usize,
+    sent_bytes: usize,
+    is_paused: bool,
+}
+
+pub(super) struct Pipeline {
+    client: Client,
+    limits: SubmitLimits,
+    queued: VecDeque<QueuedSubmission>,
+    signed: BTreeMap<u64, SignedSubmission>,
+    byte_count: usize,
+    /// Unknown at the start, and after anything that leaves the next sequence number in doubt.
+    pub position: Option<Position>,
+    transmission: Option<Transmission>,
+    /// How many submissions may await an answer: additive increase, multiplicative decrease on overload.
+    window: f64,
+}
+
+impl Pipeline {
+    pub fn new(client: Client, limits: SubmitLimits) -> Self {
+        let (queued, signed) = Default::default();
+        Self {
+            client,
+            limits,
+            queued,
+            signed,
+            byte_count: 0,
+            position: None,
+            transmission: None,
+            window: INITIAL_WINDOW,
+        }
+    }
+
+    pub fn get_pending_count(&self) -> usize {
+        self.queued.len() + self.signed.len()
+    }
+
+    /// Returns whether the pipeline was empty before.
+    pub fn queue_submission(&mut self, submission: Submission, completion: Completion) -> Result<bool, ClientError> {
+        let (submission_count, byte_count) = (self.get_pending_count(), codec::get_encoded_size(&submission));
+        let is_full = submission_count >= self.limits.max_submission_count
+            || self.byte_count + byte_count > self.limits.max_bytes;
+        if is_full && submission_count > 0 {
+            return Err(ClientError::Overloaded { submission_count, byte_count: self.byte_count });
+        }
+        self.byte_count += byte_count;
+        self.queued.push_back(QueuedSubmission { submission, byte_count, completion });
+        self.send_submissions();
+        Ok(submission_count == 0)
+    }
+
+    /// Sends every signed submission again, on a new connection.
+    pub fn attach_connection(&mut self, sender: FrameSender) {
+        self.signed.values_mut().for_each(|signed| signed.unanswered_count = 0);
+        self.transmission =
+            Some(Transmission { sender, next_sequence: 0, sent_count: 0, sent_bytes: 0, is_paused: false });
+        self.send_submissions();
+    }
+
+    pub fn detach_connection(&mut self) {
+        self.transmission = None;
+    }
+
+    /// Fills the window, in order of sequence number.
+    pub fn send_submissions(&mut self) {
+        while let Some(transmission) = &self.transmission
+            && !transmission.is_paused
+            && transmission.sent_count < self.window as usize
+            && transmission.sent_bytes < MAX_WINDOW_BYTES
+        {
+            let next_sequence = transmission.next_sequence;
+            if self.signed.range(next_sequence..).next().is_none() && !self.sign_next_submission() {
+                return;
+            }
+            let (Some(transmission), Some((sequence, signed))) =
+                (&mut self.transmission, self.signed.range_mut(next_sequence..).next())
+            else {
+                return;
+            };
+            if transmission.sender.try_send_frame(signed.frame.clone()).is_err() {
+                return;
+            }
+            signed.unanswered_count += 1;
+            signed.send_time = Instant::now();
+            transmission.next_sequence = sequence + 1;
+            transmission.sent_count += 1;
+            transmission.sent_bytes += signed.byte_count;
+        }
+    }
+
+    fn sign_next_submission(&mut self) -> bool {
+        let Some(position) = &mut self.position else { return false };
+        let Some(QueuedSubmission { submission, byte_count, completion }) = self.queued.pop_front() else {
+            return false;
+        };
+        let Position { log, client, next_sequence: sequence } = *position;
+        position.next_sequence += 1;
+        let submission = Submission { log, client, sequence, entries: submission.entries };
+        let message =
+            ClientMessage::Submit(submission.sign(self.client.get_session().get_context(), &self.client.0.keys));
+        let frame = Frame::encode_message(&message);
+        let ClientMessage::Submit(signed) = message else { unreachable!("the message was just built") };
+        let submission = Arc::new(signed.submission);
+        let signed = SignedSubmission {
+            submission,
+            frame,
+            byte_count,
+            completion,
+            unanswered_count: 0,
+            send_time: Instant::now(),
+        };
+        self.signed.insert(sequence, signed);
+        true
+    }
+
+    /// Counts a refusal, and returns whether it answers the last copy of a submission that is awaited.
+    pub fn count_refusal(&mut self, sequence: u64) -> bool {
+        let (Some(transmission), Some(signed)) = (&self.transmission, self.signed.get_mut(&sequence)) else {
+            return false;
+        };
+        signed.unanswered_count = signed.unanswered_count.saturating_sub(1);
+        signed.unanswered_count == 0 && sequence < transmission.next_sequence
+    }
+
+    /// Pauses sending, and arranges for every signed submission from `sequence` on to be sent again.
+    pub fn rewind_transmission(&mut self, sequence: u64) {
+        let Some(transmission) = &mut self.transmission else { return };
+        let next_sequence = transmission.next_sequence.min(sequence);
+        let sent = self.signed.range(..next_sequence).map(|(_, signed)| signed.byte_count);
+        (transmission.sent_count, transmission.sent_bytes) = (sent.clone().count(), sent.sum());
+        (transmission.next_sequence, transmission.is_paused) = (next_sequence, true);
+    }
+
+    pub fn resume_transmission(&mut self) {
+        if let Some(transmission) = &mut self.transmission {
+            transmission.is_paused = false;
+        }
+        self.send_submissions();
+    }
+
+    /// Halves the window relative to what the validator accepted. Call it after [`Self::rewind_transmission`].
+    pub fn shrink_window(&mut self) {
+        let accepted_count = self.transmission.as_ref().map_or(0, |transmission| transmission.sent_count);
+        self.window = (self.window / 2.0).min(accepted_count as f64).max(1.0);
+    }
+
+    /// Returns the signed submissions in `sequences` that have no result, with the time of their last copy.
+    pub fn list_signed(&self, sequences: impl std::ops::RangeBounds<u64>) -> Vec<(Arc<Submission>, Instant)> {
+        self.signed.range(sequences).map(|(_, signed)| (signed.submission.clone(), signed.send_time)).collect()
+    }
+
+    /// Returns the oldest signed submission that has no result.
+    pub fn get_first_signed(&self) -> Option<Arc<Submission>> {
+        self.signed.first_key_value().map(|(_, signed)| signed.submission.clone())
+    }
+
+    /// Removes a submission that has a result. The caller calls the completion after it has released the lock.
+    pub fn remove_submission(&mut self, sequence: u64) -> Option<Completion> {
+        let signed = self.signed.remove(&sequence)?;
+        self.byte_count -= signed.byte_count;
+        if let Some(transmission) =
+            self.transmission.as_mut().filter(|transmission| sequence < transmission.next_sequence)
+        {
+            transmission.sent_count -= 1;
+            transmission.sent_bytes -= signed.byte_count;
+        }
+        if !self.queued.is_empty() {
+            self.window = (self.window + 1.0 / self.window).min(MAX_WINDOW);
+        }
+        Some(signed.completion)
+    }
+
+    /// Returns the signed submissions in `sequences` to the front of the queue, to be signed again. The caller has
+    /// proof that none of them can be logged under its signature.
+    pub fn requeue_submissions(&mut self, sequences: &[u64]) {
+        for sequence in sequences.iter().rev() {
+            if let Some(SignedSubmission { submission, byte_count, completion, .. }) = self.signed.remove(sequence) {
+                self.queued.push_front(QueuedSubmission {
+                    submission: Arc::unwrap_or_clone(submission),
+                    byte_count,
+                    completion,
+                });
+            }
+        }
+        self.forget_position();
+    }
+
+    pub fn take_signed(&mut self) -> Vec<(Arc<Submission>, Completion)> {
+        self.forget_position();
+        let signed = std::mem::take(&mut self.signed);
+        self.byte_count -= signed.values().map(|signed| signed.byte_count).sum::<usize>();
+        signed.into_values().map(|signed| (signed.submission, signed.completion)).collect()
+    }
+
+    pub fn take_queued(&mut self) -> Vec<Completion> {
+        self.byte_count -= self.queued.iter().map(|queued| queued.byte_count).sum::<usize>();
+        self.queued.drain(..).map(|queued| queued.completion).collect()
+    }
+
+    fn forget_position(&mut self) {
+        (self.position, self.transmission) = (None, None);
+    }
+}
