@@ -86,6 +86,7 @@ struct ViewState {
     last_commit_vote_height: u64,
     /// The replica's complaint, for as long as it complains.
     complaint: Option<Signature>,
+    complaint_held_until: Duration,
 }
 
 /// One member's state machine. It is `Clone` and `Hash` so that a model checker can explore it.
@@ -229,9 +230,11 @@ impl<P: Payload> Replica<P> {
 
     /// Returns when to call [`Self::handle_timeout`]; `None` while the committee is idle.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let report_deadline = Some(self.pacemaker.get_report_deadline())
-            .filter(|deadline| self.is_leader() && !self.view_state.is_active && *deadline > self.now);
-        self.pacemaker.get_deadline().into_iter().chain(report_deadline).min()
+        let awaits_reports = self.is_leader() && !self.view_state.is_active;
+        let report_deadline = awaits_reports.then(|| self.pacemaker.get_report_deadline());
+        let withdrawal_time = self.view_state.complaint.map(|_| self.view_state.complaint_held_until);
+        let view_deadlines = [report_deadline, withdrawal_time].into_iter().flatten();
+        view_deadlines.filter(|deadline| *deadline > self.now).chain(self.pacemaker.get_deadline()).min()
     }
 
     /// Returns a summary of the state, as of the last queued effect.

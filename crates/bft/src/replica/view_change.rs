@@ -29,9 +29,12 @@ impl<P: Payload> Replica<P> {
     /// Announces or withdraws the complaint. Withdrawal keeps unrelated delays from adding up to a view change.
     pub(super) fn update_complaint(&mut self) -> bool {
         let complains = !self.recovery.is_collecting() && self.is_view_durable() && self.has_reason_to_complain();
-        if complains == self.view_state.complaint.is_some() {
+        // Without a minimum duration, echoes of a complaint and of its withdrawal chase each other and multiply.
+        let is_held = self.view_state.complaint.is_some() && self.now < self.view_state.complaint_held_until;
+        if is_held || complains == self.view_state.complaint.is_some() {
             return false;
         }
+        self.view_state.complaint_held_until = self.now + self.get_reply_interval();
         self.view_state.complaint = complains.then(|| self.keys.0.sign_statement(&self.create_complaint_statement()));
         self.broadcast_report(ReportKind::Update);
         true

@@ -12,6 +12,9 @@ use crate::adversary::Adversary;
 use crate::node::{Disk, Process};
 use crate::support::*;
 
+/// Several times the events of the longest correct run.
+const MAX_EVENT_COUNT: u64 = 3_000_000;
+
 enum Input {
     Message(MemberIndex, TestMessage),
     Synced(SyncId),
@@ -20,6 +23,22 @@ enum Input {
     Connection(MemberIndex, bool),
     Entry(u64),
     Timeout,
+}
+
+impl Input {
+    fn format_summary(&self) -> String {
+        match self {
+            Self::Message(sender, message) => format!("from {sender} {}", format_message(message)),
+            Self::Synced(sync_id) => format!("{sync_id:?}"),
+            Self::Validated(id, is_valid) => format!("validated {} {is_valid}", format_block(id)),
+            Self::Transferred(certificate, peer) => {
+                format!("transferred {} from {peer}", format_vote(&certificate.vote))
+            }
+            Self::Connection(peer, is_connected) => format!("connection to {peer} {is_connected}"),
+            Self::Entry(entry) => format!("entry {entry}"),
+            Self::Timeout => "timeout".into(),
+        }
+    }
 }
 
 pub struct Node {
@@ -72,6 +91,8 @@ pub struct Cluster {
     pub conditions: Conditions,
     pub adversary: Adversary,
     pub counters: Counters,
+    /// Prints every input.
+    pub is_tracing: bool,
     /// Every block that some node has committed, by height.
     pub committed_blocks: BTreeMap<u64, BlockId>,
     /// The longest log of any node.
@@ -104,6 +125,7 @@ impl Cluster {
             conditions: Conditions::default(),
             adversary: Adversary::default(),
             counters: Counters::default(),
+            is_tracing: false,
             committed_blocks: BTreeMap::new(),
             committed_log: Vec::new(),
             submitted_entry_count: 0,
@@ -180,6 +202,10 @@ impl Cluster {
         while let Some(event) = self.events.first_entry().filter(|event| event.key().0 <= end_time) {
             self.now = event.key().0;
             let (index, nonce, input) = event.remove();
+            if self.is_tracing {
+                println!("{:?} node {index}: {}", self.now, input.format_summary());
+            }
+            assert!(self.event_count < MAX_EVENT_COUNT, "message storm at {:?}", self.now);
             self.handle_input(index, nonce, input);
         }
         self.now = end_time;

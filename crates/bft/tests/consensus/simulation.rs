@@ -1,6 +1,6 @@
 //! Random faults from a seed. Safety is checked throughout, and liveness after the faults end.
 //!
-//! `ORBITAL_SEED=N` replays one seed, and `ORBITAL_SEED_COUNT=N` runs seeds `0..N`.
+//! `ORBITAL_SEED=N` replays one seed with a trace, and `ORBITAL_SEED_COUNT=N` runs seeds `0..N`.
 
 use std::panic::catch_unwind;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -43,6 +43,10 @@ impl Simulation {
             &members[..rng.random_range(0..=config.get_fault_count() + 1).min(config.get_fault_count())];
         let (twin_members, byzantine_members) = faulty_members.split_at(rng.random_range(0..=faulty_members.len()));
         let mut cluster = Cluster::new(seed, &config, twin_members);
+        cluster.is_tracing = read_variable("ORBITAL_SEED").is_some();
+        if cluster.is_tracing {
+            println!("{config:?}, twins {twin_members:?}, Byzantine {byzantine_members:?}");
+        }
         cluster.adversary.members = byzantine_members.to_vec();
         byzantine_members.iter().for_each(|member| cluster.nodes[usize::from(*member)].is_faulty = true);
         cluster.start_nodes();
@@ -161,10 +165,10 @@ impl Simulation {
         (1..entry_count).for_each(|entry| cluster.resubmit_entry(entry, 0..cluster.nodes.len()));
         cluster.run_for(convert_ms(5_000));
         for index in honest_indexes {
-            let (node, status) = (&cluster.nodes[index], cluster.get_status(index));
+            let node = &cluster.nodes[index];
             let pending_count = node.process.as_ref().unwrap().pending_entries.len();
-            assert_eq!(pending_count, 0, "node {index} has uncommitted entries: {status:?}");
-            assert_eq!(node.disk.log, cluster.committed_log, "node {index} has another log: {status:?}");
+            assert_eq!(pending_count, 0, "node {index} has uncommitted entries");
+            assert_eq!(node.disk.log, cluster.committed_log, "node {index} has another log");
         }
         assert!(!faulty_indexes.is_empty() || cluster.is_idle(), "an idle committee has timers or messages");
     }

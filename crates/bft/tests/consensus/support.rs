@@ -71,3 +71,32 @@ pub fn extract_vote(message: &TestMessage) -> Option<Vote> {
         _ => None,
     }
 }
+
+pub fn format_block(id: &BlockId) -> String {
+    format!("{}:{:02x}{:02x}", id.height, id.hash[0], id.hash[1])
+}
+
+pub fn format_vote(vote: &Vote) -> String {
+    format!("{:?}(view {}, {})", vote.phase, vote.view, format_block(&vote.block))
+}
+
+pub fn format_message(message: &TestMessage) -> String {
+    match message {
+        Message::Proposal { view, block, .. } => {
+            format!("Proposal(view {view}, {} on {})", format_block(&block.compute_id()), format_block(&block.parent))
+        }
+        Message::Vote { vote, .. } => format_vote(vote),
+        Message::Report(report) => format!(
+            "{:?} view {} complaint {} lock {} committed {} pruned {}",
+            report.kind,
+            report.view.view,
+            report.complaint.is_some(),
+            format_vote(&report.lock.vote),
+            format_block(&report.committed.vote.block),
+            report.pruned_height
+        ),
+        Message::Fetch { .. } => format!("{message:?}"),
+        Message::Certificate(certificate) => format!("Certificate {}", format_vote(&certificate.vote)),
+        Message::Block(block) => format!("Block {}", format_block(&block.compute_id())),
+    }
+}
