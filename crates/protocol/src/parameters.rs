@@ -2,6 +2,16 @@
 
 use crate::derive::*;
 
+/// What keeps a view change of the root chain from reverting a final block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LockRule {
+    /// A view's first block carries a quorum's reports of their locks, and extends the highest.
+    Reports,
+    /// A satellite votes against its lock only on a prepare certificate from a higher view.
+    Unlock,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
@@ -11,8 +21,12 @@ pub struct Parameters {
     pub anchor_delay_ms: u64,
     /// The longest validity window of a command. It bounds how long a satellite remembers a command.
     pub max_command_validity_ms: u64,
-    /// How many blocks a proposer may stream beyond its highest certified block.
+    /// How many blocks a proposer may stream beyond the final head. Values above 512 act as 512.
     pub block_window: u16,
+    /// Only the value in genesis counts, since safety requires one rule for all satellites at all times.
+    pub lock_rule: LockRule,
+    /// Whether the gateways jointly propose root blocks. It has no effect without `has_wan`.
+    pub has_sequencer: bool,
     /// Whether the centers reach each other directly.
     pub has_wan: bool,
 }
@@ -20,10 +34,12 @@ pub struct Parameters {
 impl Default for Parameters {
     fn default() -> Self {
         Self {
-            anchor_interval_ms: 600_000,
+            anchor_interval_ms: 1_200_000,
             anchor_delay_ms: 10_000,
             max_command_validity_ms: 30 * 86_400_000,
-            block_window: 128,
+            block_window: 256,
+            lock_rule: LockRule::Reports,
+            has_sequencer: false,
             has_wan: true,
         }
     }

@@ -1,1 +1,48 @@
-//! Root chain voting, view change, proposers and reconciliation.
+//! The root chain's replica: a sans-IO state machine that satellites and gateways both run.
+//!
+//! Every replica stores, verifies and forwards blocks, votes and pending items. A satellite of the committee also
+//! votes and complains, and the node that the view names proposes. `docs/root-protocol.md` states the rules.
+//!
+//! # Driving a replica
+//!
+//! 1. Report each transmitter with [`Replica::open_session`] and [`Replica::close_session`].
+//! 2. Pass input to [`Replica::handle_message`] and [`Replica::submit_item`], and call [`Replica::handle_timeout`] at
+//!    [`Replica::get_deadline`].
+//! 3. After any input, sync the result of [`Replica::take_durable_state`] to disk.
+//! 4. Only then send what [`Replica::poll_message`] returns for each open session. Poll only when the link has room,
+//!    so that the most valuable message is chosen as late as possible.
+//!
+//! The same inputs always give the same outputs.
+
+mod block;
+mod config;
+mod deadline;
+mod durable;
+mod heartbeat;
+mod item;
+mod message;
+mod pool;
+mod proposer;
+mod replica;
+mod safety;
+mod session;
+mod summary;
+mod tree;
+mod view_change;
+mod votes;
+
+pub use block::{Block, BlockError, Equivocation, Parent, Position, SignedBlock};
+pub use config::{ReplicaConfig, Tuning};
+pub use durable::{DURABLE_FORMAT_VERSION, DurableState, RestoreError, StoredState};
+pub use heartbeat::{Heartbeat, SignedHeartbeat};
+pub use item::Item;
+pub use message::{MAX_MESSAGE_BYTES, Message, decode_message};
+pub use proposer::{Authorization, Proposer, compute_sequencer_quorum, get_first_view, order_proposers};
+pub use replica::{Proposal, Replica, Standing, Status};
+pub use session::SessionKind;
+pub use summary::Summary;
+pub use view_change::{Complaint, Complaints, Justification, Report, SignedReport, ViewCertificate};
+
+const SECOND_MS: u64 = 1000;
+const MINUTE_MS: u64 = 60 * SECOND_MS;
+const HOUR_MS: u64 = 60 * MINUTE_MS;

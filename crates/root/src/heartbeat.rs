@@ -1,0 +1,106 @@
+//! Heartbeats: how satellites tell a live proposer from a dead one while no block is due.
+
+use crate::{Authorization, MINUTE_MS, Proposer, compute_sequencer_quorum, proposer::has_sequencer};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{codec::Statement, *};
+use std::{collections::BTreeMap, sync::Arc};
+
+pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = 10 * MINUTE_MS;
+/// A gateway reports a ground proposer as silent after this time without its heartbeat on the WAN.
+const WAN_SILENCE_MS: u64 = 5 * HEARTBEAT_INTERVAL_MS / 2;
+/// Bounds how often one source can make the fleet verify and forward a heartbeat.
+const MIN_ACCEPT_INTERVAL_MS: u64 = MINUTE_MS;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    pub source: Proposer,
+    /// Increases with each heartbeat of `source`.
+    pub time: MissionTime,
+    /// The ground proposers that a gateway no longer hears on the WAN.
+    pub silent_proposers: Vec<Proposer>,
+}
+
+impl Statement for Heartbeat {
+    const DOMAIN: &'static str = "orbital/1/heartbeat";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedHeartbeat {
+    pub heartbeat: Heartbeat,
+    pub authorization: Authorization,
+}
+
+/// The newest heartbeat of each source, with the local time of its arrival.
+#[derive(Clone, Default)]
+pub(crate) struct HeartbeatTable(BTreeMap<Proposer, (Arc<SignedHeartbeat>, MissionTime)>);
+
+impl HeartbeatTable {
+    pub fn get_time(&self, source: Proposer) -> Option<MissionTime> {
+        self.0.get(&source).map(|entry| entry.0.heartbeat.time)
+    }
+
+    pub fn get_arrival(&self, source: Proposer) -> Option<MissionTime> {
+        self.0.get(&source).map(|entry| entry.1)
+    }
+
+    pub fn is_new(&self, now: MissionTime, heartbeat: &Heartbeat) -> bool {
+        self.0.get(&heartbeat.source).is_none_or(|(known, arrival)| {
+            heartbeat.time > known.heartbeat.time && now.get_ms_since(*arrival) >= MIN_ACCEPT_INTERVAL_MS
+        })
+    }
+
+    pub fn insert_heartbeat(&mut self, now: MissionTime, signed: Arc<SignedHeartbeat>) {
+        self.0.insert(signed.heartbeat.source, (signed, now));
+    }
+
+    pub fn list_heartbeats(&self) -> impl Iterator<Item = &Arc<SignedHeartbeat>> {
+        self.0.values().map(|entry| &entry.0)
+    }
+
+    /// Keeps the heartbeats that matter in `view`.
+    pub fn retain_relevant(&mut self, registry: &Registry, view: View) {
+        self.0.retain(|&source, _| is_relevant_source(registry, view, source));
+    }
+
+    pub fn clamp_arrivals(&mut self, now: MissionTime) {
+        self.0.values_mut().for_each(|entry| entry.1 = entry.1.min(now));
+    }
+
+    /// Lists the ground proposers that a gateway, listening since `start`, has stopped hearing.
+    pub fn list_silent_on_wan(
+        &self,
+        now: MissionTime,
+        start: MissionTime,
+        registry: &Registry,
+        view: View,
+    ) -> Vec<Proposer> {
+        let sequencer = has_sequencer(registry).then_some(Proposer::Sequencer);
+        let gateways = Proposer::list_candidates(registry, view)
+            .filter(|candidate| matches!(candidate, Proposer::Node(node) if node.is_center()));
+        let is_silent = |&source: &Proposer| {
+            now.get_ms_since(self.get_arrival(source).unwrap_or_default().max(start)) > WAN_SILENCE_MS
+        };
+        sequencer.into_iter().chain(gateways).filter(|_| registry.parameters.has_wan).filter(is_silent).collect()
+    }
+
+    /// Returns whether, since the last heartbeat of `source`, so many gateways have reported it as silent that the
+    /// rest cannot form a quorum.
+    pub fn is_reported_silent(&self, registry: &Registry, source: Proposer) -> bool {
+        let last_time = self.get_time(source).unwrap_or_default();
+        let reports = self.list_heartbeats().map(|signed| &signed.heartbeat).filter(|heartbeat| {
+            matches!(heartbeat.source, Proposer::Node(node) if node.is_center())
+                && heartbeat.time > last_time
+                && heartbeat.silent_proposers.contains(&source)
+        });
+        reports.count() > registry.centers.len() - compute_sequencer_quorum(registry.centers.len())
+    }
+}
+
+/// Returns whether heartbeats of `source` can influence a complaint in `view`.
+pub(crate) fn is_relevant_source(registry: &Registry, view: View, source: Proposer) -> bool {
+    match source {
+        Proposer::Sequencer => has_sequencer(registry),
+        Proposer::Node(node) if node.is_center() => registry.centers.contains_key(&node),
+        Proposer::Node(_) => Proposer::list_candidates(registry, view).any(|candidate| candidate == source),
+    }
+}

@@ -1,0 +1,66 @@
+//! The items that blocks carry.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{codec::Statement, *};
+use std::sync::Arc;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Item {
+    Evidence(Arc<ForkEvidence>),
+    Anchor(Arc<Anchor>),
+    Governance(Arc<SignedGovernance>),
+    Rejoin(Arc<SignedRejoin>),
+}
+
+/// Identifies an item other than an anchor. Of two items with one key, either makes the other obsolete.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ItemKey {
+    Evidence(LogId),
+    Governance { sequence: u64, hash: Hash },
+    Rejoin { satellite: NodeId, previous_incarnation: u32 },
+}
+
+impl Item {
+    pub(crate) fn compute_key(&self) -> Option<ItemKey> {
+        match self {
+            Self::Anchor(_) => None,
+            Self::Evidence(evidence) => Some(ItemKey::Evidence(evidence.get_log())),
+            Self::Governance(signed) => {
+                Some(ItemKey::Governance { sequence: signed.operation.sequence, hash: signed.operation.compute_hash() })
+            }
+            Self::Rejoin(signed) => {
+                let RejoinRequest { satellite, previous_incarnation, .. } = signed.request;
+                Some(ItemKey::Rejoin { satellite, previous_incarnation })
+            }
+        }
+    }
+
+    /// Leaves `state` unchanged on failure. Skips an anchor's signature if `is_verified` accepts its certificate.
+    pub(crate) fn apply(
+        &self,
+        context: &CryptoContext,
+        state: &mut RootState,
+        is_verified: impl Fn(&AnchorCertificate) -> bool,
+    ) -> Result<(), StateError> {
+        match self {
+            Self::Anchor(anchor) if is_verified(&anchor.certificate) => state.apply_verified_anchor(anchor),
+            Self::Anchor(anchor) => state.apply_anchor(context, anchor),
+            Self::Evidence(evidence) => state.apply_evidence(context, evidence),
+            Self::Governance(governance) => state.apply_governance(context, governance),
+            Self::Rejoin(rejoin) => state.apply_rejoin(context, rejoin),
+        }
+    }
+}
+
+impl ItemKey {
+    /// Returns whether no descendant of `state` can apply the item.
+    pub(crate) fn is_superseded(&self, state: &RootState) -> bool {
+        match *self {
+            Self::Evidence(log) => {
+                state.chain.logs.get(&log).is_some_and(|log| matches!(log.status, EpochStatus::Forked { .. }))
+            }
+            Self::Governance { sequence, .. } => sequence < state.registry.governance_sequence,
+            Self::Rejoin { satellite, previous_incarnation } => previous_incarnation < state.get_incarnation(satellite),
+        }
+    }
+}

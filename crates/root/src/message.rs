@@ -1,0 +1,39 @@
+//! The messages between replicas. Each one except the summary verifies on its own, so no relay is trusted.
+
+use crate::{Complaints, Equivocation, Item, SignedBlock, SignedHeartbeat, SignedReport, Summary, ViewCertificate};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{
+    codec::{self, DecodeError},
+    *,
+};
+use std::sync::Arc;
+
+/// Only a jump that carries the registry comes near this size.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// The most votes, complaints or reports in one message. A pass that ends loses at most one batch, and one invalid
+/// signature wastes the verification of at most one.
+pub(crate) const MAX_BATCH_SIZE: usize = 32;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Summary(Arc<Summary>),
+    View(Arc<ViewCertificate>),
+    /// A final head with its state, for a peer that lacks the block.
+    Jump(Arc<RootUpdate>),
+    /// For a block that the peer has.
+    Certificate(Arc<QuorumCertificate>),
+    Block(Arc<SignedBlock>),
+    Votes(Vec<Vote>),
+    Complaints(Complaints),
+    Reports(Vec<SignedReport>),
+    Equivocation(Arc<Equivocation>),
+    Heartbeat(Arc<SignedHeartbeat>),
+    Item(Item),
+}
+
+pub fn decode_message(bytes: &[u8]) -> Result<Message, DecodeError> {
+    if bytes.len() > MAX_MESSAGE_BYTES {
+        return Err(DecodeError::Malformed(format!("message has {} bytes; the limit is {MAX_MESSAGE_BYTES}", bytes.len())));
+    }
+    codec::decode(bytes)
+}

@@ -1,0 +1,172 @@
+//! The transitions of the chain: new blocks, certificates, final heads and views. All inputs here are verified.
+
+use super::{Replica, monitor::Monitor};
+use crate::{
+    Equivocation, Item, Position, SignedBlock, ViewCertificate, get_first_view,
+    tree::Node,
+};
+use orbital_protocol::*;
+use std::{cmp::Reverse, sync::Arc};
+
+/// How many of the most recently active peers can each protect one branch from eviction.
+const PROTECTED_PEER_COUNT: usize = 4;
+/// Blocks beyond two windows plus this count trigger an eviction.
+const SPARE_BLOCK_COUNT: u64 = 64;
+
+impl Replica {
+    pub(super) fn insert_block(&mut self, signed: Arc<SignedBlock>, header: BlockHeader, state: RootState) {
+        let node = Arc::new(Node { id: header.compute_id(), header, state, signed, arrival: self.now });
+        self.detect_equivocation(&node);
+        if self.tree.insert_node(Arc::clone(&node)) {
+            self.pool.update_tip(&self.context, self.tree.get_tip());
+        } else {
+            self.select_tip(Vec::new());
+        }
+        // Evidence must reach its center, and the pool is where drivers look for it.
+        for item in node.signed.block.items.iter().filter(|item| matches!(item, Item::Evidence(_))) {
+            self.pool.insert_item(&self.context, &self.tree, self.now, item, true);
+        }
+        if self.tree.list_nodes().len() as u64 > 2 * self.get_block_window() + SPARE_BLOCK_COUNT {
+            let mut sessions: Vec<_> = self.sessions.values().filter(|session| session.last_block.is_some()).collect();
+            sessions.sort_by_key(|session| Reverse(session.last_activity));
+            let branches = sessions.iter().take(PROTECTED_PEER_COUNT).filter_map(|session| session.last_block);
+            let leaves: Vec<_> = self.list_essential_blocks().chain(branches).chain([node.id.hash]).collect();
+            self.tree.retain_chains(leaves);
+        }
+        // A satellite syncs its blocks when it signs. A gateway signs no vote, and its blocks may be the only copies.
+        self.needs_sync |= self.config.node.is_center();
+        self.needs_certificate_check = true;
+        self.revision += 1;
+    }
+
+    /// Lists the blocks whose chains the voting rules depend on.
+    pub(super) fn list_essential_blocks(&self) -> impl Iterator<Item = Hash> + use<> {
+        let blocks = [Some(self.get_certified(Phase::Prepare)), self.vote_state.last_prepare, self.vote_state.last_commit];
+        blocks.into_iter().flatten().map(|block| block.hash)
+    }
+
+    pub(super) fn form_certificates(&mut self) {
+        if !std::mem::take(&mut self.needs_certificate_check) {
+            return;
+        }
+        for phase in [Phase::Commit, Phase::Prepare] {
+            let certified = self.get_certified(phase).into();
+            if let Some(certificate) = self.get_votes(phase).build_certificate(&self.context, &self.tree, certified) {
+                self.apply_certificate(Arc::new(certificate));
+            }
+        }
+    }
+
+    /// Applies a certificate for a block of the tree that is higher than the known one of its phase.
+    pub(super) fn apply_certificate(&mut self, certificate: Arc<QuorumCertificate>) {
+        let block = certificate.compute_block_id();
+        let Some(node) = self.tree.get_node(&block.hash) else { return };
+        if certificate.phase == Phase::Prepare {
+            self.prepare_certificate = Some((block, certificate));
+            if !self.tree.is_on_tip_chain(&block) {
+                self.select_tip(Vec::new());
+            }
+            self.revision += 1;
+            return;
+        }
+        let head = CertifiedHeader { header: node.header.clone(), certificate: Some(Arc::unwrap_or_clone(certificate)) };
+        let mut handovers = self.get_snapshot().handovers.clone();
+        if node.as_parent().changes_committee() {
+            handovers.push(Handover { head: head.clone(), committee: node.state.registry.committee.clone() });
+        }
+        self.apply_head(Arc::new(RootSnapshot { handovers, head, state: node.state.clone() }));
+    }
+
+    /// Makes `snapshot`, which is later than the final head, the final head.
+    pub(super) fn apply_head(&mut self, snapshot: Arc<RootSnapshot>) {
+        let (previous_epoch, previous_registry) = (self.get_epoch(), self.get_final_state().registry.get_hash());
+        let dropped_blocks = self.tree.advance_root(snapshot);
+        let head = self.tree.get_root().id;
+        tracing::debug!(node = %self.config.node, height = head.height, view = %head.view, "finalized a root block");
+        self.prepare_certificate.take_if(|(block, _)| !self.tree.contains_block(block) || *block < head);
+        if head.committee_epoch != previous_epoch {
+            self.votes = Default::default();
+            self.complaints.clear();
+            let root = self.tree.get_root();
+            let view = if root.is_epoch_base() { get_first_view(&root.state.registry) } else { head.view };
+            self.reset_view(view, None);
+            self.monitor = None;
+        } else if head.view > self.view {
+            self.enter_view(head.view, None);
+        }
+        if self.get_final_state().registry.get_hash() != previous_registry {
+            self.apply_registry();
+        }
+        self.pool.prune_items(&self.context, &self.tree.get_snapshot().state);
+        self.select_tip(dropped_blocks);
+        if let Some(monitor) = &mut self.monitor {
+            monitor.record_final_block(self.now, head.view == self.view);
+        }
+        self.needs_sync = true;
+        self.revision += 1;
+    }
+
+    pub(super) fn enter_view(&mut self, view: View, certificate: Option<Arc<ViewCertificate>>) {
+        tracing::info!(node = %self.config.node, %view, "entered a root view");
+        if let Some(monitor) = &mut self.monitor {
+            monitor.record_view_change(self.now, self.view);
+        }
+        self.view_change_count += 1;
+        self.reset_view(view, certificate);
+        self.select_tip(Vec::new());
+    }
+
+    /// Recomputes what depends on the final registry and the plan.
+    pub(super) fn apply_registry(&mut self) {
+        let registry = &self.tree.get_snapshot().state.registry;
+        self.signer = self.find_signer(registry);
+        match &mut self.monitor {
+            Some(monitor) => monitor.update_plan(&self.config, registry),
+            None if self.config.node.is_satellite() => self.monitor = Some(Monitor::new(self.now, &self.config, registry)),
+            None => {}
+        }
+    }
+
+    /// Returns the signer whose keys `registry` names for this node.
+    pub fn find_signer(&self, registry: &Registry) -> Option<Arc<dyn Signer>> {
+        let keys = registry.get_node_keys(self.config.node)?;
+        self.config.signers.iter().find(|signer| signer.get_node_keys() == *keys).cloned()
+    }
+
+    /// Chooses the tip again, and returns the items of abandoned blocks to the pool.
+    pub(super) fn select_tip(&mut self, mut dropped_blocks: Vec<Arc<Node>>) {
+        dropped_blocks.extend(self.tree.select_tip(&self.get_certified(Phase::Prepare), self.view));
+        self.pool.update_tip(&self.context, self.tree.get_tip());
+        for item in dropped_blocks.iter().flat_map(|node| &node.signed.block.items) {
+            self.pool.insert_item(&self.context, &self.tree, self.now, item, true);
+        }
+    }
+
+    pub(super) fn record_equivocation(&mut self, equivocation: Arc<Equivocation>) {
+        tracing::warn!(node = %self.config.node, view = %self.view, "the root proposer equivocated");
+        self.equivocation = Some(equivocation);
+        self.monitor.iter_mut().for_each(|monitor| monitor.request_check(self.now));
+        self.revision += 1;
+    }
+
+    fn reset_view(&mut self, view: View, certificate: Option<Arc<ViewCertificate>>) {
+        self.view = view;
+        self.view_certificate = certificate;
+        self.reports.clear();
+        self.equivocation = None;
+        self.complaints.retain(|complaint, _| complaint.is_reachable_from(view));
+        self.heartbeats.retain_relevant(&self.tree.get_tip().state.registry, view);
+        self.schedule.record_view_change(self.now);
+        self.needs_sync = true;
+        self.revision += 1;
+    }
+
+    fn detect_equivocation(&mut self, node: &Node) {
+        if self.equivocation.is_some() || node.id.view != self.view || node.header.parent_hash == self.tree.get_tip().id.hash {
+            return;
+        }
+        let Some(rival) = self.tree.list_nodes().find(|other| Position::from(other.id) == node.id.into()) else { return };
+        let blocks = [&**rival, node].map(|node| (node.id, node.signed.authorization.clone()));
+        self.record_equivocation(Arc::new(Equivocation { blocks }));
+    }
+}

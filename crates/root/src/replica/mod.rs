@@ -1,0 +1,390 @@
+//! The replica's state and its inputs. The submodules hold one activity each.
+
+mod chain;
+mod monitor;
+mod propose;
+mod receive;
+mod recover;
+mod send;
+mod vote;
+
+pub use propose::Proposal;
+
+use crate::{
+    BlockError, Complaint, DurableState, Equivocation, Item, Proposer, ReplicaConfig, SessionKind, SignedReport,
+    StoredState, ViewCertificate, get_first_view, heartbeat::HeartbeatTable, pool::Pool, safety::VoteState,
+    session::Session, summary::Progress, tree::BlockTree, votes::VoteTable,
+};
+use monitor::Monitor;
+use orbital_contact_plan::ContactPlan;
+use orbital_protocol::*;
+use propose::Schedule;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Keeps the span of a certificate below [`MAX_CERTIFICATE_SPAN`].
+const MAX_BLOCK_WINDOW: u16 = 512;
+/// Peers toward which no transmitter is up. Beyond this count the least recently active is forgotten.
+const MAX_CLOSED_SESSION_COUNT: usize = 8;
+
+/// What became of an input.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Accepted,
+    /// It is known, obsolete or of no use here.
+    Ignored,
+    /// It depends on something that has not arrived.
+    Deferred,
+    Invalid(BlockError),
+}
+
+/// Whether a replica signs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// A gateway, or a satellite whose keys are not in the committee.
+    Relaying,
+    /// No peer has yet confirmed that the disk is current.
+    Starting,
+    /// Waits for its rejoin request to become final.
+    Rejoining,
+    Voting,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Status {
+    pub standing: Standing,
+    pub committee_epoch: u32,
+    pub view: View,
+    pub proposer: Proposer,
+    pub final_height: u64,
+    /// Of the highest block with a prepare certificate.
+    pub certified_height: u64,
+    pub tip_height: u64,
+    /// The blocks in memory, on all branches.
+    pub block_count: usize,
+    pub pending_item_count: usize,
+    /// The satellites with a vote for a block above the final head, of which a quorum finalizes the next one.
+    pub commit_vote_count: usize,
+    /// The satellites with a vote for a block above the certified one.
+    pub prepare_vote_count: usize,
+    pub is_complaining: bool,
+    /// Views entered since the start of this replica.
+    pub view_change_count: u64,
+    pub invalid_message_count: u64,
+}
+
+/// One node's part in the root chain. The crate documentation says how to drive it.
+#[derive(Clone)]
+pub struct Replica {
+    config: ReplicaConfig,
+    context: CryptoContext,
+    verifier: RootVerifier,
+    /// The time of the input that is being handled.
+    now: MissionTime,
+    /// The signer whose keys the final registry names.
+    signer: Option<Arc<dyn Signer>>,
+
+    tree: BlockTree,
+    /// The highest prepare certificate above the final head, and its block.
+    prepare_certificate: Option<(BlockId, Arc<QuorumCertificate>)>,
+    view: View,
+    /// Absent if the view is the first, or if the final head is in it.
+    view_certificate: Option<Arc<ViewCertificate>>,
+    vote_state: VoteState,
+
+    /// By [`Phase`].
+    votes: [VoteTable; 2],
+    complaints: BTreeMap<Complaint, BTreeMap<NodeId, BlsSignature>>,
+    /// Of the current view.
+    reports: BTreeMap<NodeId, SignedReport>,
+    equivocation: Option<Arc<Equivocation>>,
+    heartbeats: HeartbeatTable,
+    pool: Pool,
+
+    sessions: BTreeMap<NodeId, Session>,
+    /// Increases whenever there may be something new to send.
+    revision: u64,
+    needs_sync: bool,
+    needs_certificate_check: bool,
+    has_exchanged_state: bool,
+    rejoin_nonce: [u8; 16],
+    /// When a withheld vote is signed at the latest.
+    vote_deadline: Option<MissionTime>,
+    schedule: Schedule,
+    /// Only satellites have one.
+    monitor: Option<Monitor>,
+    view_change_count: u64,
+    invalid_message_count: u64,
+}
+
+impl Replica {
+    /// A stored state that fails verification counts as lost.
+    pub fn new(config: ReplicaConfig, stored: StoredState, now: MissionTime) -> Self {
+        let mut replica = Self::create_at_genesis(config.clone(), now);
+        let is_lost = match stored {
+            StoredState::Provisioned => false,
+            StoredState::Lost => true,
+            StoredState::Restored(state) => replica.restore_state(state).is_err_and(|error| {
+                tracing::error!(node = %config.node, %error, "discarding the stored root state");
+                replica = Self::create_at_genesis(config, now);
+                true
+            }),
+        };
+        if is_lost || replica.vote_state.is_rejoining {
+            replica.begin_rejoin();
+        }
+        replica.apply_registry();
+        replica.advance_state();
+        replica
+    }
+
+    fn create_at_genesis(config: ReplicaConfig, now: MissionTime) -> Self {
+        let verifier = RootVerifier::new(&config.genesis, Arc::clone(&config.scheme));
+        Self {
+            context: verifier.get_context().clone(),
+            verifier,
+            now,
+            signer: None,
+            tree: BlockTree::new(Arc::new(config.genesis.create_snapshot())),
+            prepare_certificate: None,
+            view: get_first_view(&config.genesis.registry),
+            view_certificate: None,
+            vote_state: VoteState::default(),
+            votes: Default::default(),
+            complaints: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            equivocation: None,
+            heartbeats: HeartbeatTable::default(),
+            pool: Pool::default(),
+            sessions: BTreeMap::new(),
+            revision: 0,
+            needs_sync: false,
+            needs_certificate_check: false,
+            has_exchanged_state: false,
+            rejoin_nonce: [0; 16],
+            vote_deadline: None,
+            schedule: Schedule::new(now),
+            monitor: None,
+            view_change_count: 0,
+            invalid_message_count: 0,
+            config,
+        }
+    }
+
+    /// Reports that the transmitter toward `peer` is up.
+    pub fn open_session(&mut self, now: MissionTime, peer: NodeId, kind: SessionKind) {
+        self.set_time(now);
+        let session = self.sessions.entry(peer).or_default();
+        if session.kind.is_some() {
+            session.close();
+        }
+        session.open(now, kind);
+    }
+
+    /// Reports that the transmitter toward `peer` is down. Messages from `peer` are still handled.
+    pub fn close_session(&mut self, peer: NodeId) {
+        if let Some(session) = self.sessions.get_mut(&peer) {
+            session.close();
+        }
+        self.evict_closed_session();
+    }
+
+    /// Adds an item from a validator or an operator. Returns whether it is valid and new.
+    pub fn submit_item(&mut self, now: MissionTime, item: Item) -> bool {
+        self.set_time(now);
+        let verdict = self.receive_item(&item);
+        if let Verdict::Invalid(error) = &verdict {
+            tracing::warn!(node = %self.config.node, %error, "rejected a root item");
+        }
+        self.advance_state();
+        verdict == Verdict::Accepted
+    }
+
+    /// Returns when [`Self::handle_timeout`] is next due.
+    pub fn get_deadline(&self) -> MissionTime {
+        let sessions = self.sessions.values().filter_map(Session::get_deadline);
+        let monitor = self.monitor.as_ref().map(Monitor::get_deadline);
+        sessions.chain(monitor).chain(self.vote_deadline).fold(self.schedule.get_deadline(), MissionTime::min)
+    }
+
+    pub fn handle_timeout(&mut self, now: MissionTime) {
+        self.set_time(now);
+        self.handle_session_timeouts();
+        self.advance_state();
+    }
+
+    /// Returns the state if it has changed. The driver must sync it before it sends any message that it polls later;
+    /// otherwise a restarted satellite could sign a conflict.
+    #[must_use]
+    pub fn take_durable_state(&mut self) -> Option<DurableState> {
+        std::mem::take(&mut self.needs_sync).then(|| self.create_durable_state())
+    }
+
+    /// Replaces the plan from which deadlines are computed.
+    pub fn set_plan(&mut self, plan: Arc<ContactPlan>) {
+        self.config.plan = plan;
+        self.apply_registry();
+    }
+
+    /// Makes a satellite rejoin, after the driver has found other proof that its disk is old.
+    pub fn force_rejoin(&mut self, now: MissionTime) {
+        self.set_time(now);
+        if !self.vote_state.is_rejoining {
+            self.begin_rejoin();
+            self.advance_state();
+        }
+    }
+
+    pub fn get_context(&self) -> &CryptoContext {
+        &self.context
+    }
+
+    /// Returns the final head. The pointer changes exactly when the head does.
+    pub fn get_snapshot(&self) -> &Arc<RootSnapshot> {
+        self.tree.get_snapshot()
+    }
+
+    pub fn get_final_state(&self) -> &RootState {
+        &self.get_snapshot().state
+    }
+
+    /// Never decreases. The empty blocks that finalize a committee change do not count.
+    pub fn get_final_height(&self) -> u64 {
+        self.tree.get_root().id.height
+    }
+
+    /// Lists the fork evidence that is not final yet.
+    pub fn list_pending_evidence(&self) -> impl Iterator<Item = &Arc<ForkEvidence>> {
+        self.pool.list_keyed_items().filter_map(|(_, item)| match item {
+            Item::Evidence(evidence) => Some(evidence),
+            _ => None,
+        })
+    }
+
+    /// Lists the certificates of the pending anchors of `log`, on every branch, and that of the tip.
+    pub fn list_pending_certificates(&self, log: LogId) -> impl Iterator<Item = &AnchorCertificate> {
+        let tip = self.tree.get_tip().state.chain.logs.get(&log).and_then(|state| state.certificate.as_ref());
+        self.pool.list_certificates(log).chain(tip)
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.get_standing() == Standing::Voting
+    }
+
+    pub fn get_view(&self) -> View {
+        self.view
+    }
+
+    pub fn get_status(&self) -> Status {
+        let count_votes = |phase| self.get_votes(phase).list_votes_above(self.get_certified(phase).into()).count();
+        Status {
+            standing: self.get_standing(),
+            committee_epoch: self.get_epoch(),
+            view: self.view,
+            proposer: self.get_proposer(),
+            final_height: self.get_final_height(),
+            certified_height: self.get_certified(Phase::Prepare).height,
+            tip_height: self.tree.get_tip().id.height,
+            block_count: self.tree.list_nodes().len(),
+            pending_item_count: self.pool.count_items(),
+            commit_vote_count: count_votes(Phase::Commit),
+            prepare_vote_count: count_votes(Phase::Prepare),
+            is_complaining: self.monitor.as_ref().is_some_and(|monitor| monitor.is_complaining),
+            view_change_count: self.view_change_count,
+            invalid_message_count: self.invalid_message_count,
+        }
+    }
+
+    /// Does everything that the last input has made possible.
+    fn advance_state(&mut self) {
+        self.check_deadlines();
+        loop {
+            let revision = self.revision;
+            self.form_certificates();
+            self.advance_rejoin();
+            self.sign_report();
+            self.run_proposer();
+            self.cast_votes();
+            if self.revision == revision {
+                break;
+            }
+        }
+    }
+
+    fn set_time(&mut self, now: MissionTime) {
+        if now < self.now {
+            self.sessions.values_mut().for_each(|session| session.clamp_times(now));
+            self.heartbeats.clamp_arrivals(now);
+            self.schedule.clamp_times(now);
+            self.monitor.iter_mut().for_each(|monitor| monitor.clamp_times(now));
+            self.vote_deadline = self.vote_deadline.min(Some(now));
+        }
+        self.now = now;
+    }
+
+    fn evict_closed_session(&mut self) {
+        let closed = || self.sessions.iter().filter(|(_, session)| session.kind.is_none());
+        if closed().count() > MAX_CLOSED_SESSION_COUNT
+            && let Some((&peer, _)) = closed().min_by_key(|(_, session)| session.last_activity)
+        {
+            self.sessions.remove(&peer);
+        }
+    }
+
+    fn get_standing(&self) -> Standing {
+        match () {
+            () if self.signer.is_none() || !self.config.node.is_satellite() => Standing::Relaying,
+            () if self.vote_state.is_rejoining => Standing::Rejoining,
+            () if !self.has_exchanged_state => Standing::Starting,
+            () => Standing::Voting,
+        }
+    }
+
+    fn get_voting_signer(&self) -> Option<Arc<dyn Signer>> {
+        self.signer.clone().filter(|_| self.is_voting())
+    }
+
+    fn get_epoch(&self) -> u32 {
+        self.tree.get_root().id.committee_epoch
+    }
+
+    fn get_committee(&self) -> &Committee {
+        &self.get_final_state().registry.committee
+    }
+
+    /// Governance can change the proposers in the middle of a view, so the tip decides who proposes next.
+    fn get_proposer(&self) -> Proposer {
+        Proposer::select(&self.tree.get_tip().state.registry, self.view)
+    }
+
+    fn get_lock_rule(&self) -> LockRule {
+        self.config.genesis.registry.parameters.lock_rule
+    }
+
+    fn get_block_window(&self) -> u64 {
+        self.get_final_state().registry.parameters.block_window.min(MAX_BLOCK_WINDOW).into()
+    }
+
+    fn get_votes(&self, phase: Phase) -> &VoteTable {
+        &self.votes[phase as usize]
+    }
+
+    /// Returns the highest block that is known to have a quorum in `phase`.
+    fn get_certified(&self, phase: Phase) -> BlockId {
+        match (phase, &self.prepare_certificate) {
+            (Phase::Prepare, Some((block, _))) => *block,
+            _ => self.tree.get_root().id,
+        }
+    }
+
+    fn get_progress(&self) -> Progress {
+        Progress {
+            committee_epoch: self.get_epoch(),
+            view: self.view,
+            registry_hash: self.get_final_state().registry.get_hash(),
+            head: self.get_certified(Phase::Commit).into(),
+            certified: self.get_certified(Phase::Prepare).into(),
+            tip: self.tree.get_tip().id.into(),
+            has_equivocation: self.equivocation.is_some(),
+        }
+    }
+}

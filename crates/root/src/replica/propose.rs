@@ -1,0 +1,239 @@
+//! Builds blocks and heartbeats, alone or for the sequencer.
+
+use super::{Replica, Verdict};
+use crate::{
+    Authorization, Block, Heartbeat, Justification, Parent, Proposer, SignedBlock, SignedHeartbeat,
+    heartbeat::HEARTBEAT_INTERVAL_MS, proposer::has_sequencer,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::*;
+use std::sync::Arc;
+
+/// The block interval doubles this many times while the last three quarters of the window fill.
+const SLOWDOWN_STEP_COUNT: u64 = 12;
+
+/// What the gateways of the sequencer agree on and then sign.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Proposal {
+    Block(Block),
+    Heartbeat(Heartbeat),
+}
+
+impl Proposal {
+    /// Returns the message that a proposer signs under BLS.
+    pub fn compute_message(&self, context: &CryptoContext) -> Hash {
+        match self {
+            Self::Block(block) => block.compute_message(context),
+            Self::Heartbeat(heartbeat) => context.compute_message(heartbeat),
+        }
+    }
+}
+
+/// When this node next proposes.
+#[derive(Clone)]
+pub(super) struct Schedule {
+    /// Since when a block has been needed.
+    pending_since: Option<MissionTime>,
+    /// Set while this node is the proposer and a block is needed.
+    block_deadline: Option<MissionTime>,
+    heartbeat_deadline: MissionTime,
+    /// Since when the candidates of the view have been expected to send heartbeats.
+    listening_since: MissionTime,
+}
+
+impl Schedule {
+    pub fn new(now: MissionTime) -> Self {
+        Self { pending_since: None, block_deadline: None, heartbeat_deadline: now, listening_since: now }
+    }
+
+    pub fn get_deadline(&self) -> MissionTime {
+        self.block_deadline.unwrap_or(MissionTime::MAX).min(self.heartbeat_deadline)
+    }
+
+    pub fn record_view_change(&mut self, now: MissionTime) {
+        self.listening_since = now;
+    }
+
+    pub fn clamp_times(&mut self, now: MissionTime) {
+        self.pending_since = self.pending_since.min(Some(now));
+        self.heartbeat_deadline = self.heartbeat_deadline.min(now.add_ms(HEARTBEAT_INTERVAL_MS));
+        self.listening_since = self.listening_since.min(now);
+    }
+}
+
+/// The interface of the sequencer. Its gateways order proposals with the ground BFT core, sign the committed ones, and
+/// pass each with a quorum of signatures to [`Replica::handle_sequenced_proposal`].
+impl Replica {
+    /// Returns when the sequencer should commit its next proposal, or `None` if the fleet has no sequencer.
+    pub fn get_sequencer_deadline(&self) -> Option<MissionTime> {
+        let heartbeat_time = self.get_sequencer_heartbeat_time();
+        let block_time = self.get_block_time().filter(|_| self.get_proposer() == Proposer::Sequencer);
+        has_sequencer(&self.get_final_state().registry).then(|| block_time.unwrap_or(MissionTime::MAX).min(heartbeat_time))
+    }
+
+    /// Returns the proposal that is due at `now`. It extends the last one that this replica was given.
+    pub fn build_sequencer_proposal(&self, now: MissionTime) -> Option<Proposal> {
+        if self.get_proposer() == Proposer::Sequencer && self.get_block_time().is_some_and(|time| time <= now) {
+            return self.build_block().map(Proposal::Block);
+        }
+        (has_sequencer(&self.get_final_state().registry) && self.get_sequencer_heartbeat_time() <= now)
+            .then(|| Proposal::Heartbeat(self.create_heartbeat(now, Proposer::Sequencer, Vec::new())))
+    }
+
+    /// Returns whether a gateway may vote for `proposal`. It does not check that a block extends the last committed
+    /// one; the sequencer must, or it could equivocate.
+    pub fn check_sequencer_proposal(&self, now: MissionTime, proposal: &Proposal) -> bool {
+        match proposal {
+            Proposal::Block(block) => {
+                block.view == self.view
+                    && block.view.rank == 0
+                    && self.admit_block(block).is_ok_and(|parent| self.validate_block(block, parent).is_ok())
+            }
+            // A heartbeat from the far future would hide all later ones.
+            Proposal::Heartbeat(heartbeat) => {
+                let latest_time = now.add_ms(crate::HOUR_MS * 24).max(self.create_heartbeat(now, Proposer::Sequencer, Vec::new()).time);
+                heartbeat.source == Proposer::Sequencer && heartbeat.silent_proposers.is_empty() && heartbeat.time <= latest_time
+            }
+        }
+    }
+
+    /// Verifies and releases a committed proposal. Returns whether it was valid and new.
+    pub fn handle_sequenced_proposal(&mut self, now: MissionTime, proposal: Proposal, authorization: Authorization) -> bool {
+        self.set_time(now);
+        let is_accepted = self.receive_proposal(proposal, authorization);
+        self.advance_state();
+        is_accepted
+    }
+
+    fn get_sequencer_heartbeat_time(&self) -> MissionTime {
+        let arrival = self.heartbeats.get_arrival(Proposer::Sequencer);
+        arrival.map_or(MissionTime::ZERO, |arrival| arrival.add_ms(HEARTBEAT_INTERVAL_MS))
+    }
+}
+
+impl Replica {
+    pub(super) fn run_proposer(&mut self) {
+        self.schedule.pending_since = self.is_block_needed().then(|| self.schedule.pending_since.unwrap_or(self.now));
+        self.schedule.block_deadline = None;
+        let source = Proposer::Node(self.config.node);
+        if self.schedule.heartbeat_deadline <= self.now {
+            self.schedule.heartbeat_deadline = self.now.add_ms(HEARTBEAT_INTERVAL_MS);
+            self.send_heartbeat(source);
+        }
+        if self.get_proposer() != source || !self.may_propose() {
+            return;
+        }
+        match self.get_block_time() {
+            Some(time) if time > self.now => self.schedule.block_deadline = Some(time),
+            Some(_) => {
+                self.schedule.pending_since = None;
+                if let Some(block) = self.build_block() {
+                    self.sign_proposal(Proposal::Block(block));
+                    self.needs_sync = true;
+                }
+            }
+            None => {}
+        }
+    }
+
+    /// Returns the least time between two blocks at the current fill of the window. The slowdown keeps a long outage
+    /// from filling the window, the passes and the memory of relays.
+    pub(super) fn get_block_interval_ms(&self) -> u64 {
+        let window = self.get_block_window();
+        let excess = (self.tree.get_tip_chain().len() as u64).saturating_sub(window / 4);
+        let step_count = (excess * SLOWDOWN_STEP_COUNT / (window - window / 4)).min(SLOWDOWN_STEP_COUNT);
+        self.config.tuning.block_interval_ms << step_count
+    }
+
+    /// Returns whether the view has no block yet.
+    pub(super) fn is_view_empty(&self) -> bool {
+        let tip = self.tree.get_tip();
+        tip.needs_justification(self.view) && tip.id.view < self.view
+    }
+
+    /// A proposer that may have lost blocks first asks a peer, so that it does not equivocate by accident.
+    fn may_propose(&self) -> bool {
+        self.is_voting() || (self.config.node.is_center() && self.has_exchanged_state)
+    }
+
+    fn is_block_needed(&self) -> bool {
+        if self.is_view_empty() {
+            return !self.needs_reports() || self.list_usable_reports().count() >= self.get_committee().get_quorum_size();
+        }
+        self.pool.find_oldest_arrival().is_some()
+            && !self.tree.get_tip().changes_committee()
+            && (self.tree.get_tip_chain().len() as u64) < self.get_block_window()
+    }
+
+    fn get_block_time(&self) -> Option<MissionTime> {
+        let gathered = self.schedule.pending_since?.add_ms(self.config.tuning.gather_delay_ms);
+        let previous = self.tree.get_tip_chain().last().filter(|node| node.id.view == self.view && node.arrival <= self.now);
+        Some(previous.map_or(gathered, |node| node.arrival.add_ms(self.get_block_interval_ms()).max(gathered)))
+    }
+
+    /// Returns the highest certified block, which is at least as high as every reported lock.
+    fn get_justified_base(&self) -> Parent<'_> {
+        self.tree.get_parent(&self.get_certified(Phase::Prepare).hash).expect("the tree keeps the certified block")
+    }
+
+    fn list_usable_reports(&self) -> impl Iterator<Item = &crate::SignedReport> {
+        let base = self.get_justified_base();
+        self.reports.values().filter(move |signed| signed.report.incarnation == base.state.get_incarnation(signed.signer))
+    }
+
+    fn build_block(&self) -> Option<Block> {
+        if !self.needs_reports() {
+            return Some(Block::build(&self.context, self.tree.get_tip(), self.view, self.pool.list_candidates()));
+        }
+        let base = self.get_justified_base();
+        let base_certificate = match &self.prepare_certificate {
+            Some((_, certificate)) => Some(QuorumCertificate::clone(certificate)),
+            None => self.get_snapshot().head.certificate.clone().filter(|_| !base.is_epoch_base()),
+        };
+        let reports: Vec<_> = self.list_usable_reports().take(self.get_committee().get_quorum_size()).copied().collect();
+        let justification = Justification::aggregate(&self.context, base_certificate, &reports)?;
+        // The items of the abandoned blocks return to the pool once this block is the tip, and fill the next one.
+        Some(Block { justification: Some(Box::new(justification)), ..Block::build(&self.context, base, self.view, []) })
+    }
+
+    fn create_heartbeat(&self, now: MissionTime, source: Proposer, silent_proposers: Vec<Proposer>) -> Heartbeat {
+        let time = self.heartbeats.get_time(source).map_or(now, |last| last.add_ms(1).max(now));
+        Heartbeat { source, time, silent_proposers }
+    }
+
+    fn send_heartbeat(&mut self, source: Proposer) {
+        let registry = &self.tree.get_tip().state.registry;
+        let mut silent_proposers = Vec::new();
+        if self.config.node.is_center() {
+            silent_proposers = self.heartbeats.list_silent_on_wan(self.now, self.schedule.listening_since, registry, self.view);
+            silent_proposers.retain(|&proposer| proposer != source);
+        }
+        let is_candidate = Proposer::list_candidates(registry, self.view).any(|candidate| candidate == source);
+        if (is_candidate || !silent_proposers.is_empty()) && !self.vote_state.is_rejoining {
+            self.sign_proposal(Proposal::Heartbeat(self.create_heartbeat(self.now, source, silent_proposers)));
+        }
+    }
+
+    /// Signs with the keys that the tip names, which during a rotation are not yet those of the final head.
+    fn sign_proposal(&mut self, proposal: Proposal) {
+        let parent = match &proposal {
+            Proposal::Block(block) => self.tree.get_parent(&block.parent_hash),
+            Proposal::Heartbeat(_) => Some(self.tree.get_tip()),
+        };
+        if let Some(signer) = parent.and_then(|parent| self.find_signer(&parent.state.registry)) {
+            let signature = signer.sign_bls(&proposal.compute_message(&self.context));
+            self.receive_proposal(proposal, Authorization::Node(signature));
+        }
+    }
+
+    fn receive_proposal(&mut self, proposal: Proposal, authorization: Authorization) -> bool {
+        let outcome = match proposal {
+            Proposal::Block(block) => self.receive_block(&Arc::new(SignedBlock { block, authorization })),
+            Proposal::Heartbeat(heartbeat) => self.receive_heartbeat(&Arc::new(SignedHeartbeat { heartbeat, authorization })),
+        };
+        if let Err(error) = &outcome {
+            tracing::warn!(node = %self.config.node, %error, "rejected a local root proposal");
+        }
+        outcome == Ok(Verdict::Accepted)
+    }
+}

@@ -1,0 +1,343 @@
+//! Verifies incoming messages. Cheap checks for known and obsolete content precede every signature check.
+
+use super::{Replica, Verdict};
+use crate::{
+    Block, BlockError, Complaints, Equivocation, Item, Message, Parent, Position, Proposer, SessionKind, SignedBlock,
+    SignedHeartbeat, SignedReport, Summary, ViewCertificate,
+    heartbeat::is_relevant_source,
+    message::MAX_BATCH_SIZE,
+    proposer::MAX_RANK_STEP,
+    summary::{Knowledge, MAX_SUMMARY_BYTES, Progress},
+};
+use orbital_protocol::{codec::Statement, *};
+use std::{cmp::Ordering, sync::Arc};
+
+/// The sequencer and each candidate.
+const MAX_SILENT_PROPOSER_COUNT: usize = MAX_RANK_STEP as usize + 2;
+
+type Outcome = Result<Verdict, BlockError>;
+
+impl Replica {
+    /// Handles a message from an authenticated `peer`.
+    pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: Message) {
+        self.set_time(now);
+        let is_new_peer = !self.sessions.contains_key(&peer);
+        let session = self.sessions.entry(peer).or_default();
+        session.last_activity = now;
+        if session.is_ignored(now) {
+            return;
+        }
+        match self.process_message(peer, &message) {
+            Verdict::Accepted => self.retry_deferred(peer),
+            Verdict::Deferred => {
+                let session = self.sessions.entry(peer).or_default();
+                session.defer_message(message);
+                session.request_summary();
+            }
+            Verdict::Ignored | Verdict::Invalid(_) => {}
+        }
+        if is_new_peer {
+            self.evict_closed_session();
+        }
+        self.advance_state();
+    }
+
+    pub(super) fn receive_item(&mut self, item: &Item) -> Verdict {
+        let verdict = self.pool.insert_item(&self.context, &self.tree, self.now, item, false);
+        self.revision += u64::from(verdict == Verdict::Accepted);
+        verdict
+    }
+
+    pub(super) fn receive_block(&mut self, signed: &Arc<SignedBlock>) -> Outcome {
+        let block = &signed.block;
+        let parent = match self.admit_block(block) {
+            Ok(parent) => parent,
+            Err(verdict) => return Ok(verdict),
+        };
+        let proposer = Proposer::select(&parent.state.registry, block.view);
+        signed.authorization.verify(&self.context, &parent.state.registry, proposer, block.compute_message(&self.context))?;
+        let (header, state) = self.validate_block(block, parent)?;
+        self.insert_block(Arc::clone(signed), header, state);
+        Ok(Verdict::Accepted)
+    }
+
+    /// Returns the parent of a new block that this replica has room for.
+    pub(super) fn admit_block(&self, block: &Block) -> Result<Parent<'_>, Verdict> {
+        self.check_epoch(block.committee_epoch)?;
+        let head = self.tree.get_root().id;
+        if block.height <= head.height || block.view < head.view || self.tree.contains_block(&block.compute_id()) {
+            return Err(Verdict::Ignored);
+        }
+        let parent = self.tree.get_parent(&block.parent_hash).ok_or(Verdict::Deferred)?;
+        // A view's first block is exempt from the window, or a full window could never be finalized in a later view.
+        if block.view > self.view || (block.view == parent.id.view && block.height - head.height > self.get_block_window()) {
+            return Err(Verdict::Deferred);
+        }
+        Ok(parent)
+    }
+
+    pub(super) fn validate_block(
+        &self,
+        block: &Block,
+        parent: Parent<'_>,
+    ) -> Result<(BlockHeader, RootState), BlockError> {
+        block.verify_base(&self.context, self.get_committee(), parent, self.get_lock_rule())?;
+        block.execute(&self.context, parent, |certificate| self.pool.is_verified(certificate))
+    }
+
+    pub(super) fn receive_heartbeat(&mut self, signed: &Arc<SignedHeartbeat>) -> Outcome {
+        let (heartbeat, registry) = (&signed.heartbeat, &self.tree.get_tip().state.registry);
+        if !self.heartbeats.is_new(self.now, heartbeat) || !is_relevant_source(registry, self.view, heartbeat.source) {
+            return Ok(Verdict::Ignored);
+        }
+        if heartbeat.silent_proposers.len() > MAX_SILENT_PROPOSER_COUNT {
+            return Err(CertificateError::Malformed("heartbeat lists too many silent proposers").into());
+        }
+        signed.authorization.verify(&self.context, registry, heartbeat.source, self.context.compute_message(heartbeat))?;
+        self.heartbeats.insert_heartbeat(self.now, Arc::clone(signed));
+        self.revision += 1;
+        Ok(Verdict::Accepted)
+    }
+
+    fn process_message(&mut self, peer: NodeId, message: &Message) -> Verdict {
+        let (revision, progress) = (self.revision, self.get_progress());
+        let outcome = match message {
+            Message::Summary(summary) => self.receive_summary(peer, summary),
+            Message::View(certificate) => self.receive_view_certificate(certificate),
+            Message::Jump(update) => self.receive_jump(update),
+            Message::Certificate(certificate) => self.receive_certificate(certificate),
+            Message::Block(signed) => self.receive_block(signed),
+            Message::Votes(votes) => self.receive_votes(votes),
+            Message::Complaints(batch) => self.receive_complaints(batch),
+            Message::Reports(reports) => self.receive_reports(reports),
+            Message::Equivocation(equivocation) => self.receive_equivocation(equivocation),
+            Message::Heartbeat(signed) => self.receive_heartbeat(signed),
+            Message::Item(item) => Ok(self.receive_item(item)),
+        };
+        let verdict = outcome.unwrap_or_else(Verdict::Invalid);
+        let Some(session) = self.sessions.get_mut(&peer) else { return verdict };
+        match &verdict {
+            Verdict::Invalid(error) => {
+                tracing::debug!(node = %self.config.node, %peer, %error, "rejected a root message");
+                session.record_invalid_message(self.now);
+                self.invalid_message_count += 1;
+            }
+            Verdict::Accepted => {
+                if let Message::Block(signed) = message {
+                    session.last_block = Some(signed.block.compute_id().hash);
+                }
+                let is_from_wan = session.kind == Some(SessionKind::Wan);
+                self.form_certificates();
+                self.record_origin(peer, is_from_wan, message, revision, progress);
+            }
+            Verdict::Ignored | Verdict::Deferred => {}
+        }
+        verdict
+    }
+
+    /// Notes who has an accepted message: its sender, and after a message from the WAN all gateways, which also derive
+    /// the same certificates from it.
+    fn record_origin(
+        &mut self,
+        sender: NodeId,
+        is_from_wan: bool,
+        message: &Message,
+        previous_revision: u64,
+        previous: Progress,
+    ) {
+        let progress = self.get_progress();
+        let includes_certificates = is_from_wan || matches!(message, Message::Jump(_) | Message::Certificate(_));
+        for (&peer, session) in &mut self.sessions {
+            let is_wan_peer = is_from_wan && session.kind == Some(SessionKind::Wan);
+            let Some(knowledge) = session.knowledge.as_mut().filter(|_| peer == sender || is_wan_peer) else { continue };
+            knowledge.record_message(message);
+            if includes_certificates && (progress.committee_epoch, progress.head) != (previous.committee_epoch, previous.head) {
+                knowledge.record_head(&progress);
+            }
+            if includes_certificates && progress.certified != previous.certified {
+                knowledge.record_certified(progress.certified);
+            }
+            // A view change reorders blocks and items, which takes a full comparison.
+            if is_wan_peer && progress.view == previous.view && session.idle_revision == Some(previous_revision) {
+                session.idle_revision = Some(self.revision);
+            }
+        }
+    }
+
+    fn retry_deferred(&mut self, peer: NodeId) {
+        let Some(mut deferred) = self.sessions.get_mut(&peer).map(|session| session.take_deferred()) else { return };
+        loop {
+            let count = deferred.len();
+            deferred.retain(|(message, _)| self.process_message(peer, message) == Verdict::Deferred);
+            if deferred.len() == count {
+                break;
+            }
+        }
+        self.sessions.entry(peer).or_default().restore_deferred(deferred);
+    }
+
+    fn check_epoch(&self, committee_epoch: u32) -> Result<(), Verdict> {
+        match committee_epoch.cmp(&self.get_epoch()) {
+            Ordering::Less => Err(Verdict::Ignored),
+            Ordering::Equal => Ok(()),
+            Ordering::Greater => Err(Verdict::Deferred),
+        }
+    }
+
+    fn receive_summary(&mut self, peer: NodeId, summary: &Summary) -> Outcome {
+        if codec::get_encoded_size(summary) > MAX_SUMMARY_BYTES || summary.receiver_votes.len() > 2 {
+            return Err(CertificateError::Malformed("summary is too large").into());
+        }
+        self.check_own_signatures(&summary.receiver_votes, summary.receiver_report.as_slice())?;
+        self.has_exchanged_state = true;
+        self.sessions.entry(peer).or_default().apply_summary(self.now, Knowledge::from(summary), summary.needs_reply);
+        Ok(Verdict::Ignored)
+    }
+
+    fn receive_view_certificate(&mut self, certificate: &Arc<ViewCertificate>) -> Outcome {
+        if let Err(verdict) = self.check_epoch(certificate.complaint.committee_epoch) {
+            return Ok(verdict);
+        }
+        if certificate.complaint.target <= self.view {
+            return Ok(Verdict::Ignored);
+        }
+        certificate.verify(&self.context, self.get_committee())?;
+        self.enter_view(certificate.complaint.target, Some(Arc::clone(certificate)));
+        Ok(Verdict::Accepted)
+    }
+
+    fn receive_jump(&mut self, update: &RootUpdate) -> Outcome {
+        let head = self.tree.get_root().id;
+        if update.head.header.get_position() <= (head.committee_epoch, head.height) {
+            return Ok(Verdict::Ignored);
+        }
+        let mut snapshot = update.clone().into_snapshot(self.get_snapshot());
+        if let Some(node) = self.tree.get_node(&update.head.header.compute_id().hash)
+            && !node.as_parent().changes_committee()
+        {
+            snapshot.state = node.state.clone();
+        } else if update.registry.is_none() && snapshot.state.compute_digest() != snapshot.head.header.state {
+            // The sender took this node's registry for current. The next summary corrects it.
+            return Ok(Verdict::Deferred);
+        }
+        self.verifier.verify_snapshot(&snapshot)?;
+        if let Some(certificate) = &snapshot.head.certificate {
+            self.check_certified_signatures(certificate);
+        }
+        self.apply_head(Arc::new(snapshot));
+        Ok(Verdict::Accepted)
+    }
+
+    fn receive_certificate(&mut self, certificate: &Arc<QuorumCertificate>) -> Outcome {
+        if let Err(verdict) = self.check_epoch(certificate.committee_epoch) {
+            return Ok(verdict);
+        }
+        let block = certificate.compute_block_id();
+        if Position::from(block) <= self.get_certified(certificate.phase).into() {
+            return Ok(Verdict::Ignored);
+        }
+        if !self.tree.contains_block(&block) {
+            return Ok(Verdict::Deferred);
+        }
+        certificate.verify(&self.context, self.get_committee())?;
+        self.check_certified_signatures(certificate);
+        self.apply_certificate(Arc::clone(certificate));
+        Ok(Verdict::Accepted)
+    }
+
+    fn receive_votes(&mut self, votes: &[Vote]) -> Outcome {
+        check_batch_size(votes.len())?;
+        self.check_own_signatures(votes, &[])?;
+        // A vote may precede its block, but not by so much that one signer could keep this node verifying forever.
+        let max_height = self.tree.get_tip().id.height + self.get_block_window();
+        let mut verdict = Verdict::Ignored;
+        let mut new_votes = Vec::new();
+        for vote in votes {
+            let VoteStatement { phase, block } = vote.statement;
+            if (block.committee_epoch, block.view) > (self.get_epoch(), self.view) || block.height > max_height {
+                verdict = Verdict::Deferred;
+            } else if block.committee_epoch == self.get_epoch() && self.get_votes(phase).is_new(vote) {
+                new_votes.push(*vote);
+            }
+        }
+        if new_votes.is_empty() {
+            return Ok(verdict);
+        }
+        self.verify_signatures(new_votes.iter().map(|vote| (vote.voter, vote.statement, vote.signature)))?;
+        new_votes.into_iter().for_each(|vote| self.insert_vote(vote));
+        Ok(if verdict == Verdict::Deferred { verdict } else { Verdict::Accepted })
+    }
+
+    fn receive_complaints(&mut self, Complaints { complaint, signatures }: &Complaints) -> Outcome {
+        check_batch_size(signatures.len())?;
+        if let Err(verdict) = self.check_epoch(complaint.committee_epoch) {
+            return Ok(verdict);
+        }
+        let known = self.complaints.get(complaint);
+        let new_signatures: Vec<_> =
+            signatures.iter().filter(|(signer, _)| known.is_none_or(|known| !known.contains_key(signer))).collect();
+        if new_signatures.is_empty() || !self.is_complaint_current(complaint) {
+            return Ok(Verdict::Ignored);
+        }
+        self.verify_signatures(new_signatures.iter().map(|(signer, signature)| (*signer, *complaint, *signature)))?;
+        self.insert_complaints(*complaint, new_signatures.into_iter().copied());
+        Ok(Verdict::Accepted)
+    }
+
+    fn receive_reports(&mut self, reports: &[SignedReport]) -> Outcome {
+        check_batch_size(reports.len())?;
+        self.check_own_signatures(&[], reports)?;
+        let current = (self.get_epoch(), self.view);
+        let certified = Position::from(self.get_certified(Phase::Prepare));
+        let mut new_reports = Vec::new();
+        for signed @ SignedReport { report, signer, .. } in reports {
+            let view = (report.committee_epoch, report.view);
+            // A report counts only with a certificate at or above its lock, or a false one could block the view.
+            if view > current || (view == current && report.lock > certified) {
+                return Ok(Verdict::Deferred);
+            }
+            if view == current
+                && report.incarnation == self.get_final_state().get_incarnation(*signer)
+                && self.reports.get(signer).is_none_or(|known| known.report.incarnation < report.incarnation)
+            {
+                new_reports.push(*signed);
+            }
+        }
+        if new_reports.is_empty() || !self.needs_reports() {
+            return Ok(Verdict::Ignored);
+        }
+        self.verify_signatures(new_reports.iter().map(|signed| (signed.signer, signed.report, signed.signature)))?;
+        self.reports.extend(new_reports.into_iter().map(|signed| (signed.signer, signed)));
+        self.revision += 1;
+        Ok(Verdict::Accepted)
+    }
+
+    fn receive_equivocation(&mut self, equivocation: &Arc<Equivocation>) -> Outcome {
+        match equivocation.get_view().cmp(&(self.get_epoch(), self.view)) {
+            Ordering::Greater => Ok(Verdict::Deferred),
+            Ordering::Equal if self.equivocation.is_none() => {
+                equivocation.verify(&self.context, &self.get_final_state().registry)?;
+                self.record_equivocation(Arc::clone(equivocation));
+                Ok(Verdict::Accepted)
+            }
+            _ => Ok(Verdict::Ignored),
+        }
+    }
+
+    /// Verifies signatures of committee members in one batch.
+    fn verify_signatures<S: Statement>(
+        &self,
+        signatures: impl Iterator<Item = (NodeId, S, BlsSignature)>,
+    ) -> Result<(), CertificateError> {
+        let create_claim = |(signer, statement, signature)| {
+            let keys = self.get_committee().get_keys(signer).ok_or(CertificateError::InvalidSigner)?;
+            Ok(self.context.create_claim(&keys.bls, &statement, &signature))
+        };
+        let claims: Vec<_> = signatures.map(create_claim).collect::<Result<_, _>>()?;
+        self.context.scheme.verify_bls(&claims).then_some(()).ok_or(CertificateError::InvalidSignature)
+    }
+}
+
+fn check_batch_size(size: usize) -> Result<(), CertificateError> {
+    if size > MAX_BATCH_SIZE { Err(CertificateError::Malformed("batch is too large")) } else { Ok(()) }
+}

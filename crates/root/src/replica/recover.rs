@@ -1,0 +1,122 @@
+//! Restart, the detection of a rolled-back disk, and rejoining.
+
+use super::Replica;
+use crate::{DurableState, Item, RestoreError, SignedReport, item::ItemKey, tree::BlockTree};
+use orbital_protocol::{codec::Statement, *};
+use std::sync::Arc;
+
+impl Replica {
+    pub(super) fn create_durable_state(&self) -> DurableState {
+        DurableState {
+            genesis_hash: self.context.genesis_hash,
+            node: self.config.node,
+            votes: self.vote_state.clone(),
+            view: self.view,
+            view_certificate: self.view_certificate.clone(),
+            snapshot: Arc::clone(self.get_snapshot()),
+            blocks: self.tree.list_chains(self.list_essential_blocks()).into_iter().map(|node| Arc::clone(&node.signed)).collect(),
+            prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| Arc::clone(certificate)),
+        }
+    }
+
+    /// Checks every hash again, but only the final head's signatures.
+    pub(super) fn restore_state(&mut self, stored: DurableState) -> Result<(), RestoreError> {
+        if (stored.genesis_hash, stored.node) != (self.context.genesis_hash, self.config.node) {
+            return Err(RestoreError::WrongOwner { node: stored.node, genesis_hash: stored.genesis_hash });
+        }
+        self.verifier.verify_snapshot(&stored.snapshot)?;
+        self.tree = BlockTree::new(stored.snapshot);
+        (self.view, self.view_certificate, self.vote_state) = (stored.view, stored.view_certificate, stored.votes);
+        for signed in stored.blocks {
+            let parent_hash = signed.block.parent_hash;
+            let parent = self.tree.get_parent(&parent_hash).ok_or(RestoreError::MissingBlock(parent_hash))?;
+            let (header, state) = signed.block.execute(&self.context, parent, |_| true)?;
+            self.insert_block(signed, header, state);
+        }
+        if let Some(certificate) = stored.prepare_certificate {
+            let block = certificate.compute_block_id();
+            if !self.tree.contains_block(&block) {
+                return Err(RestoreError::MissingBlock(block.hash));
+            }
+            self.apply_certificate(certificate);
+        }
+        Ok(())
+    }
+
+    /// Stops signing until a request with a fresh nonce is final.
+    pub(super) fn begin_rejoin(&mut self) {
+        if !self.config.node.is_satellite() {
+            return;
+        }
+        tracing::warn!(node = %self.config.node, "the root vote state is lost or old; rejoining");
+        let nonce = codec::hash_value("orbital/1/rejoin-nonce", &(self.config.entropy, self.now, self.rejoin_nonce));
+        self.rejoin_nonce = std::array::from_fn(|index| nonce.0[index]);
+        self.vote_state.is_rejoining = true;
+        self.needs_sync = true;
+    }
+
+    pub(super) fn advance_rejoin(&mut self) {
+        let Some(signer) = self.signer.as_ref().filter(|_| self.vote_state.is_rejoining) else { return };
+        let (satellite, nonce, state) = (self.config.node, self.rejoin_nonce, self.get_final_state());
+        if state.chain.rejoins.get(&satellite).is_some_and(|request| request.nonce == nonce) {
+            tracing::info!(node = %satellite, incarnation = state.get_incarnation(satellite), "rejoined the root committee");
+            self.vote_state.resume_at(self.tree.get_root().id);
+            self.needs_sync = true;
+            self.revision += 1;
+            return;
+        }
+        let previous_incarnation = state.get_incarnation(satellite);
+        if !self.pool.list_keyed_items().any(|(key, _)| *key == ItemKey::Rejoin { satellite, previous_incarnation }) {
+            let request = RejoinRequest { satellite, previous_incarnation, nonce };
+            let signature = self.context.sign_ed25519(&**signer, &request);
+            self.receive_item(&Item::Rejoin(Arc::new(SignedRejoin { request, signature })));
+        }
+    }
+
+    /// Rejoins if one of the unverified `votes` or `reports` is this satellite's and is newer than its disk.
+    pub(super) fn check_own_signatures(&mut self, votes: &[Vote], reports: &[SignedReport]) -> Result<(), CertificateError> {
+        let node = self.config.node;
+        if let Some(vote) = votes.iter().find(|vote| vote.voter == node && self.vote_state.is_beyond_last_vote(vote.statement)) {
+            self.confirm_rollback(&vote.statement, &vote.signature)?;
+        }
+        let is_unknown = |signed: &&SignedReport| {
+            let report = &signed.report;
+            signed.signer == node
+                && report.incarnation >= self.get_final_state().get_incarnation(node)
+                && Some((report.committee_epoch, report.view)) > self.vote_state.last_report
+        };
+        match reports.iter().find(is_unknown) {
+            Some(signed) => self.confirm_rollback(&signed.report, &signed.signature),
+            None => Ok(()),
+        }
+    }
+
+    /// Rejoins if the verified `certificate` holds a vote of this satellite that is newer than its disk.
+    pub(super) fn check_certified_signatures(&mut self, certificate: &QuorumCertificate) {
+        if self.vote_state.is_rejoining || !self.config.node.is_satellite() {
+            return;
+        }
+        let committee = match certificate.committee_epoch == self.get_epoch() {
+            true => Ok(self.get_final_state().registry.committee.clone()),
+            false => self.verifier.get_committee(certificate.committee_epoch),
+        };
+        let Some(index) = committee.ok().and_then(|committee| committee.get_index(self.config.node)) else { return };
+        let Some(group) = certificate.groups.iter().find(|group| group.signers.contains_index(index)) else { return };
+        let block = BlockId { height: certificate.height + u64::from(group.offset), ..certificate.compute_block_id() };
+        if self.vote_state.is_beyond_last_vote(VoteStatement { phase: certificate.phase, block }) {
+            self.begin_rejoin();
+        }
+    }
+
+    fn confirm_rollback(&mut self, statement: &impl Statement, signature: &BlsSignature) -> Result<(), CertificateError> {
+        if self.vote_state.is_rejoining {
+            return Ok(());
+        }
+        let is_signer = |signer: &Arc<dyn Signer>| self.context.verify_bls(&signer.get_node_keys().bls, statement, signature);
+        if !self.config.signers.iter().any(is_signer) {
+            return Err(CertificateError::InvalidSignature);
+        }
+        self.begin_rejoin();
+        Ok(())
+    }
+}

@@ -1,0 +1,224 @@
+//! Chooses the most valuable message that a peer lacks.
+
+use super::Replica;
+use crate::{
+    Complaints, Item, Message, Position, Summary,
+    message::MAX_BATCH_SIZE,
+    session::Session,
+    summary::{Knowledge, Progress, VoteHeights, create_signer_bitmap},
+    votes::get_vote_position,
+};
+use orbital_protocol::*;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Votes wait for at most this many blocks, so that a slow link finalizes the blocks that it has carried.
+const MAX_BLOCK_STREAK: usize = 32;
+
+impl Replica {
+    /// Returns the next message for `peer`, and assumes that it arrives unless the session closes.
+    pub fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
+        let session = self.sessions.get_mut(&peer).filter(|session| session.kind.is_some())?;
+        if session.is_summary_due {
+            session.record_summary_sent(now);
+            let needs_reply = session.summary_received.is_none();
+            self.prune_knowledge(peer);
+            return Some(Message::Summary(Arc::new(self.create_summary(peer, needs_reply))));
+        }
+        if session.idle_revision == Some(self.revision) {
+            return None;
+        }
+        let mut knowledge = session.knowledge.take()?;
+        let block_streak = session.block_streak;
+        let message = self.select_message(&mut knowledge, block_streak);
+        let (revision, has_new_registry) = (self.revision, self.get_final_state().registry.governance_sequence > 0);
+        let session = self.sessions.get_mut(&peer)?;
+        session.block_streak = if matches!(message, Some(Message::Block(_))) { block_streak + 1 } else { 0 };
+        match &message {
+            Some(message) => knowledge.record_message(message),
+            // The peer of a one-way pass may have an old registry. It is large, so it goes in a second round.
+            None if session.summary_received.is_none() && has_new_registry && !session.has_sent_registry => {
+                session.has_sent_registry = true;
+                session.knowledge = Some(Knowledge::default());
+                return self.poll_message(now, peer);
+            }
+            None => session.idle_revision = Some(revision),
+        }
+        session.knowledge = Some(knowledge);
+        message
+    }
+
+    pub(super) fn handle_session_timeouts(&mut self) {
+        let Progress { committee_epoch, registry_hash, .. } = self.get_progress();
+        for session in self.sessions.values_mut() {
+            if session.handle_timeout(self.now) {
+                let mut knowledge = Knowledge::default();
+                knowledge.progress = Progress { committee_epoch, registry_hash, ..Progress::default() };
+                session.knowledge = Some(knowledge);
+            }
+        }
+    }
+
+    /// Bounds the belief about a peer that sends no summaries.
+    fn prune_knowledge(&mut self, peer: NodeId) {
+        let Some(Session { knowledge: Some(knowledge), summary_received: None, .. }) = self.sessions.get_mut(&peer) else {
+            return;
+        };
+        knowledge.blocks = self.tree.list_nodes().map(|node| node.get_key()).filter(|key| knowledge.blocks.contains(key)).collect();
+        knowledge.complaints.retain(|(complaint, _)| self.complaints.contains_key(complaint));
+        knowledge.items.retain(|key| !key.is_superseded(&self.tree.get_snapshot().state));
+    }
+
+    fn create_summary(&self, peer: NodeId, needs_reply: bool) -> Summary {
+        let progress = self.get_progress();
+        let mut votes: BTreeMap<(Phase, View), Vec<&Vote>> = BTreeMap::new();
+        for phase in [Phase::Prepare, Phase::Commit] {
+            for vote in self.get_votes(phase).list_votes_above(self.get_certified(phase).into()) {
+                votes.entry((phase, vote.statement.block.view)).or_default().push(vote);
+            }
+        }
+        let get_offset = |vote: &&Vote| {
+            vote.statement.block.height.saturating_sub(progress.head.height).try_into().unwrap_or(u16::MAX)
+        };
+        let tip_logs = self.tree.get_tip().state.chain.logs.iter().filter(|(_, state)| state.status.is_active());
+        let mut log_sizes: BTreeMap<_, _> = tip_logs.map(|(log, state)| (*log, state.get_size())).collect();
+        log_sizes.extend(self.pool.list_paths().filter_map(|(log, path)| Some((log, path.last()?.anchor.get_checkpoint().size))));
+        Summary {
+            needs_reply,
+            progress,
+            blocks: self.tree.list_nodes().map(|node| node.get_key()).collect(),
+            votes: (votes.into_iter())
+                .map(|((phase, view), votes)| VoteHeights {
+                    phase,
+                    view,
+                    voters: create_signer_bitmap(votes.iter().map(|vote| vote.voter)),
+                    offsets: votes.iter().map(get_offset).collect(),
+                })
+                .collect(),
+            complaints: (self.complaints.iter())
+                .map(|(complaint, signatures)| (*complaint, create_signer_bitmap(signatures.keys().copied())))
+                .collect(),
+            reporters: (!self.reports.is_empty()).then(|| create_signer_bitmap(self.list_current_reports().map(|report| report.signer))),
+            heartbeats: self.heartbeats.list_heartbeats().map(|signed| (signed.heartbeat.source, signed.heartbeat.time)).collect(),
+            log_sizes: log_sizes.into_iter().collect(),
+            items: self.pool.list_keyed_items().map(|(key, _)| *key).collect(),
+            receiver_votes: self.votes.iter().filter_map(|table| table.get_vote(peer)).copied().collect(),
+            receiver_report: self.reports.get(&peer).copied(),
+        }
+    }
+
+    /// Every message follows what it depends on, so any prefix of a session is useful.
+    fn select_message(&self, peer: &mut Knowledge, block_streak: usize) -> Option<Message> {
+        let own = self.get_progress();
+        if peer.progress.committee_epoch > own.committee_epoch {
+            return None;
+        }
+        if peer.progress.committee_epoch == own.committee_epoch
+            && peer.progress.view < own.view
+            && let Some(certificate) = &self.view_certificate
+        {
+            return Some(Message::View(Arc::clone(certificate)));
+        }
+        if (peer.progress.committee_epoch, peer.progress.head) < (own.committee_epoch, own.head) {
+            return Some(self.select_head(peer, &own));
+        }
+        if let Some(message) = self.select_heartbeat(peer).or_else(|| self.select_complaints(peer, &own)) {
+            return Some(message);
+        }
+        if block_streak.is_multiple_of(MAX_BLOCK_STREAK)
+            && let Some(message) = self.select_votes(peer)
+        {
+            return Some(message);
+        }
+        (self.select_block(peer))
+            .or_else(|| self.select_votes(peer))
+            .or_else(|| self.select_reports(peer))
+            .or_else(|| self.select_item(peer))
+    }
+
+    fn select_head(&self, peer: &mut Knowledge, own: &Progress) -> Message {
+        let snapshot = self.get_snapshot();
+        let message = match &snapshot.head.certificate {
+            Some(certificate) if peer.has_block(&certificate.compute_block_id()) => {
+                Message::Certificate(Arc::new(certificate.clone()))
+            }
+            _ => Message::Jump(Arc::new(snapshot.create_update(Some(peer.progress.registry_hash)))),
+        };
+        peer.record_head(own);
+        message
+    }
+
+    fn select_heartbeat(&self, peer: &Knowledge) -> Option<Message> {
+        let mut heartbeats = self.heartbeats.list_heartbeats();
+        let signed = heartbeats.find(|signed| peer.heartbeats.get(&signed.heartbeat.source) < Some(&signed.heartbeat.time))?;
+        Some(Message::Heartbeat(Arc::clone(signed)))
+    }
+
+    fn select_complaints(&self, peer: &Knowledge, own: &Progress) -> Option<Message> {
+        if peer.progress.view > own.view {
+            return None;
+        }
+        if let Some(equivocation) = self.equivocation.as_ref().filter(|_| !peer.progress.has_equivocation) {
+            return Some(Message::Equivocation(Arc::clone(equivocation)));
+        }
+        // The highest target goes first, so that the peer skips the dead proposers before it.
+        self.complaints.iter().rev().find_map(|(&complaint, signatures)| {
+            let missing = signatures.iter().filter(|(signer, _)| !peer.complaints.contains(&(complaint, **signer)));
+            let signatures = collect_batch(missing.map(|(signer, signature)| (*signer, *signature)))?;
+            Some(Message::Complaints(Complaints { complaint, signatures }))
+        })
+    }
+
+    /// The certified block's chain precedes the tip's. They differ only around a view change.
+    fn select_block(&self, peer: &Knowledge) -> Option<Message> {
+        let certified = self.get_certified(Phase::Prepare);
+        let is_above_head = |id: &BlockId| id.height > peer.progress.head.height && id.view >= peer.progress.head.view;
+        let is_missing = |id: &BlockId| is_above_head(id) && !peer.has_block(id);
+        let certified_node = (!self.tree.is_on_tip_chain(&certified) && peer.progress.certified < certified.into())
+            .then(|| self.tree.list_ancestry(&certified.hash).take_while(|node| is_missing(&node.id)).last())
+            .flatten();
+        let tip_node = || self.tree.get_tip_chain().iter().rev().take_while(|node| is_missing(&node.id)).last();
+        certified_node.or_else(tip_node).map(|node| Message::Block(Arc::clone(&node.signed)))
+    }
+
+    /// Returns the prepare certificate or a batch of votes, for blocks that the peer has.
+    fn select_votes(&self, peer: &mut Knowledge) -> Option<Message> {
+        if let Some((block, certificate)) = &self.prepare_certificate
+            && peer.progress.certified < Position::from(*block)
+            && peer.has_block(block)
+        {
+            peer.record_certified((*block).into());
+            return Some(Message::Certificate(Arc::clone(certificate)));
+        }
+        let phases = [(Phase::Commit, peer.progress.head), (Phase::Prepare, peer.progress.certified)];
+        let votes = phases.into_iter().flat_map(|(phase, peer_certified)| {
+            let votes = self.get_votes(phase).list_votes_above(self.get_certified(phase).into());
+            votes.filter(move |vote| get_vote_position(vote) > peer_certified)
+        });
+        collect_batch(votes.filter(|vote| !peer.has_vote(vote) && peer.has_block(&vote.statement.block)).copied()).map(Message::Votes)
+    }
+
+    fn select_reports(&self, peer: &Knowledge) -> Option<Message> {
+        if !self.needs_reports() || peer.progress.view > self.view || peer.progress.tip.view == self.view {
+            return None;
+        }
+        collect_batch(self.list_current_reports().filter(|report| !peer.reporters.contains(&report.signer)).copied())
+            .map(Message::Reports)
+    }
+
+    /// The log of which the peer lacks the fewest anchors goes first, so that a flood of one center delays no other.
+    fn select_item(&self, peer: &Knowledge) -> Option<Message> {
+        if let Some((_, item)) = self.pool.list_keyed_items().find(|(key, _)| !peer.items.contains(key)) {
+            return Some(Message::Item(item.clone()));
+        }
+        let missing_paths = self.pool.list_paths().map(|(log, path)| {
+            let peer_size = peer.log_sizes.get(&log).copied().unwrap_or(0);
+            &path[path.partition_point(|pending| pending.anchor.get_checkpoint().size <= peer_size)..]
+        });
+        let path = missing_paths.filter(|path| !path.is_empty()).min_by_key(|path| path.len())?;
+        Some(Message::Item(Item::Anchor(Arc::clone(&path[0].anchor))))
+    }
+}
+
+fn collect_batch<T>(values: impl Iterator<Item = T>) -> Option<Vec<T>> {
+    Some(values.take(MAX_BATCH_SIZE).collect::<Vec<_>>()).filter(|batch| !batch.is_empty())
+}

@@ -1,0 +1,86 @@
+//! Signs the votes and reports that the rules allow.
+
+use super::Replica;
+use crate::{Report, SignedReport};
+use orbital_protocol::*;
+
+/// A peer that has been quiet for this long is not in the middle of a transfer.
+const TRANSFER_TIMEOUT_MS: u64 = 5 * crate::SECOND_MS;
+
+impl Replica {
+    pub(super) fn insert_vote(&mut self, vote: Vote) {
+        self.votes[vote.statement.phase as usize].insert_vote(vote);
+        self.needs_certificate_check = true;
+        self.revision += 1;
+    }
+
+    pub(super) fn cast_votes(&mut self) {
+        let deadline = self.vote_deadline.take();
+        let Some(signer) = self.get_voting_signer() else { return };
+        let certified = self.get_certified(Phase::Prepare);
+        let statements = [Phase::Prepare, Phase::Commit].map(|phase| {
+            let next = self.vote_state.select_vote(phase, &self.tree, self.view, certified, self.get_lock_rule());
+            next.or_else(|| self.find_forgotten_vote(phase))
+        });
+        if statements == [None, None] {
+            return;
+        }
+        // One vote after the last block of a transfer replaces a signature and a sync for each block.
+        let deadline = deadline.unwrap_or(self.now.add_ms(self.config.tuning.vote_delay_ms));
+        if self.now < deadline && self.is_peer_ahead() {
+            self.vote_deadline = Some(deadline);
+            return;
+        }
+        for statement in statements.into_iter().flatten() {
+            self.vote_state.record_vote(statement);
+            self.needs_sync = true;
+            let signature = self.context.sign_bls(&*signer, &statement);
+            self.insert_vote(Vote { statement, voter: self.config.node, signature });
+        }
+    }
+
+    /// Returns whether the view waits for a block with a justified base.
+    pub(super) fn needs_reports(&self) -> bool {
+        self.get_lock_rule() == LockRule::Reports && self.tree.get_tip().needs_justification(self.view)
+    }
+
+    /// Lists the reports whose signers have not rejoined since.
+    pub(super) fn list_current_reports(&self) -> impl DoubleEndedIterator<Item = &SignedReport> + Clone {
+        let state = self.get_final_state();
+        self.reports.values().filter(|signed| signed.report.incarnation == state.get_incarnation(signed.signer))
+    }
+
+    pub(super) fn sign_report(&mut self) {
+        if !self.needs_reports() || self.list_current_reports().any(|report| report.signer == self.config.node) {
+            return;
+        }
+        let Some(signer) = self.get_voting_signer() else { return };
+        let report = Report {
+            committee_epoch: self.get_epoch(),
+            view: self.view,
+            lock: self.vote_state.get_lock(&self.tree).into(),
+            incarnation: self.get_final_state().get_incarnation(self.config.node),
+        };
+        self.vote_state.last_report = Some((report.committee_epoch, report.view));
+        let signature = self.context.sign_bls(&*signer, &report);
+        self.reports.insert(self.config.node, SignedReport { report, signer: self.config.node, signature });
+        self.needs_sync = true;
+        self.revision += 1;
+    }
+
+    /// Returns the last vote if a restart has lost its signature, which may never have left this node.
+    fn find_forgotten_vote(&self, phase: Phase) -> Option<VoteStatement> {
+        let block = self.vote_state.get_last_vote(phase)?;
+        let is_forgotten = self.get_votes(phase).get_vote(self.config.node).is_none() && self.tree.contains_block(&block);
+        is_forgotten.then_some(VoteStatement { phase, block })
+    }
+
+    fn is_peer_ahead(&self) -> bool {
+        let own = self.get_progress();
+        let active_sessions = self.sessions.values().filter(|session| self.now.get_ms_since(session.last_activity) < TRANSFER_TIMEOUT_MS);
+        active_sessions.filter_map(|session| session.knowledge.as_ref()).any(|peer| {
+            let peer = &peer.progress;
+            peer.committee_epoch == own.committee_epoch && (peer.tip > own.tip || peer.certified > own.certified)
+        })
+    }
+}

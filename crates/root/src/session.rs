@@ -1,0 +1,152 @@
+//! The state of the exchange with one peer.
+
+use crate::{MINUTE_MS, Message, SECOND_MS, summary::Knowledge};
+use orbital_protocol::{Hash, MissionTime, codec};
+use std::collections::VecDeque;
+
+/// Without a summary for this long, the pass counts as one-way and the peer as empty.
+const SUMMARY_TIMEOUT_MS: u64 = 30 * SECOND_MS;
+/// Summaries repair a wrong belief about the peer. Long sessions repeat them at this interval.
+const SUMMARY_INTERVAL_MS: u64 = 15 * MINUTE_MS;
+/// The least time between two summaries, and so between two retransmissions that a peer can cause.
+const MIN_SUMMARY_INTERVAL_MS: u64 = 20 * SECOND_MS;
+/// Bounds the messages that arrived before their prerequisites.
+const MAX_DEFERRED_BYTES: usize = 256 * 1024;
+const MAX_DEFERRED_COUNT: usize = 128;
+/// After this many invalid messages the peer is ignored for the rest of [`PENALTY_WINDOW_MS`].
+const MAX_INVALID_COUNT: u32 = 8;
+const PENALTY_WINDOW_MS: u64 = 10 * MINUTE_MS;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SessionKind {
+    Pass,
+    /// Between two gateways. All gateways are assumed to be connected, so news from one is not echoed to the others
+    /// until their next summaries show that they lack it.
+    Wan,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Session {
+    /// Absent while the transmitter toward the peer is down. Reception needs no transmitter.
+    pub kind: Option<SessionKind>,
+    /// Absent until the peer's summary arrives or times out.
+    pub knowledge: Option<Knowledge>,
+    /// When the last summary from the peer was applied.
+    pub summary_received: Option<MissionTime>,
+    pub last_activity: MissionTime,
+    /// The replica's revision at which there was nothing to send.
+    pub idle_revision: Option<u64>,
+    pub is_summary_due: bool,
+    /// The blocks sent since votes were last considered.
+    pub block_streak: usize,
+    /// Whether the registry has been sent on a one-way pass.
+    pub has_sent_registry: bool,
+    /// The last block from this peer. Its branch is exempt from eviction, since a certificate may follow.
+    pub last_block: Option<Hash>,
+    summary_sent: Option<MissionTime>,
+    summary_deadline: Option<MissionTime>,
+    one_way_deadline: Option<MissionTime>,
+    deferred: VecDeque<(Message, usize)>,
+    invalid_count: u32,
+    penalty_start: MissionTime,
+}
+
+impl Session {
+    pub fn open(&mut self, now: MissionTime, kind: SessionKind) {
+        if self.summary_received.is_none_or(|time| now.get_ms_since(time) > SUMMARY_INTERVAL_MS) {
+            (self.knowledge, self.summary_received) = (None, None);
+            self.one_way_deadline = Some(now.add_ms(SUMMARY_TIMEOUT_MS));
+        }
+        self.kind = Some(kind);
+        self.last_activity = now;
+        self.is_summary_due = true;
+        self.idle_revision = None;
+    }
+
+    /// Forgets what was sent, since the end of it may be lost.
+    pub fn close(&mut self) {
+        *self = Self {
+            last_activity: self.last_activity,
+            last_block: self.last_block,
+            deferred: std::mem::take(&mut self.deferred),
+            invalid_count: self.invalid_count,
+            penalty_start: self.penalty_start,
+            ..Self::default()
+        };
+    }
+
+    pub fn get_deadline(&self) -> Option<MissionTime> {
+        self.summary_deadline.into_iter().chain(self.one_way_deadline).min()
+    }
+
+    /// Returns whether the pass has just turned out to be one-way.
+    pub fn handle_timeout(&mut self, now: MissionTime) -> bool {
+        self.is_summary_due |= self.summary_deadline.take_if(|deadline| *deadline <= now).is_some();
+        self.one_way_deadline.take_if(|deadline| *deadline <= now).is_some()
+    }
+
+    /// Moves every timer that lies after a clock that stepped back.
+    pub fn clamp_times(&mut self, now: MissionTime) {
+        let times = [&mut self.summary_received, &mut self.summary_sent, &mut self.summary_deadline, &mut self.one_way_deadline];
+        times.into_iter().flatten().chain([&mut self.last_activity, &mut self.penalty_start]).for_each(|time| *time = now.min(*time));
+    }
+
+    pub fn record_summary_sent(&mut self, now: MissionTime) {
+        self.is_summary_due = false;
+        self.summary_sent = Some(now);
+        self.summary_deadline = Some(now.add_ms(SUMMARY_INTERVAL_MS));
+    }
+
+    /// Schedules a summary for the earliest time that the rate limit allows.
+    pub fn request_summary(&mut self) {
+        if let (Some(sent), Some(deadline)) = (self.summary_sent, &mut self.summary_deadline) {
+            *deadline = sent.add_ms(MIN_SUMMARY_INTERVAL_MS).min(*deadline);
+        }
+    }
+
+    /// Replaces the belief about the peer, unless it sends summaries faster than an honest node.
+    pub fn apply_summary(&mut self, now: MissionTime, knowledge: Knowledge, needs_reply: bool) {
+        if self.summary_received.is_some_and(|time| now.get_ms_since(time) < MIN_SUMMARY_INTERVAL_MS / 2) {
+            return;
+        }
+        // Two first summaries that cross need no reply.
+        let has_crossed = self.summary_received.is_none()
+            && self.summary_sent.is_some_and(|time| now.get_ms_since(time) < MIN_SUMMARY_INTERVAL_MS);
+        if needs_reply && !has_crossed {
+            self.request_summary();
+        }
+        self.knowledge = Some(knowledge);
+        self.summary_received = Some(now);
+        self.one_way_deadline = None;
+        self.idle_revision = None;
+    }
+
+    /// Keeps `message` for another attempt, at the expense of the oldest deferred ones.
+    pub fn defer_message(&mut self, message: Message) {
+        let byte_count = codec::get_encoded_size(&message);
+        self.deferred.push_back((message, byte_count));
+        let mut total_bytes: usize = self.deferred.iter().map(|entry| entry.1).sum();
+        while total_bytes > MAX_DEFERRED_BYTES || self.deferred.len() > MAX_DEFERRED_COUNT {
+            total_bytes -= self.deferred.pop_front().map_or(0, |entry| entry.1);
+        }
+    }
+
+    pub fn take_deferred(&mut self) -> VecDeque<(Message, usize)> {
+        std::mem::take(&mut self.deferred)
+    }
+
+    pub fn restore_deferred(&mut self, deferred: VecDeque<(Message, usize)>) {
+        self.deferred = deferred;
+    }
+
+    pub fn record_invalid_message(&mut self, now: MissionTime) {
+        if now.get_ms_since(self.penalty_start) > PENALTY_WINDOW_MS {
+            (self.penalty_start, self.invalid_count) = (now, 0);
+        }
+        self.invalid_count += 1;
+    }
+
+    pub fn is_ignored(&self, now: MissionTime) -> bool {
+        self.invalid_count >= MAX_INVALID_COUNT && now.get_ms_since(self.penalty_start) <= PENALTY_WINDOW_MS
+    }
+}

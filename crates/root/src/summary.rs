@@ -1,0 +1,175 @@
+//! What a node tells a peer about its holdings, and what it believes about the peer's.
+
+use crate::{
+    Complaint, Item, Message, Position, Proposer, SignedReport,
+    block::{BlockKey, get_block_key},
+    item::ItemKey,
+    votes::get_vote_position,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// An honest summary of 1,000 satellites with a full window has about 40 kB.
+pub(crate) const MAX_SUMMARY_BYTES: usize = 64 * 1024;
+/// Bounds the memory that the bitmaps of one summary expand to.
+const MAX_SIGNER_ENTRY_COUNT: usize = 32 * 1024;
+
+/// Opens every session. It is unsigned: a peer that lies in it only misses data.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    /// Whether the sender has no summary of the receiver.
+    pub(crate) needs_reply: bool,
+    pub(crate) progress: Progress,
+    pub(crate) blocks: Vec<BlockKey>,
+    pub(crate) votes: Vec<VoteHeights>,
+    /// Bitmaps in a summary are indexed by [`NodeId`].
+    pub(crate) complaints: Vec<(Complaint, Bitmap)>,
+    pub(crate) reporters: Option<Bitmap>,
+    pub(crate) heartbeats: Vec<(Proposer, MissionTime)>,
+    /// The greatest size of each log that the sender's tip and pending anchors reach.
+    pub(crate) log_sizes: Vec<(LogId, u64)>,
+    pub(crate) items: Vec<ItemKey>,
+    /// The receiver's newest signatures that the sender knows. They reveal a rolled-back disk.
+    pub(crate) receiver_votes: Vec<Vote>,
+    pub(crate) receiver_report: Option<SignedReport>,
+}
+
+/// How far a node has come.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Progress {
+    pub committee_epoch: u32,
+    pub view: View,
+    pub registry_hash: Hash,
+    pub head: Position,
+    pub certified: Position,
+    pub tip: Position,
+    /// Whether the node holds an equivocation proof for `view`.
+    pub has_equivocation: bool,
+}
+
+/// The votes of one phase and view.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct VoteHeights {
+    pub phase: Phase,
+    pub view: View,
+    pub voters: Bitmap,
+    /// The height of each vote above the sender's final head.
+    pub offsets: Vec<u16>,
+}
+
+pub(crate) fn create_signer_bitmap(signers: impl DoubleEndedIterator<Item = NodeId> + Clone) -> Bitmap {
+    let bit_count = signers.clone().next_back().map_or(0, |signer| usize::from(signer.0) + 1);
+    Bitmap::from_indexes(bit_count, signers.map(|signer| usize::from(signer.0)))
+}
+
+fn list_signers(bitmap: &Bitmap) -> impl Iterator<Item = NodeId> + '_ {
+    bitmap.list_indexes().map_while(|index| u16::try_from(index).ok()).map(NodeId)
+}
+
+/// A peer's summary, plus what has been sent to it or received from it since.
+#[derive(Clone, Default)]
+pub(crate) struct Knowledge {
+    pub progress: Progress,
+    pub blocks: BTreeSet<BlockKey>,
+    votes: BTreeMap<(Phase, NodeId), Position>,
+    pub complaints: BTreeSet<(Complaint, NodeId)>,
+    pub reporters: BTreeSet<NodeId>,
+    pub heartbeats: BTreeMap<Proposer, MissionTime>,
+    pub log_sizes: BTreeMap<LogId, u64>,
+    pub items: BTreeSet<ItemKey>,
+}
+
+impl From<&Summary> for Knowledge {
+    fn from(summary: &Summary) -> Self {
+        let head_height = summary.progress.head.height;
+        let votes = summary.votes.iter().flat_map(|group| {
+            list_signers(&group.voters).zip(&group.offsets).map(move |(voter, &offset)| {
+                ((group.phase, voter), Position { view: group.view, height: head_height.saturating_add(offset.into()) })
+            })
+        });
+        let complaints = (summary.complaints.iter())
+            .flat_map(|(complaint, signers)| list_signers(signers).map(|signer| (*complaint, signer)));
+        Self {
+            progress: summary.progress,
+            blocks: summary.blocks.iter().copied().collect(),
+            votes: votes.collect(),
+            complaints: complaints.take(MAX_SIGNER_ENTRY_COUNT).collect(),
+            reporters: summary.reporters.iter().flat_map(list_signers).take(MAX_SIGNER_ENTRY_COUNT).collect(),
+            heartbeats: summary.heartbeats.iter().copied().collect(),
+            log_sizes: summary.log_sizes.iter().copied().collect(),
+            items: summary.items.iter().copied().collect(),
+        }
+    }
+}
+
+impl Knowledge {
+    pub fn has_block(&self, id: &BlockId) -> bool {
+        self.blocks.contains(&get_block_key(&id.hash))
+    }
+
+    pub fn has_vote(&self, vote: &Vote) -> bool {
+        self.votes.get(&(vote.statement.phase, vote.voter)).is_some_and(|&known| known >= get_vote_position(vote))
+    }
+
+    /// Records that the peer has the final head that `own` describes.
+    pub fn record_head(&mut self, own: &Progress) {
+        if own.committee_epoch > self.progress.committee_epoch {
+            *self = Self { progress: Progress { committee_epoch: own.committee_epoch, ..Progress::default() }, ..Self::default() };
+        }
+        if own.committee_epoch == self.progress.committee_epoch && own.head >= self.progress.head {
+            self.progress.registry_hash = own.registry_hash;
+            self.progress.head = own.head;
+            self.record_certified(own.head);
+        }
+    }
+
+    pub fn record_certified(&mut self, block: Position) {
+        self.progress.certified = self.progress.certified.max(block);
+        self.record_view(block.view);
+    }
+
+    pub fn record_view(&mut self, view: View) {
+        if view > self.progress.view {
+            self.progress.view = view;
+            self.progress.has_equivocation = false;
+            self.reporters.clear();
+        }
+    }
+
+    /// Records that the peer has the content of `message`. The callers record final heads and certificates.
+    pub fn record_message(&mut self, message: &Message) {
+        match message {
+            Message::Summary(_) | Message::Jump(_) | Message::Certificate(_) => {}
+            Message::View(certificate) => self.record_view(certificate.complaint.target),
+            Message::Block(signed) => {
+                self.blocks.insert(get_block_key(&signed.block.compute_id().hash));
+                signed.block.items.iter().for_each(|item| self.record_item(item));
+            }
+            Message::Votes(votes) => {
+                for vote in votes.iter().filter(|vote| vote.voter.is_satellite()) {
+                    let known = self.votes.entry((vote.statement.phase, vote.voter)).or_default();
+                    *known = get_vote_position(vote).max(*known);
+                }
+            }
+            Message::Complaints(batch) => {
+                self.complaints.extend(batch.signatures.iter().map(|signature| (batch.complaint, signature.0)));
+            }
+            Message::Reports(reports) => self.reporters.extend(reports.iter().map(|report| report.signer)),
+            Message::Equivocation(_) => self.progress.has_equivocation = true,
+            Message::Heartbeat(signed) => {
+                let known = self.heartbeats.entry(signed.heartbeat.source).or_default();
+                *known = signed.heartbeat.time.max(*known);
+            }
+            Message::Item(item) => self.record_item(item),
+        }
+    }
+
+    fn record_item(&mut self, item: &Item) {
+        if let Item::Anchor(anchor) = item {
+            let known = self.log_sizes.entry(anchor.get_checkpoint().log).or_default();
+            *known = anchor.get_checkpoint().size.max(*known);
+        }
+        self.items.extend(item.compute_key());
+    }
+}

@@ -1,0 +1,157 @@
+//! The final head and the valid blocks that descend from it.
+
+use crate::{
+    Parent, Position, SignedBlock,
+    block::{BlockKey, get_block_key},
+};
+use orbital_protocol::*;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// A valid block that is not final.
+pub(crate) struct Node {
+    pub id: BlockId,
+    pub header: BlockHeader,
+    pub state: RootState,
+    pub signed: Arc<SignedBlock>,
+    pub arrival: MissionTime,
+}
+
+impl Node {
+    pub fn get_key(&self) -> BlockKey {
+        get_block_key(&self.id.hash)
+    }
+
+    pub fn as_parent(&self) -> Parent<'_> {
+        Parent { id: self.id, header: &self.header, state: &self.state }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct BlockTree {
+    snapshot: Arc<RootSnapshot>,
+    /// The final head as a parent. See [`Parent::from_snapshot`].
+    root: BlockId,
+    nodes: BTreeMap<BlockKey, Arc<Node>>,
+    /// From the root's child to the tip.
+    tip_chain: Vec<Arc<Node>>,
+}
+
+impl BlockTree {
+    pub fn new(snapshot: Arc<RootSnapshot>) -> Self {
+        Self { root: Parent::from_snapshot(&snapshot).id, snapshot, nodes: BTreeMap::new(), tip_chain: Vec::new() }
+    }
+
+    pub fn get_snapshot(&self) -> &Arc<RootSnapshot> {
+        &self.snapshot
+    }
+
+    pub fn get_root(&self) -> Parent<'_> {
+        Parent { id: self.root, header: &self.snapshot.head.header, state: &self.snapshot.state }
+    }
+
+    /// Returns the block that this node votes for, forwards and extends.
+    pub fn get_tip(&self) -> Parent<'_> {
+        self.tip_chain.last().map_or_else(|| self.get_root(), |node| node.as_parent())
+    }
+
+    pub fn get_tip_chain(&self) -> &[Arc<Node>] {
+        &self.tip_chain
+    }
+
+    pub fn get_node(&self, hash: &Hash) -> Option<&Arc<Node>> {
+        self.nodes.get(&get_block_key(hash)).filter(|node| node.id.hash == *hash)
+    }
+
+    /// Unlike a look-up by hash, this also checks the epoch, view and height, which a signer may misstate.
+    pub fn contains_block(&self, id: &BlockId) -> bool {
+        self.get_node(&id.hash).is_some_and(|node| node.id == *id)
+    }
+
+    pub fn get_parent(&self, hash: &Hash) -> Option<Parent<'_>> {
+        if *hash == self.root.hash { Some(self.get_root()) } else { self.get_node(hash).map(|node| node.as_parent()) }
+    }
+
+    pub fn list_nodes(&self) -> impl ExactSizeIterator<Item = &Arc<Node>> {
+        self.nodes.values()
+    }
+
+    /// Lists the block with `hash` and its ancestors above the root, from the highest down.
+    pub fn list_ancestry(&self, hash: &Hash) -> impl Iterator<Item = &Arc<Node>> + use<'_> {
+        std::iter::successors(self.get_node(hash), |node| self.get_node(&node.header.parent_hash))
+    }
+
+    pub fn is_on_tip_chain(&self, id: &BlockId) -> bool {
+        let index = id.height.checked_sub(self.root.height + 1).and_then(|index| usize::try_from(index).ok());
+        *id == self.root || index.and_then(|index| self.tip_chain.get(index)).is_some_and(|node| node.id == *id)
+    }
+
+    /// Adds a block whose parent is in the tree. Returns whether it extends the tip, which it then becomes.
+    pub fn insert_node(&mut self, node: Arc<Node>) -> bool {
+        let extends_tip = node.header.parent_hash == self.get_tip().id.hash;
+        if extends_tip {
+            self.tip_chain.push(Arc::clone(&node));
+        }
+        self.nodes.entry(node.get_key()).or_insert(node);
+        extends_tip
+    }
+
+    /// Makes the highest descendant of `certified` the tip, unless only another branch has reached `view`.
+    /// Returns the blocks that left the tip's chain.
+    pub fn select_tip(&mut self, certified: &BlockId, view: View) -> Vec<Arc<Node>> {
+        let get_preference = |node: &&Arc<Node>| (Position::from(node.id), self.is_on_tip_chain(&node.id));
+        let descendants = self.list_descendants(&certified.hash);
+        let mut tip = descendants.into_iter().max_by_key(get_preference).map_or(*certified, |node| node.id);
+        if tip.view < view {
+            tip = self.list_nodes().filter(|node| node.id.view == view).max_by_key(get_preference).map_or(tip, |node| node.id);
+        }
+        let mut chain: Vec<_> = self.list_ancestry(&tip.hash).cloned().collect();
+        chain.reverse();
+        let previous_chain = std::mem::replace(&mut self.tip_chain, chain);
+        previous_chain.into_iter().filter(|node| !self.is_on_tip_chain(&node.id)).collect()
+    }
+
+    /// Moves the root to a later final head, and drops every block that does not descend from it.
+    /// Returns the blocks of the tip's chain that are dropped and not known to be final.
+    pub fn advance_root(&mut self, snapshot: Arc<RootSnapshot>) -> Vec<Arc<Node>> {
+        let head = snapshot.head.header.compute_id();
+        let root = Parent::from_snapshot(&snapshot).id;
+        let descendants = if root == head { self.list_descendants(&root.hash) } else { Vec::new() };
+        let nodes = descendants.into_iter().map(|node| (node.get_key(), Arc::clone(node))).collect();
+        let keeps_tip = self.is_on_tip_chain(&head);
+        let mut chain = std::mem::take(&mut self.tip_chain);
+        if keeps_tip {
+            chain.retain(|node| node.id.height > head.height);
+        }
+        *self = Self { snapshot, root, nodes, tip_chain: Vec::new() };
+        if keeps_tip && root == head {
+            std::mem::swap(&mut self.tip_chain, &mut chain);
+        }
+        chain
+    }
+
+    /// Lists the tip's chain and the chains that end in `leaves`, parents first.
+    pub fn list_chains(&self, leaves: impl IntoIterator<Item = Hash>) -> Vec<&Arc<Node>> {
+        let mut branches = BTreeMap::new();
+        for leaf in leaves {
+            let branch = self.list_ancestry(&leaf).take_while(|node| !self.is_on_tip_chain(&node.id));
+            branches.extend(branch.map(|node| ((node.id.height, node.get_key()), node)));
+        }
+        self.tip_chain.iter().chain(branches.into_values()).collect()
+    }
+
+    /// Drops every block outside [`Self::list_chains`].
+    pub fn retain_chains(&mut self, leaves: impl IntoIterator<Item = Hash>) {
+        self.nodes = self.list_chains(leaves).into_iter().map(|node| (node.get_key(), Arc::clone(node))).collect();
+    }
+
+    fn list_descendants(&self, ancestor: &Hash) -> Vec<&Arc<Node>> {
+        let mut nodes: Vec<_> = self.nodes.values().collect();
+        nodes.sort_by_key(|node| node.id.height);
+        let mut hashes = BTreeSet::from([*ancestor]);
+        nodes.retain(|node| hashes.contains(&node.header.parent_hash) && hashes.insert(node.id.hash));
+        nodes
+    }
+}
