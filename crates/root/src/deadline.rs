@@ -88,7 +88,12 @@ impl Deadlines {
             return now >= start.add_ms(timeout_ms);
         }
         let restarted = Timer { start, leg_count: 0, leg_end: start.add_ms(LEG_MARGIN_MS) };
-        let mut timer = self.timers.get(&(expectation, proposer)).filter(|timer| timer.start == start).copied().unwrap_or(restarted);
+        let mut timer = self
+            .timers
+            .get(&(expectation, proposer))
+            .filter(|timer| timer.start == start)
+            .copied()
+            .unwrap_or(restarted);
         let (legs, attempt_count) = expectation.get_legs();
         while timer.leg_end <= now && timer.leg_count < legs.len() * (attempt_count + failed_view_count) {
             let leg = legs[timer.leg_count % legs.len()];
@@ -104,7 +109,9 @@ impl Deadlines {
         let (end, limit_ms) = match leg {
             Leg::ToProposer => (self.topology.compute_arrival(self.node, location, start), MAX_TRANSFER_MS),
             Leg::FromProposer => (self.topology.compute_arrival(location, self.node, start), MAX_TRANSFER_MS),
-            Leg::Voting => (self.topology.compute_quorum_time(location, self.node, start, quorum_size, 2), MAX_VOTING_MS),
+            Leg::Voting => {
+                (self.topology.compute_quorum_time(location, self.node, start, quorum_size, 2), MAX_VOTING_MS)
+            }
         };
         end.unwrap_or(MissionTime::MAX).min(start.add_ms(limit_ms))
     }

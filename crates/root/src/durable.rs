@@ -43,6 +43,7 @@ impl DurableState {
 
 /// What the driver found on disk.
 #[derive(Debug, Clone)]
+#[expect(clippy::large_enum_variant, reason = "one value exists per start")]
 pub enum StoredState {
     /// The record that provisioning wrote: this key has never signed.
     Provisioned,

@@ -33,7 +33,10 @@ pub enum Message {
 
 pub fn decode_message(bytes: &[u8]) -> Result<Message, DecodeError> {
     if bytes.len() > MAX_MESSAGE_BYTES {
-        return Err(DecodeError::Malformed(format!("message has {} bytes; the limit is {MAX_MESSAGE_BYTES}", bytes.len())));
+        return Err(DecodeError::Malformed(format!(
+            "message has {} bytes; the limit is {MAX_MESSAGE_BYTES}",
+            bytes.len()
+        )));
     }
     codec::decode(bytes)
 }

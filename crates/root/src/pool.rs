@@ -71,7 +71,11 @@ impl AnchorGraph {
         let extends_path = pending.start == self.path.last().map_or(self.base, |last| last.get_key().1)
             && self.anchors.last_key_value().is_none_or(|(key, _)| key.0 < pending.get_key().1);
         self.anchors.insert(pending.get_key(), Arc::clone(&pending));
-        if extends_path { self.path.push(pending) } else { self.update_path() }
+        if extends_path {
+            self.path.push(pending)
+        } else {
+            self.update_path()
+        }
         if self.anchors.len() > MAX_ANCHORS_PER_LOG {
             self.evict_anchor();
         }
@@ -154,8 +158,11 @@ impl Pool {
             let anchors = graph.path.iter().map(|pending| Arc::clone(&pending.anchor));
             anchors.reduce(|merged, next| Arc::new(merged.merge(&next).expect("anchors of a path are adjacent")))
         };
-        let (evidence, others): (Vec<_>, Vec<_>) =
-            self.applicable_keys.iter().map(|key| self.items[key].0.clone()).partition(|item| matches!(item, Item::Evidence(_)));
+        let (evidence, others): (Vec<_>, Vec<_>) = self
+            .applicable_keys
+            .iter()
+            .map(|key| self.items[key].0.clone())
+            .partition(|item| matches!(item, Item::Evidence(_)));
         evidence.into_iter().chain(self.logs.values().filter_map(merge_path).map(Item::Anchor)).chain(others).collect()
     }
 
@@ -229,9 +236,16 @@ impl Pool {
         }
         let tip = tree.get_tip().state;
         let tip_certificate = tip.chain.logs.get(&log).and_then(|state| state.certificate.as_ref());
-        let evidence = self.list_certificates(log).chain(tip_certificate).find_map(|other| find_conflict(other, anchor));
-        let graph = self.logs.entry(log).or_insert_with(|| AnchorGraph { base: get_base(tip, log), ..Default::default() });
-        graph.insert_anchor(PendingAnchor { anchor: Arc::clone(anchor), start: (start_size, start_root), frontier, arrival: now });
+        let evidence =
+            self.list_certificates(log).chain(tip_certificate).find_map(|other| find_conflict(other, anchor));
+        let graph =
+            self.logs.entry(log).or_insert_with(|| AnchorGraph { base: get_base(tip, log), ..Default::default() });
+        graph.insert_anchor(PendingAnchor {
+            anchor: Arc::clone(anchor),
+            start: (start_size, start_root),
+            frontier,
+            arrival: now,
+        });
         if let Some(evidence) = evidence {
             self.insert_item(context, tree, now, &Item::Evidence(Arc::new(evidence)), false);
         }
@@ -252,7 +266,9 @@ impl Pool {
         }
         match key {
             ItemKey::Evidence(log) if !head.chain.logs.contains_key(&log) => return Verdict::Deferred,
-            ItemKey::Rejoin { satellite, previous_incarnation } if previous_incarnation > head.get_incarnation(satellite) => {
+            ItemKey::Rejoin { satellite, previous_incarnation }
+                if previous_incarnation > head.get_incarnation(satellite) =>
+            {
                 return Verdict::Deferred;
             }
             _ => {}

@@ -31,7 +31,8 @@ impl Proposer {
 
     /// Lists the proposers of `view` and of the ranks that a complaint can reach from it.
     pub(crate) fn list_candidates(registry: &Registry, view: View) -> impl Iterator<Item = Self> {
-        (view.rank..=view.rank.saturating_add(MAX_RANK_STEP)).map(move |rank| Self::select(registry, View { rank, ..view }))
+        (view.rank..=view.rank.saturating_add(MAX_RANK_STEP))
+            .map(move |rank| Self::select(registry, View { rank, ..view }))
     }
 
     /// Returns a node of the contact plan that stands for this proposer. The WAN makes all centers equivalent.
@@ -62,7 +63,10 @@ pub const fn compute_sequencer_quorum(gateway_count: usize) -> usize {
 pub enum Authorization {
     Node(BlsSignature),
     /// `signers` indexes [`Registry::centers`].
-    Sequencer { signers: Bitmap, signature: BlsSignature },
+    Sequencer {
+        signers: Bitmap,
+        signature: BlsSignature,
+    },
 }
 
 impl Authorization {

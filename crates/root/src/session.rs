@@ -87,8 +87,17 @@ impl Session {
 
     /// Moves every timer that lies after a clock that stepped back.
     pub fn clamp_times(&mut self, now: MissionTime) {
-        let times = [&mut self.summary_received, &mut self.summary_sent, &mut self.summary_deadline, &mut self.one_way_deadline];
-        times.into_iter().flatten().chain([&mut self.last_activity, &mut self.penalty_start]).for_each(|time| *time = now.min(*time));
+        let times = [
+            &mut self.summary_received,
+            &mut self.summary_sent,
+            &mut self.summary_deadline,
+            &mut self.one_way_deadline,
+        ];
+        times
+            .into_iter()
+            .flatten()
+            .chain([&mut self.last_activity, &mut self.penalty_start])
+            .for_each(|time| *time = now.min(*time));
     }
 
     pub fn record_summary_sent(&mut self, now: MissionTime) {

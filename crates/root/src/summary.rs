@@ -115,7 +115,10 @@ impl Knowledge {
     /// Records that the peer has the final head that `own` describes.
     pub fn record_head(&mut self, own: &Progress) {
         if own.committee_epoch > self.progress.committee_epoch {
-            *self = Self { progress: Progress { committee_epoch: own.committee_epoch, ..Progress::default() }, ..Self::default() };
+            *self = Self {
+                progress: Progress { committee_epoch: own.committee_epoch, ..Progress::default() },
+                ..Self::default()
+            };
         }
         if own.committee_epoch == self.progress.committee_epoch && own.head >= self.progress.head {
             self.progress.registry_hash = own.registry_hash;

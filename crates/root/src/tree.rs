@@ -105,7 +105,11 @@ impl BlockTree {
         let descendants = self.list_descendants(&certified.hash);
         let mut tip = descendants.into_iter().max_by_key(get_preference).map_or(*certified, |node| node.id);
         if tip.view < view {
-            tip = self.list_nodes().filter(|node| node.id.view == view).max_by_key(get_preference).map_or(tip, |node| node.id);
+            tip = self
+                .list_nodes()
+                .filter(|node| node.id.view == view)
+                .max_by_key(get_preference)
+                .map_or(tip, |node| node.id);
         }
         let mut chain: Vec<_> = self.list_ancestry(&tip.hash).cloned().collect();
         chain.reverse();

@@ -114,7 +114,9 @@ impl Justification {
         Some(Self {
             base_certificate,
             locks: reports.iter().map(|signed| (signed.signer, signed.report.lock)).collect(),
-            signature: context.scheme.aggregate_bls(&reports.iter().map(|signed| signed.signature).collect::<Vec<_>>())?,
+            signature: context
+                .scheme
+                .aggregate_bls(&reports.iter().map(|signed| signed.signature).collect::<Vec<_>>())?,
         })
     }
 
@@ -143,7 +145,8 @@ impl Justification {
             let report = Report { committee_epoch: committee.epoch, view, lock, incarnation };
             reporters.entry(report).or_default().push(&keys.bls);
         }
-        let groups = reporters.into_iter().map(|(report, keys)| BlsGroup { keys, message: context.compute_message(&report) });
+        let groups =
+            reporters.into_iter().map(|(report, keys)| BlsGroup { keys, message: context.compute_message(&report) });
         verify_groups(context, &groups.collect::<Vec<_>>(), &self.signature)?;
         self.base_certificate.iter().try_for_each(|certificate| certificate.verify(context, committee))?;
         Ok(())

@@ -44,7 +44,8 @@ impl VoteTable {
         if self.list_votes_above(certified).count() < quorum_size {
             return None;
         }
-        let mut votes: Vec<_> = self.list_votes_above(certified).filter(|vote| tree.contains_block(&vote.statement.block)).collect();
+        let mut votes: Vec<_> =
+            self.list_votes_above(certified).filter(|vote| tree.contains_block(&vote.statement.block)).collect();
         votes.sort_by_key(|vote| Reverse(get_vote_position(vote)));
         // A certificate's votes lie on one chain. There are several only after a view change or an equivocation.
         let mut leaves: Vec<_> = votes.iter().map(|vote| vote.statement.block).collect();

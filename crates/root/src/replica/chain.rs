@@ -1,10 +1,7 @@
 //! The transitions of the chain: new blocks, certificates, final heads and views. All inputs here are verified.
 
 use super::{Replica, monitor::Monitor};
-use crate::{
-    Equivocation, Item, Position, SignedBlock, ViewCertificate, get_first_view,
-    tree::Node,
-};
+use crate::{Equivocation, Item, Position, SignedBlock, ViewCertificate, get_first_view, tree::Node};
 use orbital_protocol::*;
 use std::{cmp::Reverse, sync::Arc};
 
@@ -41,7 +38,8 @@ impl Replica {
 
     /// Lists the blocks whose chains the voting rules depend on.
     pub(super) fn list_essential_blocks(&self) -> impl Iterator<Item = Hash> + use<> {
-        let blocks = [Some(self.get_certified(Phase::Prepare)), self.vote_state.last_prepare, self.vote_state.last_commit];
+        let blocks =
+            [Some(self.get_certified(Phase::Prepare)), self.vote_state.last_prepare, self.vote_state.last_commit];
         blocks.into_iter().flatten().map(|block| block.hash)
     }
 
@@ -69,7 +67,8 @@ impl Replica {
             self.revision += 1;
             return;
         }
-        let head = CertifiedHeader { header: node.header.clone(), certificate: Some(Arc::unwrap_or_clone(certificate)) };
+        let head =
+            CertifiedHeader { header: node.header.clone(), certificate: Some(Arc::unwrap_or_clone(certificate)) };
         let mut handovers = self.get_snapshot().handovers.clone();
         if node.as_parent().changes_committee() {
             handovers.push(Handover { head: head.clone(), committee: node.state.registry.committee.clone() });
@@ -122,7 +121,9 @@ impl Replica {
         self.signer = self.find_signer(registry);
         match &mut self.monitor {
             Some(monitor) => monitor.update_plan(&self.config, registry),
-            None if self.config.node.is_satellite() => self.monitor = Some(Monitor::new(self.now, &self.config, registry)),
+            None if self.config.node.is_satellite() => {
+                self.monitor = Some(Monitor::new(self.now, &self.config, registry))
+            }
             None => {}
         }
     }
@@ -162,10 +163,15 @@ impl Replica {
     }
 
     fn detect_equivocation(&mut self, node: &Node) {
-        if self.equivocation.is_some() || node.id.view != self.view || node.header.parent_hash == self.tree.get_tip().id.hash {
+        if self.equivocation.is_some()
+            || node.id.view != self.view
+            || node.header.parent_hash == self.tree.get_tip().id.hash
+        {
             return;
         }
-        let Some(rival) = self.tree.list_nodes().find(|other| Position::from(other.id) == node.id.into()) else { return };
+        let Some(rival) = self.tree.list_nodes().find(|other| Position::from(other.id) == node.id.into()) else {
+            return;
+        };
         let blocks = [&**rival, node].map(|node| (node.id, node.signed.authorization.clone()));
         self.record_equivocation(Arc::new(Equivocation { blocks }));
     }

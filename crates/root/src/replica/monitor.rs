@@ -77,7 +77,8 @@ impl Monitor {
     pub fn record_view_change(&mut self, now: MissionTime, previous_view: View) {
         if previous_view.rank == 0 {
             let has_failed = now.get_ms_since(self.view_start) < STABLE_TERM_MS;
-            self.failed_term_count = if has_failed { (self.failed_term_count + 1).min(MAX_FAILED_TERM_COUNT) } else { 0 };
+            self.failed_term_count =
+                if has_failed { (self.failed_term_count + 1).min(MAX_FAILED_TERM_COUNT) } else { 0 };
         }
         self.failed_view_count += 1;
         self.view_start = now;
@@ -105,7 +106,11 @@ impl Replica {
     }
 
     /// Adds verified signatures, and enters the target view if they complete a quorum.
-    pub(super) fn insert_complaints(&mut self, complaint: Complaint, signatures: impl IntoIterator<Item = (NodeId, BlsSignature)>) {
+    pub(super) fn insert_complaints(
+        &mut self,
+        complaint: Complaint,
+        signatures: impl IntoIterator<Item = (NodeId, BlsSignature)>,
+    ) {
         let oldest_period = Complaint::compute_period(self.now).saturating_sub(COMPLAINT_LIFETIME_PERIODS);
         self.complaints.retain(|complaint, _| complaint.period >= oldest_period);
         let known = self.complaints.entry(complaint).or_default();
@@ -147,7 +152,9 @@ impl Replica {
             for rank in (self.view.rank..=u16::MAX).skip(1).take(MAX_RANK_STEP.into()) {
                 let target = View { rank, ..self.view };
                 targets.push(target);
-                if monitor.failed_view_count >= MAX_SKIPPING_VIEW_COUNT || !self.is_silent(monitor, Proposer::select(registry, target)) {
+                if monitor.failed_view_count >= MAX_SKIPPING_VIEW_COUNT
+                    || !self.is_silent(monitor, Proposer::select(registry, target))
+                {
                     break;
                 }
             }
@@ -172,10 +179,15 @@ impl Replica {
             oldest_item => oldest_item.map(|arrival| (Expectation::Inclusion, arrival.add_ms(allowance_ms))),
         };
         // A satellite whose lock forbids the view's chain is the first to know that the view may never finalize.
-        let is_locked_out = tip.id.view == self.view && !self.vote_state.respects_lock(&self.tree, self.get_certified(Phase::Prepare));
+        let is_locked_out =
+            tip.id.view == self.view && !self.vote_state.respects_lock(&self.tree, self.get_certified(Phase::Prepare));
         let expectation = if is_locked_out { Expectation::JustifiedBlock } else { Expectation::Finality };
-        let finality_wait = self.tree.get_tip_chain().first().map(|node| (expectation, node.arrival.max(monitor.last_final)));
-        block_wait.into_iter().chain(finality_wait).any(|(expectation, start)| self.is_overdue(monitor, expectation, proposer, start))
+        let finality_wait =
+            self.tree.get_tip_chain().first().map(|node| (expectation, node.arrival.max(monitor.last_final)));
+        block_wait
+            .into_iter()
+            .chain(finality_wait)
+            .any(|(expectation, start)| self.is_overdue(monitor, expectation, proposer, start))
     }
 
     fn is_silent(&self, monitor: &mut Monitor, proposer: Proposer) -> bool {
@@ -195,7 +207,13 @@ impl Replica {
     }
 
     /// Every wait restarts on view entry.
-    fn is_overdue(&self, monitor: &mut Monitor, expectation: Expectation, proposer: Proposer, start: MissionTime) -> bool {
+    fn is_overdue(
+        &self,
+        monitor: &mut Monitor,
+        expectation: Expectation,
+        proposer: Proposer,
+        start: MissionTime,
+    ) -> bool {
         let (registry, start) = (&self.get_final_state().registry, start.max(monitor.view_start));
         monitor.deadlines.is_expired(self.now, registry, (expectation, proposer), start, monitor.failed_view_count)
     }

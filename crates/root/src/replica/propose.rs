@@ -68,7 +68,8 @@ impl Replica {
     pub fn get_sequencer_deadline(&self) -> Option<MissionTime> {
         let heartbeat_time = self.get_sequencer_heartbeat_time();
         let block_time = self.get_block_time().filter(|_| self.get_proposer() == Proposer::Sequencer);
-        has_sequencer(&self.get_final_state().registry).then(|| block_time.unwrap_or(MissionTime::MAX).min(heartbeat_time))
+        has_sequencer(&self.get_final_state().registry)
+            .then(|| block_time.unwrap_or(MissionTime::MAX).min(heartbeat_time))
     }
 
     /// Returns the proposal that is due at `now`. It extends the last one that this replica was given.
@@ -91,14 +92,23 @@ impl Replica {
             }
             // A heartbeat from the far future would hide all later ones.
             Proposal::Heartbeat(heartbeat) => {
-                let latest_time = now.add_ms(crate::HOUR_MS * 24).max(self.create_heartbeat(now, Proposer::Sequencer, Vec::new()).time);
-                heartbeat.source == Proposer::Sequencer && heartbeat.silent_proposers.is_empty() && heartbeat.time <= latest_time
+                let latest_time = now
+                    .add_ms(crate::HOUR_MS * 24)
+                    .max(self.create_heartbeat(now, Proposer::Sequencer, Vec::new()).time);
+                heartbeat.source == Proposer::Sequencer
+                    && heartbeat.silent_proposers.is_empty()
+                    && heartbeat.time <= latest_time
             }
         }
     }
 
     /// Verifies and releases a committed proposal. Returns whether it was valid and new.
-    pub fn handle_sequenced_proposal(&mut self, now: MissionTime, proposal: Proposal, authorization: Authorization) -> bool {
+    pub fn handle_sequenced_proposal(
+        &mut self,
+        now: MissionTime,
+        proposal: Proposal,
+        authorization: Authorization,
+    ) -> bool {
         self.set_time(now);
         let is_accepted = self.receive_proposal(proposal, authorization);
         self.advance_state();
@@ -158,7 +168,8 @@ impl Replica {
 
     fn is_block_needed(&self) -> bool {
         if self.is_view_empty() {
-            return !self.needs_reports() || self.list_usable_reports().count() >= self.get_committee().get_quorum_size();
+            return !self.needs_reports()
+                || self.list_usable_reports().count() >= self.get_committee().get_quorum_size();
         }
         self.pool.find_oldest_arrival().is_some()
             && !self.tree.get_tip().changes_committee()
@@ -167,7 +178,8 @@ impl Replica {
 
     fn get_block_time(&self) -> Option<MissionTime> {
         let gathered = self.schedule.pending_since?.add_ms(self.config.tuning.gather_delay_ms);
-        let previous = self.tree.get_tip_chain().last().filter(|node| node.id.view == self.view && node.arrival <= self.now);
+        let previous =
+            self.tree.get_tip_chain().last().filter(|node| node.id.view == self.view && node.arrival <= self.now);
         Some(previous.map_or(gathered, |node| node.arrival.add_ms(self.get_block_interval_ms()).max(gathered)))
     }
 
@@ -178,7 +190,9 @@ impl Replica {
 
     fn list_usable_reports(&self) -> impl Iterator<Item = &crate::SignedReport> {
         let base = self.get_justified_base();
-        self.reports.values().filter(move |signed| signed.report.incarnation == base.state.get_incarnation(signed.signer))
+        self.reports
+            .values()
+            .filter(move |signed| signed.report.incarnation == base.state.get_incarnation(signed.signer))
     }
 
     fn build_block(&self) -> Option<Block> {
@@ -190,7 +204,8 @@ impl Replica {
             Some((_, certificate)) => Some(QuorumCertificate::clone(certificate)),
             None => self.get_snapshot().head.certificate.clone().filter(|_| !base.is_epoch_base()),
         };
-        let reports: Vec<_> = self.list_usable_reports().take(self.get_committee().get_quorum_size()).copied().collect();
+        let reports: Vec<_> =
+            self.list_usable_reports().take(self.get_committee().get_quorum_size()).copied().collect();
         let justification = Justification::aggregate(&self.context, base_certificate, &reports)?;
         // The items of the abandoned blocks return to the pool once this block is the tip, and fill the next one.
         Some(Block { justification: Some(Box::new(justification)), ..Block::build(&self.context, base, self.view, []) })
@@ -205,7 +220,8 @@ impl Replica {
         let registry = &self.tree.get_tip().state.registry;
         let mut silent_proposers = Vec::new();
         if self.config.node.is_center() {
-            silent_proposers = self.heartbeats.list_silent_on_wan(self.now, self.schedule.listening_since, registry, self.view);
+            silent_proposers =
+                self.heartbeats.list_silent_on_wan(self.now, self.schedule.listening_since, registry, self.view);
             silent_proposers.retain(|&proposer| proposer != source);
         }
         let is_candidate = Proposer::list_candidates(registry, self.view).any(|candidate| candidate == source);
@@ -229,7 +245,9 @@ impl Replica {
     fn receive_proposal(&mut self, proposal: Proposal, authorization: Authorization) -> bool {
         let outcome = match proposal {
             Proposal::Block(block) => self.receive_block(&Arc::new(SignedBlock { block, authorization })),
-            Proposal::Heartbeat(heartbeat) => self.receive_heartbeat(&Arc::new(SignedHeartbeat { heartbeat, authorization })),
+            Proposal::Heartbeat(heartbeat) => {
+                self.receive_heartbeat(&Arc::new(SignedHeartbeat { heartbeat, authorization }))
+            }
         };
         if let Err(error) = &outcome {
             tracing::warn!(node = %self.config.node, %error, "rejected a local root proposal");

@@ -55,7 +55,12 @@ impl Replica {
             Err(verdict) => return Ok(verdict),
         };
         let proposer = Proposer::select(&parent.state.registry, block.view);
-        signed.authorization.verify(&self.context, &parent.state.registry, proposer, block.compute_message(&self.context))?;
+        signed.authorization.verify(
+            &self.context,
+            &parent.state.registry,
+            proposer,
+            block.compute_message(&self.context),
+        )?;
         let (header, state) = self.validate_block(block, parent)?;
         self.insert_block(Arc::clone(signed), header, state);
         Ok(Verdict::Accepted)
@@ -70,7 +75,9 @@ impl Replica {
         }
         let parent = self.tree.get_parent(&block.parent_hash).ok_or(Verdict::Deferred)?;
         // A view's first block is exempt from the window, or a full window could never be finalized in a later view.
-        if block.view > self.view || (block.view == parent.id.view && block.height - head.height > self.get_block_window()) {
+        if block.view > self.view
+            || (block.view == parent.id.view && block.height - head.height > self.get_block_window())
+        {
             return Err(Verdict::Deferred);
         }
         Ok(parent)
@@ -93,7 +100,12 @@ impl Replica {
         if heartbeat.silent_proposers.len() > MAX_SILENT_PROPOSER_COUNT {
             return Err(CertificateError::Malformed("heartbeat lists too many silent proposers").into());
         }
-        signed.authorization.verify(&self.context, registry, heartbeat.source, self.context.compute_message(heartbeat))?;
+        signed.authorization.verify(
+            &self.context,
+            registry,
+            heartbeat.source,
+            self.context.compute_message(heartbeat),
+        )?;
         self.heartbeats.insert_heartbeat(self.now, Arc::clone(signed));
         self.revision += 1;
         Ok(Verdict::Accepted)
@@ -149,9 +161,13 @@ impl Replica {
         let includes_certificates = is_from_wan || matches!(message, Message::Jump(_) | Message::Certificate(_));
         for (&peer, session) in &mut self.sessions {
             let is_wan_peer = is_from_wan && session.kind == Some(SessionKind::Wan);
-            let Some(knowledge) = session.knowledge.as_mut().filter(|_| peer == sender || is_wan_peer) else { continue };
+            let Some(knowledge) = session.knowledge.as_mut().filter(|_| peer == sender || is_wan_peer) else {
+                continue;
+            };
             knowledge.record_message(message);
-            if includes_certificates && (progress.committee_epoch, progress.head) != (previous.committee_epoch, previous.head) {
+            if includes_certificates
+                && (progress.committee_epoch, progress.head) != (previous.committee_epoch, previous.head)
+            {
                 knowledge.record_head(&progress);
             }
             if includes_certificates && progress.certified != previous.certified {

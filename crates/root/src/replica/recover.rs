@@ -14,7 +14,12 @@ impl Replica {
             view: self.view,
             view_certificate: self.view_certificate.clone(),
             snapshot: Arc::clone(self.get_snapshot()),
-            blocks: self.tree.list_chains(self.list_essential_blocks()).into_iter().map(|node| Arc::clone(&node.signed)).collect(),
+            blocks: self
+                .tree
+                .list_chains(self.list_essential_blocks())
+                .into_iter()
+                .map(|node| Arc::clone(&node.signed))
+                .collect(),
             prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| Arc::clone(certificate)),
         }
     }
@@ -74,9 +79,15 @@ impl Replica {
     }
 
     /// Rejoins if one of the unverified `votes` or `reports` is this satellite's and is newer than its disk.
-    pub(super) fn check_own_signatures(&mut self, votes: &[Vote], reports: &[SignedReport]) -> Result<(), CertificateError> {
+    pub(super) fn check_own_signatures(
+        &mut self,
+        votes: &[Vote],
+        reports: &[SignedReport],
+    ) -> Result<(), CertificateError> {
         let node = self.config.node;
-        if let Some(vote) = votes.iter().find(|vote| vote.voter == node && self.vote_state.is_beyond_last_vote(vote.statement)) {
+        if let Some(vote) =
+            votes.iter().find(|vote| vote.voter == node && self.vote_state.is_beyond_last_vote(vote.statement))
+        {
             self.confirm_rollback(&vote.statement, &vote.signature)?;
         }
         let is_unknown = |signed: &&SignedReport| {
@@ -108,11 +119,16 @@ impl Replica {
         }
     }
 
-    fn confirm_rollback(&mut self, statement: &impl Statement, signature: &BlsSignature) -> Result<(), CertificateError> {
+    fn confirm_rollback(
+        &mut self,
+        statement: &impl Statement,
+        signature: &BlsSignature,
+    ) -> Result<(), CertificateError> {
         if self.vote_state.is_rejoining {
             return Ok(());
         }
-        let is_signer = |signer: &Arc<dyn Signer>| self.context.verify_bls(&signer.get_node_keys().bls, statement, signature);
+        let is_signer =
+            |signer: &Arc<dyn Signer>| self.context.verify_bls(&signer.get_node_keys().bls, statement, signature);
         if !self.config.signers.iter().any(is_signer) {
             return Err(CertificateError::InvalidSignature);
         }

@@ -60,10 +60,12 @@ impl Replica {
 
     /// Bounds the belief about a peer that sends no summaries.
     fn prune_knowledge(&mut self, peer: NodeId) {
-        let Some(Session { knowledge: Some(knowledge), summary_received: None, .. }) = self.sessions.get_mut(&peer) else {
+        let Some(Session { knowledge: Some(knowledge), summary_received: None, .. }) = self.sessions.get_mut(&peer)
+        else {
             return;
         };
-        knowledge.blocks = self.tree.list_nodes().map(|node| node.get_key()).filter(|key| knowledge.blocks.contains(key)).collect();
+        knowledge.blocks =
+            self.tree.list_nodes().map(|node| node.get_key()).filter(|key| knowledge.blocks.contains(key)).collect();
         knowledge.complaints.retain(|(complaint, _)| self.complaints.contains_key(complaint));
         knowledge.items.retain(|key| !key.is_superseded(&self.tree.get_snapshot().state));
     }
@@ -81,7 +83,9 @@ impl Replica {
         };
         let tip_logs = self.tree.get_tip().state.chain.logs.iter().filter(|(_, state)| state.status.is_active());
         let mut log_sizes: BTreeMap<_, _> = tip_logs.map(|(log, state)| (*log, state.get_size())).collect();
-        log_sizes.extend(self.pool.list_paths().filter_map(|(log, path)| Some((log, path.last()?.anchor.get_checkpoint().size))));
+        log_sizes.extend(
+            self.pool.list_paths().filter_map(|(log, path)| Some((log, path.last()?.anchor.get_checkpoint().size))),
+        );
         Summary {
             needs_reply,
             progress,
@@ -97,8 +101,13 @@ impl Replica {
             complaints: (self.complaints.iter())
                 .map(|(complaint, signatures)| (*complaint, create_signer_bitmap(signatures.keys().copied())))
                 .collect(),
-            reporters: (!self.reports.is_empty()).then(|| create_signer_bitmap(self.list_current_reports().map(|report| report.signer))),
-            heartbeats: self.heartbeats.list_heartbeats().map(|signed| (signed.heartbeat.source, signed.heartbeat.time)).collect(),
+            reporters: (!self.reports.is_empty())
+                .then(|| create_signer_bitmap(self.list_current_reports().map(|report| report.signer))),
+            heartbeats: self
+                .heartbeats
+                .list_heartbeats()
+                .map(|signed| (signed.heartbeat.source, signed.heartbeat.time))
+                .collect(),
             log_sizes: log_sizes.into_iter().collect(),
             items: self.pool.list_keyed_items().map(|(key, _)| *key).collect(),
             receiver_votes: self.votes.iter().filter_map(|table| table.get_vote(peer)).copied().collect(),
@@ -149,7 +158,8 @@ impl Replica {
 
     fn select_heartbeat(&self, peer: &Knowledge) -> Option<Message> {
         let mut heartbeats = self.heartbeats.list_heartbeats();
-        let signed = heartbeats.find(|signed| peer.heartbeats.get(&signed.heartbeat.source) < Some(&signed.heartbeat.time))?;
+        let signed =
+            heartbeats.find(|signed| peer.heartbeats.get(&signed.heartbeat.source) < Some(&signed.heartbeat.time))?;
         Some(Message::Heartbeat(Arc::clone(signed)))
     }
 
@@ -194,7 +204,8 @@ impl Replica {
             let votes = self.get_votes(phase).list_votes_above(self.get_certified(phase).into());
             votes.filter(move |vote| get_vote_position(vote) > peer_certified)
         });
-        collect_batch(votes.filter(|vote| !peer.has_vote(vote) && peer.has_block(&vote.statement.block)).copied()).map(Message::Votes)
+        collect_batch(votes.filter(|vote| !peer.has_vote(vote) && peer.has_block(&vote.statement.block)).copied())
+            .map(Message::Votes)
     }
 
     fn select_reports(&self, peer: &Knowledge) -> Option<Message> {

@@ -71,13 +71,15 @@ impl Replica {
     /// Returns the last vote if a restart has lost its signature, which may never have left this node.
     fn find_forgotten_vote(&self, phase: Phase) -> Option<VoteStatement> {
         let block = self.vote_state.get_last_vote(phase)?;
-        let is_forgotten = self.get_votes(phase).get_vote(self.config.node).is_none() && self.tree.contains_block(&block);
+        let is_forgotten =
+            self.get_votes(phase).get_vote(self.config.node).is_none() && self.tree.contains_block(&block);
         is_forgotten.then_some(VoteStatement { phase, block })
     }
 
     fn is_peer_ahead(&self) -> bool {
         let own = self.get_progress();
-        let active_sessions = self.sessions.values().filter(|session| self.now.get_ms_since(session.last_activity) < TRANSFER_TIMEOUT_MS);
+        let active_sessions =
+            self.sessions.values().filter(|session| self.now.get_ms_since(session.last_activity) < TRANSFER_TIMEOUT_MS);
         active_sessions.filter_map(|session| session.knowledge.as_ref()).any(|peer| {
             let peer = &peer.progress;
             peer.committee_epoch == own.committee_epoch && (peer.tip > own.tip || peer.certified > own.certified)
