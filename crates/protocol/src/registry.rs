@@ -90,6 +90,8 @@ pub enum Role {
     Auditor,
     /// Logs deliveries and outcomes. Gateways have it implicitly.
     Gateway,
+    /// Passes on submissions that others have signed, as the HTTP server does. It authors nothing.
+    Relay,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
