@@ -1,1 +1,14 @@
-//! The gateway node and its process driver.
+//! A gateway: it owns a center's antenna, relays root traffic, uplinks commands and logs what became of them.
+//!
+//! Nobody trusts a gateway: whatever it sends verifies on its own. [`GatewayNode`] has no I/O and no clock.
+//! [`GatewayProcess`] drives it with a UDP modem, a TLS server, WAN connections and a ledger client.
+
+mod machine;
+mod node;
+mod outbox;
+mod process;
+mod validator_feed;
+
+pub use machine::{GatewayEffects, GatewayMachine, LogRequest, ValidatorMessage, WanMessage};
+pub use node::GatewayNode;
+pub use process::{GatewayProcess, run_gateway};

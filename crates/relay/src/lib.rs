@@ -1,1 +1,24 @@
-//! The store-and-forward stack that satellites and gateways share.
+//! What satellites and gateways share.
+//!
+//! [`Relay`] joins the pass protocol, the root replica and the command courier, and decides what goes first in a
+//! pass. Like them it has no I/O and no clock. The [`driver`] module holds the sockets and files of a real process.
+//!
+//! # Driver contract
+//!
+//! After any input, and at [`RadioNode::get_deadline`], poll the node's effects. Apply their [`Write`]s in order,
+//! and make every [critical](RecordName::is_critical) one durable before acting on anything else in them.
+
+pub mod driver;
+mod message;
+mod node;
+mod radio;
+mod record;
+mod relay;
+
+pub use message::{MESSAGE_FORMAT_VERSION, Message};
+pub use node::{NodeEvent, NodeSetup, RadioNode};
+pub use orbital_command::courier::Routing;
+pub use orbital_link::Transmit;
+pub use radio::Radio;
+pub use record::{RecordName, RecordValue, Records, VoteState, Write, apply_writes};
+pub use relay::Relay;

@@ -1,1 +1,14 @@
-//! The satellite node and its process driver.
+//! A satellite: it votes on the root chain, carries traffic for others, and verifies and executes commands.
+//!
+//! [`SatelliteNode`] has no I/O and no clock. [`SatelliteProcess`] drives it with a UDP modem and a data directory.
+//! To fly it, implement [`FlightSoftware`] and call [`run_satellite`]. This crate depends on no TLS, HTTP or
+//! ground-ledger code.
+
+mod execution_log;
+mod node;
+mod process;
+
+pub use execution_log::{ExecutionLog, ExecutionRecord, read_executions};
+pub use node::{SatelliteEffects, SatelliteMachine, SatelliteNode, create_provisioning_write};
+pub use orbital_command::{Execution, ExecutionRequest, ExecutionResult, FlightSoftware};
+pub use process::{SatelliteProcess, provision_directory, run_satellite};

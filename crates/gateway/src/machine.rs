@@ -1,0 +1,72 @@
+//! The interface between a driver and a gateway.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_command::courier::UploadError;
+use orbital_net::gateway::GatewayStatus;
+use orbital_protocol::*;
+use orbital_relay::{NodeEvent, RadioNode, Transmit, Write};
+use std::sync::Arc;
+
+/// What gateways send each other.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum WanMessage {
+    Relay(orbital_relay::Message),
+}
+
+#[derive(Debug, Clone)]
+pub struct ValidatorMessage {
+    /// The message is for the connected validators of this center, or of every center if absent.
+    pub center: Option<NodeId>,
+    pub message: FromGateway,
+}
+
+/// An entry to submit under the gateway's own key. The driver retries until a ledger has it, and then calls
+/// [`GatewayMachine::handle_entry_logged`]. The request is repeated only after a restart.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LogRequest {
+    pub id: u64,
+    /// The center that logged the command. If it is unreachable, any other center will do.
+    pub center: NodeId,
+    pub entry: Entry,
+}
+
+/// The driver must make `writes` durable before it acts on any other field.
+#[derive(Debug, Default)]
+#[must_use]
+pub struct GatewayEffects {
+    pub writes: Vec<Write>,
+    pub transmits: Vec<Transmit>,
+    /// Each must arrive, in order, or the session must close.
+    pub wan_messages: Vec<(NodeId, WanMessage)>,
+    pub validator_messages: Vec<ValidatorMessage>,
+    pub log_requests: Vec<LogRequest>,
+    pub events: Vec<NodeEvent>,
+}
+
+/// What a driver needs from a gateway. The effects of an input appear at the next poll.
+pub trait GatewayMachine: RadioNode {
+    /// Runs the timers that are due and returns the effects of all input so far.
+    fn poll_effects(&mut self, now: MissionTime) -> GatewayEffects;
+
+    /// Both ends must open the session before either receives a message of it.
+    fn open_wan_session(&mut self, now: MissionTime, peer: NodeId);
+
+    fn close_wan_session(&mut self, peer: NodeId);
+
+    fn handle_wan_message(&mut self, now: MissionTime, peer: NodeId, message: WanMessage);
+
+    /// Returns what a validator of `center` must receive first on a new connection.
+    fn list_validator_messages(&self, center: NodeId) -> Vec<FromGateway>;
+
+    fn handle_validator_message(&mut self, now: MissionTime, log: LogId, validator: ValidatorId, message: ToGateway);
+
+    fn handle_entry_logged(&mut self, id: u64);
+
+    /// Stores a software image or contact plan. It is durable once the writes of the next poll are.
+    fn upload_blob(&mut self, now: MissionTime, bytes: &[u8]) -> Result<BlobId, UploadError>;
+
+    /// Returns the newest final head.
+    fn get_snapshot(&self) -> Arc<RootSnapshot>;
+
+    fn get_status(&self, now: MissionTime) -> GatewayStatus;
+}

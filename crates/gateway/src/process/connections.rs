@@ -1,0 +1,127 @@
+//! The message loop of each kind of connection.
+
+use super::{Input, network::Network};
+use crate::WanMessage;
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_net::gateway::{GatewayRequest, GatewayResponse, MAX_BLOB_BYTES};
+use orbital_net::{Connection, Frame, FrameSender, FrameWriter};
+use orbital_protocol::{LogId, NodeId, ValidatorId};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// Larger than any anchor, bundle, evidence or governance operation that fits in a ledger entry.
+const MAX_VALIDATOR_FRAME_BYTES: usize = 1 << 20;
+const MAX_CLIENT_FRAME_BYTES: usize = 4096;
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const WAN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum WanFrame {
+    Heartbeat,
+    Message(WanMessage),
+}
+
+/// The node thread's handle on a connection. Dropping it ends the connection.
+pub struct Link {
+    pub id: u64,
+    sender: FrameSender,
+    _alive: oneshot::Sender<()>,
+}
+
+impl Link {
+    /// The receiver completes when the link is dropped.
+    fn new(writer: FrameWriter) -> (Self, oneshot::Receiver<()>) {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let (alive, dropped) = oneshot::channel();
+        let sender = FrameSender::spawn_writer(writer, MAX_QUEUED_BYTES);
+        (Self { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), sender, _alive: alive }, dropped)
+    }
+
+    /// Returns `false` if the connection is down or its queue is full.
+    pub fn try_send_frame(&self, frame: Frame) -> bool {
+        self.sender.try_send_frame(frame).is_ok()
+    }
+}
+
+/// Reports the end of a WAN connection even if its task is cancelled.
+struct WanGuard<'a> {
+    network: &'a Network,
+    peer: NodeId,
+    link_id: u64,
+}
+
+impl Drop for WanGuard<'_> {
+    fn drop(&mut self) {
+        self.network.send_input(Input::WanClosed { peer: self.peer, link_id: self.link_id });
+    }
+}
+
+pub async fn serve_gateway(network: &Network, connection: Connection, peer: NodeId) -> anyhow::Result<()> {
+    let Connection { mut reader, writer, .. } = connection;
+    let (link, dropped) = Link::new(writer);
+    let (link_id, sender) = (link.id, link.sender.clone());
+    network.send_input(Input::WanOpened { peer, link });
+    let _guard = WanGuard { network, peer, link_id };
+    let send_heartbeats = async {
+        while sender.send_frame(Frame::encode_message(&WanFrame::Heartbeat)).await.is_ok() {
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
+    };
+    let read_messages = async {
+        loop {
+            if let WanFrame::Message(message) = timeout(WAN_SILENCE_TIMEOUT, reader.read_message()).await?? {
+                network.send_input(Input::WanMessage { peer, link_id, message });
+            }
+        }
+    };
+    tokio::select! {
+        result = read_messages => result,
+        () = send_heartbeats => Ok(()),
+        _ = dropped => Ok(()),
+    }
+}
+
+pub async fn serve_validator(
+    network: &Network,
+    connection: Connection,
+    log: LogId,
+    validator: ValidatorId,
+) -> anyhow::Result<()> {
+    let Connection { mut reader, writer, .. } = connection;
+    reader.set_max_frame_bytes(MAX_VALIDATOR_FRAME_BYTES);
+    let (link, dropped) = Link::new(writer);
+    network.send_input(Input::ValidatorConnected { log, validator, link });
+    let read_messages = async {
+        loop {
+            let message = reader.read_message().await?;
+            network.send_input(Input::ValidatorMessage { log, validator, message });
+        }
+    };
+    tokio::select! {
+        result = read_messages => result,
+        _ = dropped => Ok(()),
+    }
+}
+
+pub async fn serve_client(network: &Network, connection: Connection, may_upload: bool) -> anyhow::Result<()> {
+    let Connection { mut reader, mut writer, .. } = connection;
+    // A client without the role may send an upload too, so that it gets the reason for the refusal.
+    reader.set_max_frame_bytes(MAX_BLOB_BYTES + MAX_CLIENT_FRAME_BYTES);
+    loop {
+        let response = match timeout(CLIENT_TIMEOUT, reader.read_message()).await?? {
+            GatewayRequest::UploadBlob(_) if !may_upload => {
+                GatewayResponse::Refused("an upload needs the operator or approver role".into())
+            }
+            request => {
+                let (reply, response) = oneshot::channel();
+                network.send_input(Input::ClientRequest { request, reply });
+                response.await?
+            }
+        };
+        timeout(CLIENT_TIMEOUT, writer.write_message(&response)).await??;
+    }
+}

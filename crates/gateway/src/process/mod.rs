@@ -1,0 +1,222 @@
+//! The gateway's process driver. One thread owns the node and its disk; a tokio runtime owns the TCP connections.
+
+mod connections;
+mod ledger_writer;
+mod network;
+
+use crate::{GatewayEffects, GatewayMachine, GatewayNode, ValidatorMessage, WanMessage};
+use anyhow::{Context, ensure};
+use connections::{Link, WanFrame};
+use ledger_writer::LedgerWriter;
+use network::Network;
+use orbital_config::GatewayConfig;
+use orbital_link::modem::FromModem;
+use orbital_net::Frame;
+use orbital_net::gateway::{GatewayRequest, GatewayResponse};
+use orbital_protocol::{LogId, MissionTime, NodeId, RootSnapshot, ToGateway, ValidatorId};
+use orbital_relay::driver::{Host, dispatch_packet, read_setup};
+use orbital_relay::{NodeEvent, NodeSetup, Records};
+use orbital_storage::Directory;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tokio::sync::{oneshot, watch};
+
+/// What the modem thread and the network tasks report to the node's thread.
+enum Input {
+    Modem(FromModem),
+    WanOpened {
+        peer: NodeId,
+        link: Link,
+    },
+    WanMessage {
+        peer: NodeId,
+        link_id: u64,
+        message: WanMessage,
+    },
+    WanClosed {
+        peer: NodeId,
+        link_id: u64,
+    },
+    /// Replaces any earlier connection of the validator.
+    ValidatorConnected {
+        log: LogId,
+        validator: ValidatorId,
+        link: Link,
+    },
+    ValidatorMessage {
+        log: LogId,
+        validator: ValidatorId,
+        message: ToGateway,
+    },
+    ClientRequest {
+        request: GatewayRequest,
+        reply: oneshot::Sender<GatewayResponse>,
+    },
+    EntriesLogged(Vec<u64>),
+}
+
+impl From<FromModem> for Input {
+    fn from(packet: FromModem) -> Self {
+        Self::Modem(packet)
+    }
+}
+
+/// Runs a gateway until its disk fails.
+pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
+    let mut process = GatewayProcess::open(config, Directory::open(&config.node.data_directory)?, GatewayNode::new)?;
+    loop {
+        process.run_iteration()?;
+    }
+}
+
+pub struct GatewayProcess<Node> {
+    /// Dropped before `_runtime`, so that no task is blocked on the input queue when the runtime stops.
+    host: Host<Input>,
+    node: Node,
+    head: watch::Sender<Arc<RootSnapshot>>,
+    gateways: BTreeMap<NodeId, Link>,
+    validators: BTreeMap<(LogId, ValidatorId), Link>,
+    /// Sent after the next commit.
+    replies: Vec<(oneshot::Sender<GatewayResponse>, GatewayResponse)>,
+    ledger_writer: LedgerWriter,
+    _runtime: tokio::runtime::Runtime,
+}
+
+impl<Node: GatewayMachine> GatewayProcess<Node> {
+    /// `directory` is the configured data directory, on the system's disk or on one that injects faults.
+    pub fn open(
+        config: &GatewayConfig,
+        directory: Directory,
+        create_node: impl FnOnce(MissionTime, NodeSetup, Records) -> Node,
+    ) -> anyhow::Result<Self> {
+        ensure!(config.center.is_center(), "center = {} is not a center's number", config.center);
+        let setup = read_setup(config.center, &config.node, &config.plan)?;
+        let (host, records) = Host::open(&config.node, &config.radio, directory)?;
+        let genesis = setup.genesis.clone();
+        let node = create_node(host.clock.get_time(), setup, records);
+        let (head, head_receiver) = watch::channel(node.get_snapshot());
+
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let _guard = runtime.enter();
+        let network = Arc::new(Network::new(config, genesis, head_receiver, host.create_input_sender())?);
+        let listener = orbital_net::bind_listener(config.listen).and_then(tokio::net::TcpListener::into_std);
+        runtime.spawn(
+            network.clone().run_network(listener.with_context(|| format!("cannot listen on {}", config.listen))?),
+        );
+        tracing::info!(center = %config.center, "started");
+        Ok(Self {
+            host,
+            node,
+            head,
+            gateways: BTreeMap::new(),
+            validators: BTreeMap::new(),
+            replies: Vec::new(),
+            ledger_writer: LedgerWriter::new(network),
+            _runtime: runtime,
+        })
+    }
+
+    /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
+    pub fn run_iteration(&mut self) -> anyhow::Result<()> {
+        let GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events } =
+            self.node.poll_effects(self.host.clock.get_time());
+        self.host.commit_effects(writes, transmits, &events)?;
+        if events.iter().any(|event| matches!(event, NodeEvent::Head { .. })) {
+            self.head.send_replace(self.node.get_snapshot());
+        }
+        self.send_wan_messages(wan_messages);
+        self.send_validator_messages(validator_messages);
+        self.ledger_writer.submit_requests(log_requests);
+        self.send_replies();
+        for input in self.host.wait_for_inputs(self.node.get_deadline()) {
+            self.handle_input(self.host.clock.get_time(), input);
+        }
+        Ok(())
+    }
+
+    fn handle_input(&mut self, now: MissionTime, input: Input) {
+        match input {
+            Input::Modem(packet) => dispatch_packet(&mut self.node, now, packet),
+            Input::WanOpened { peer, link } => {
+                self.close_wan_session(peer);
+                self.gateways.insert(peer, link);
+                self.node.open_wan_session(now, peer);
+            }
+            Input::WanMessage { peer, link_id, message } if self.is_current_link(peer, link_id) => {
+                self.node.handle_wan_message(now, peer, message);
+            }
+            Input::WanClosed { peer, link_id } if self.is_current_link(peer, link_id) => self.close_wan_session(peer),
+            Input::WanMessage { .. } | Input::WanClosed { .. } => {}
+            Input::ValidatorConnected { log, validator, link } => {
+                let messages = self.node.list_validator_messages(log.center);
+                // The head may not be durable yet, which is harmless: it is final.
+                if messages.iter().all(|message| link.try_send_frame(Frame::encode_message(message))) {
+                    self.validators.insert((log, validator), link);
+                }
+            }
+            Input::ValidatorMessage { log, validator, message } => {
+                self.node.handle_validator_message(now, log, validator, message);
+            }
+            Input::ClientRequest { request, reply } => {
+                let response = self.answer_request(now, request);
+                self.replies.push((reply, response));
+            }
+            Input::EntriesLogged(ids) => ids.into_iter().for_each(|id| self.node.handle_entry_logged(id)),
+        }
+    }
+
+    fn answer_request(&mut self, now: MissionTime, request: GatewayRequest) -> GatewayResponse {
+        match request {
+            GatewayRequest::GetStatus => GatewayResponse::Status(self.node.get_status(now)),
+            GatewayRequest::GetHead { known_position, known_registry_hash } => {
+                let snapshot = self.head.borrow();
+                let is_newer = snapshot.head.header.get_position() > known_position;
+                GatewayResponse::Head(is_newer.then(|| Box::new(snapshot.create_update(Some(known_registry_hash)))))
+            }
+            GatewayRequest::UploadBlob(bytes) => match self.node.upload_blob(now, &bytes) {
+                Ok(blob) => GatewayResponse::BlobStored(blob),
+                Err(error) => GatewayResponse::Refused(error.to_string()),
+            },
+        }
+    }
+
+    fn send_replies(&mut self) {
+        for (reply, response) in self.replies.drain(..) {
+            let _ = reply.send(match response {
+                GatewayResponse::BlobStored(_) if !self.host.is_flushed() => {
+                    GatewayResponse::Refused("the gateway's disk is full".into())
+                }
+                response => response,
+            });
+        }
+    }
+
+    fn send_wan_messages(&mut self, messages: Vec<(NodeId, WanMessage)>) {
+        for (peer, message) in messages {
+            let frame = Frame::encode_message(&WanFrame::Message(message));
+            if self.gateways.get(&peer).is_some_and(|link| !link.try_send_frame(frame)) {
+                self.close_wan_session(peer);
+            }
+        }
+    }
+
+    /// A validator that does not keep up is disconnected, and gets the current state when it redials.
+    fn send_validator_messages(&mut self, messages: Vec<ValidatorMessage>) {
+        for ValidatorMessage { center, message } in messages {
+            let frame = Frame::encode_message(&message);
+            self.validators.retain(|(log, _), link| {
+                center.is_some_and(|center| center != log.center) || link.try_send_frame(frame.clone())
+            });
+        }
+    }
+
+    fn is_current_link(&self, peer: NodeId, link_id: u64) -> bool {
+        self.gateways.get(&peer).is_some_and(|link| link.id == link_id)
+    }
+
+    fn close_wan_session(&mut self, peer: NodeId) {
+        if self.gateways.remove(&peer).is_some() {
+            self.node.close_wan_session(peer);
+        }
+    }
+}

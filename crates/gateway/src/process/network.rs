@@ -1,0 +1,159 @@
+//! The TLS server, the WAN dialers, and who may connect.
+
+use super::{Input, connections};
+use crossbeam_channel::Sender;
+use orbital_config::{GatewayAddress, GatewayConfig, KeySeed};
+use orbital_net::{Connection, Endpoint, PeerKey, RemotePeer, Service};
+use orbital_protocol::{codec::Statement, *};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Semaphore, watch};
+
+const REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// Each may buffer one upload.
+const MAX_CLIENT_COUNT: usize = 32;
+
+/// What the registry says about a connection's key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Peer {
+    Gateway(NodeId),
+    Validator(LogId, ValidatorId),
+    Client { may_upload: bool },
+}
+
+/// The state that all network tasks share.
+pub struct Network {
+    pub config: GatewayConfig,
+    pub genesis: Arc<Genesis>,
+    pub head: watch::Receiver<Arc<RootSnapshot>>,
+    keys: Vec<(Ed25519PublicKey, KeySeed)>,
+    inputs: Sender<Input>,
+    client_permits: Semaphore,
+}
+
+impl Network {
+    pub fn new(
+        config: &GatewayConfig,
+        genesis: Arc<Genesis>,
+        head: watch::Receiver<Arc<RootSnapshot>>,
+        inputs: Sender<Input>,
+    ) -> anyhow::Result<Self> {
+        let paths = [&config.node.key].into_iter().chain(&config.node.next_key);
+        let seeds: Vec<_> = paths.map(|path| orbital_config::read_key_file(path)).collect::<Result<_, _>>()?;
+        let keys = seeds.into_iter().map(|seed| (SecretKeys::from_seed(seed).get_ed25519_key(), seed)).collect();
+        let client_permits = Semaphore::new(MAX_CLIENT_COUNT);
+        Ok(Self { config: config.clone(), genesis, head, keys, inputs, client_permits })
+    }
+
+    /// Returns the key that the registry lists for this gateway, or else the last one configured.
+    pub fn select_key(&self) -> &(Ed25519PublicKey, KeySeed) {
+        let registered = self.head.borrow().state.registry.get_node_keys(self.config.center).map(|keys| keys.ed25519);
+        let keys = self.keys.iter().find(|(key, _)| Some(*key) == registered);
+        keys.unwrap_or(&self.keys[self.keys.len() - 1])
+    }
+
+    /// Queues an input for the node's thread, and waits while its queue is full.
+    pub fn send_input(&self, input: Input) {
+        if let Err(error) = self.inputs.try_send(input) {
+            let _ = tokio::task::block_in_place(|| self.inputs.send(error.into_inner()));
+        }
+    }
+
+    /// Serves and dials, and starts over whenever the registry selects the gateway's other key.
+    pub async fn run_network(self: Arc<Self>, listener: std::net::TcpListener) {
+        loop {
+            let (key, seed) = self.select_key();
+            let endpoint = Endpoint::new(&SecretKeys::from_seed(*seed), self.genesis.compute_hash());
+            let listener = match listener.try_clone().and_then(tokio::net::TcpListener::from_std) {
+                Ok(listener) => listener,
+                Err(error) => {
+                    tracing::error!(%error, "cannot register the listening socket");
+                    tokio::time::sleep(REDIAL_DELAY).await;
+                    continue;
+                }
+            };
+            // One connection per pair: the lower number dials.
+            let peers = self.config.gateways.iter().filter(|gateway| gateway.center > self.config.center);
+            let dialers = futures::future::join_all(peers.map(|gateway| self.dial_gateway(&endpoint, gateway)));
+            let (authorizer, handler) = (self.clone(), self.clone());
+            let server = endpoint.clone().serve_connections(
+                listener,
+                move |key, service| authorizer.identify_peer(key, service),
+                move |connection, peer| {
+                    let network = handler.clone();
+                    async move { network.serve_peer(connection, peer).await }
+                },
+            );
+            tokio::select! {
+                _ = futures::future::join(server, dialers) => {}
+                () = self.wait_until(|| self.select_key().0 != *key) => tracing::info!("switched keys"),
+            }
+        }
+    }
+
+    async fn dial_gateway(&self, endpoint: &Endpoint, gateway: &GatewayAddress) {
+        loop {
+            let key = self.head.borrow().state.registry.get_node_keys(gateway.center).map(|keys| keys.ed25519);
+            if let Some(key) = key {
+                match endpoint.connect_peer(&RemotePeer { address: gateway.address, key }, Service::Wan).await {
+                    Ok(connection) => self.serve_peer(connection, Peer::Gateway(gateway.center)).await,
+                    Err(error) => tracing::debug!(center = %gateway.center, %error, "dial failed"),
+                }
+            }
+            tokio::time::sleep(REDIAL_DELAY).await;
+        }
+    }
+
+    /// Ends when the connection does, or when the registry no longer gives its key the same role.
+    async fn serve_peer(&self, connection: Connection, peer: Peer) {
+        let (key, service) = (connection.peer_key, connection.service);
+        let serve_connection = async {
+            match peer {
+                Peer::Gateway(center) => connections::serve_gateway(self, connection, center).await,
+                Peer::Validator(log, validator) => connections::serve_validator(self, connection, log, validator).await,
+                Peer::Client { may_upload } => {
+                    let _permit = self.client_permits.acquire().await;
+                    connections::serve_client(self, connection, may_upload).await
+                }
+            }
+        };
+        tokio::select! {
+            result = serve_connection => tracing::debug!(?peer, ?result, "connection ended"),
+            () = self.wait_until(|| self.identify_peer(&key, service) != Ok(peer)) => {}
+        }
+    }
+
+    /// Evaluates `condition` at each new head.
+    async fn wait_until(&self, condition: impl Fn() -> bool) {
+        let mut head = self.head.clone();
+        while !condition() {
+            if head.changed().await.is_err() {
+                std::future::pending::<()>().await;
+            }
+        }
+    }
+
+    fn identify_peer(&self, key: &PeerKey, service: Service) -> Result<Peer, String> {
+        let registry = self.head.borrow().state.registry.clone();
+        let mut centers = registry.centers.iter();
+        let peer = match service {
+            Service::Wan => centers
+                .find(|(id, center)| center.gateway.ed25519 == *key && **id != self.config.center)
+                .map(|(id, _)| Peer::Gateway(*id)),
+            // Validators of a closed epoch still need heads, and nothing that they send is trusted.
+            Service::Anchoring => centers.find_map(|(&center, Center { epochs, .. })| {
+                epochs.iter().enumerate().rev().find_map(|(epoch, validators)| {
+                    Some(Peer::Validator(LogId { center, epoch: epoch as u32 }, validators.find_validator(key)?))
+                })
+            }),
+            Service::GatewayClient => {
+                registry.principals.values().find(|principal| principal.key == *key).map(|principal| {
+                    let may_upload = principal.roles.iter().any(|role| matches!(role, Role::Operator | Role::Approver));
+                    Peer::Client { may_upload }
+                })
+            }
+            _ => return Err(format!("a gateway does not offer service {service:?}")),
+        };
+        peer.ok_or_else(|| format!("the registry does not allow key {key} to use service {service:?}"))
+    }
+}

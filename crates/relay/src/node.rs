@@ -1,0 +1,71 @@
+//! The interface between a driver and a node with a radio.
+
+use crate::Routing;
+use orbital_contact_plan::ContactPlan;
+use orbital_link::modem::Carrier;
+use orbital_protocol::*;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Everything that a satellite or gateway needs at its start, besides its records.
+#[derive(Clone)]
+pub struct NodeSetup {
+    pub node: NodeId,
+    pub genesis: Arc<Genesis>,
+    pub scheme: Arc<dyn SignatureScheme>,
+    /// The node's key, and during a rotation also its next one. The registry selects which one signs.
+    pub signers: Vec<Arc<dyn Signer>>,
+    /// The contact plan that genesis names.
+    pub plan: Arc<ContactPlan>,
+    /// Random and new at every start: replay protection depends on it.
+    pub entropy: [u8; 32],
+    pub tuning: orbital_root::Tuning,
+    pub routing: Routing,
+}
+
+impl NodeSetup {
+    /// Returns a setup with one key and default tuning.
+    pub fn new(
+        node: NodeId,
+        genesis: Arc<Genesis>,
+        scheme: Arc<dyn SignatureScheme>,
+        signer: Arc<dyn Signer>,
+        plan: Arc<ContactPlan>,
+        entropy: [u8; 32],
+    ) -> Self {
+        let (tuning, routing) = Default::default();
+        Self { node, genesis, scheme, signers: vec![signer], plan, entropy, tuning, routing }
+    }
+
+    /// Returns the key that `registry` lists for this node, if the node holds it.
+    pub fn find_signer(&self, registry: &Registry) -> Option<&Arc<dyn Signer>> {
+        let key = registry.get_node_keys(self.node)?.ed25519;
+        self.signers.iter().find(|signer| signer.get_ed25519_key() == key)
+    }
+}
+
+/// The inputs that come from a modem. Their effects appear at the next poll.
+pub trait RadioNode {
+    /// The transmitter toward `peer` is up at `bytes_per_s`, or down.
+    fn handle_carrier(&mut self, peer: NodeId, bytes_per_s: Option<u32>);
+
+    /// The transmitter is up toward exactly these peers.
+    fn handle_carriers(&mut self, carriers: &[Carrier]);
+
+    fn handle_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]);
+
+    /// Returns when to poll again if no input comes first. Read it after each poll.
+    fn get_deadline(&self) -> Option<MissionTime>;
+}
+
+/// What a node reports about itself: one line of `events.jsonl`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "kebab-case")]
+pub enum NodeEvent {
+    /// The node has a newer final head. It may skip heights.
+    Head { time: MissionTime, committee_epoch: u32, height: u64, view: View, hash: Hash },
+    /// The node has entered a root view.
+    View { time: MissionTime, view: View },
+    /// A decision of this satellite's gate.
+    Outcome(Outcome),
+}

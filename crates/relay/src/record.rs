@@ -1,0 +1,113 @@
+//! A node's durable state, as named records that are replaced whole.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{Hash, codec};
+use orbital_root::{DurableState, StoredState};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+const RECORD_FORMAT_VERSION: u8 = 1;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum RecordName {
+    /// The root replica's state, and on a satellite also the gate's, so that neither can outlive the other.
+    Votes,
+    /// A gateway's entries that no ledger has confirmed yet.
+    Outbox,
+    /// A gateway's votes in the sequencer.
+    Sequencer,
+    /// Bundles and outcomes in transit.
+    Courier,
+    /// A software image or contact plan, by digest.
+    Blob(Hash),
+}
+
+impl RecordName {
+    /// A critical record must be durable before any other effect of its poll. Peers can replace the others.
+    pub fn is_critical(self) -> bool {
+        matches!(self, Self::Votes | Self::Outbox | Self::Sequencer)
+    }
+}
+
+/// The intact records of a disk. A record that is missing or fails its checksum is absent.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Records(pub BTreeMap<RecordName, Vec<u8>>);
+
+impl Records {
+    /// Removes and decodes a record. One that does not decode counts as lost.
+    pub fn take_record<T: BorshDeserialize>(&mut self, name: RecordName) -> Option<T> {
+        let result = codec::decode_versioned(RECORD_FORMAT_VERSION, &self.0.remove(&name)?);
+        result.inspect_err(|error| tracing::warn!(?name, %error, "discarded a record")).ok()
+    }
+}
+
+/// A snapshot of some state, encoded on demand so that a simulator pays for encoding only at a restart.
+#[derive(Clone)]
+pub struct RecordValue(Arc<dyn Fn() -> Vec<u8> + Send + Sync>);
+
+impl RecordValue {
+    pub fn new(value: impl BorshSerialize + Send + Sync + 'static) -> Self {
+        Self(Arc::new(move || codec::encode_versioned(RECORD_FORMAT_VERSION, &value)))
+    }
+
+    pub fn encode_value(&self) -> Vec<u8> {
+        (self.0)()
+    }
+}
+
+impl fmt::Debug for RecordValue {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("RecordValue").finish_non_exhaustive()
+    }
+}
+
+/// Replaces a record, or deletes it if `value` is absent.
+#[derive(Debug, Clone)]
+pub struct Write {
+    pub name: RecordName,
+    pub value: Option<RecordValue>,
+}
+
+impl Write {
+    pub fn new(name: RecordName, value: impl BorshSerialize + Send + Sync + 'static) -> Self {
+        Self { name, value: Some(RecordValue::new(value)) }
+    }
+}
+
+/// Applies `writes` to a disk in memory.
+pub fn apply_writes(disk: &mut BTreeMap<RecordName, RecordValue>, writes: impl IntoIterator<Item = Write>) {
+    for Write { name, value } in writes {
+        match value {
+            Some(value) => disk.insert(name, value),
+            None => disk.remove(&name),
+        };
+    }
+}
+
+impl From<&BTreeMap<RecordName, RecordValue>> for Records {
+    fn from(disk: &BTreeMap<RecordName, RecordValue>) -> Self {
+        Self(disk.iter().map(|(name, value)| (*name, value.encode_value())).collect())
+    }
+}
+
+/// The root replica's part of [`RecordName::Votes`].
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub enum VoteState {
+    /// The node may have voted and forgotten it.
+    #[default]
+    Lost,
+    /// The node has never signed anything.
+    Provisioned,
+    Stored(Arc<DurableState>),
+}
+
+impl From<VoteState> for StoredState {
+    fn from(state: VoteState) -> Self {
+        match state {
+            VoteState::Lost => Self::Lost,
+            VoteState::Provisioned => Self::Provisioned,
+            VoteState::Stored(state) => Self::Restored(Arc::unwrap_or_clone(state)),
+        }
+    }
+}

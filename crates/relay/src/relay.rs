@@ -1,0 +1,306 @@
+//! The composition of radio, root replica and courier.
+
+use crate::{Message, NodeEvent, NodeSetup, Radio, RecordName, RecordValue, Records, Transmit, VoteState, Write};
+use orbital_command::courier::{self, Courier, CourierConfig, Urgency};
+use orbital_contact_plan::ContactPlan;
+use orbital_link::{Event, MAX_MESSAGE_SIZE};
+use orbital_protocol::*;
+use orbital_root::{Replica, ReplicaConfig};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Root traffic has a pass to itself for this many bytes, so that the gate judges commands under the newest head.
+const ROOT_HEAD_START_BYTES: usize = 16 * 1024;
+/// After that, it gets this many bytes per byte of the courier while both have something to send.
+const ROOT_WEIGHT: usize = 3;
+/// The courier's records are written at the end of a pass, or this long after the last write.
+const COURIER_WRITE_INTERVAL_MS: u64 = 600_000;
+
+/// Bytes sent in one session.
+#[derive(Default)]
+struct Traffic {
+    root_bytes: usize,
+    courier_bytes: usize,
+}
+
+/// The layers above the radio.
+struct Protocols {
+    replica: Replica,
+    courier: Courier,
+    sessions: BTreeMap<NodeId, Traffic>,
+}
+
+pub struct Relay {
+    setup: NodeSetup,
+    verifier: RootVerifier,
+    radio: Radio,
+    protocols: Protocols,
+    /// The final head that the courier and the radio know, and its state.
+    snapshot: Arc<RootSnapshot>,
+    root: Arc<RootState>,
+    last_time: MissionTime,
+    view: Option<View>,
+    plan_id: BlobId,
+    events: Vec<NodeEvent>,
+    /// `None`: a write is due.
+    last_courier_write: Option<MissionTime>,
+}
+
+impl Relay {
+    /// Takes the courier's records out of `records`.
+    pub fn new(now: MissionTime, setup: NodeSetup, votes: VoteState, records: &mut Records) -> Self {
+        let replica_config = ReplicaConfig {
+            genesis: setup.genesis.clone(),
+            scheme: setup.scheme.clone(),
+            signers: setup.signers.clone(),
+            node: setup.node,
+            plan: setup.plan.clone(),
+            entropy: setup.entropy,
+            tuning: setup.tuning.clone(),
+        };
+        let replica = Replica::new(replica_config, votes.into(), now);
+        let verifier = RootVerifier::new(&setup.genesis, setup.scheme.clone());
+        let root = learn_committees(&verifier, &replica);
+        let plan_id = setup.genesis.registry.contact_plan;
+        let courier_config = CourierConfig {
+            node: setup.node,
+            verifier: verifier.clone(),
+            plan: setup.plan.clone(),
+            plan_id,
+            routing: setup.routing,
+        };
+        let stored = records.take_record(RecordName::Courier).unwrap_or_default();
+        let blob_names: Vec<_> = records.0.keys().copied().filter(|name| matches!(name, RecordName::Blob(_))).collect();
+        let blobs = blob_names.into_iter().filter_map(|name| records.take_record(name)).collect();
+        let courier = Courier::new(now, courier_config, root.clone(), stored, blobs);
+        Self {
+            radio: Radio::new(&setup, root.registry.clone()),
+            snapshot: replica.get_snapshot().clone(),
+            protocols: Protocols { replica, courier, sessions: BTreeMap::new() },
+            setup,
+            verifier,
+            root,
+            last_time: now,
+            view: None,
+            plan_id,
+            events: Vec::new(),
+            last_courier_write: Some(now),
+        }
+    }
+
+    pub fn get_setup(&self) -> &NodeSetup {
+        &self.setup
+    }
+
+    /// Knows every committee up to that of [`Self::get_root_state`].
+    pub fn get_verifier(&self) -> &RootVerifier {
+        &self.verifier
+    }
+
+    /// Returns the newest final state.
+    pub fn get_root_state(&self) -> &Arc<RootState> {
+        &self.root
+    }
+
+    pub fn get_radio_mut(&mut self) -> &mut Radio {
+        &mut self.radio
+    }
+
+    pub fn get_replica(&self) -> &Replica {
+        &self.protocols.replica
+    }
+
+    pub fn get_replica_mut(&mut self) -> &mut Replica {
+        &mut self.protocols.replica
+    }
+
+    pub fn get_courier(&self) -> &Courier {
+        &self.protocols.courier
+    }
+
+    pub fn get_courier_mut(&mut self) -> &mut Courier {
+        &mut self.protocols.courier
+    }
+
+    /// Lists the peers of all open passes and WAN sessions.
+    pub fn list_peers(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.protocols.sessions.keys().copied()
+    }
+
+    /// Replaces any earlier session with `peer`. The radio opens passes by itself.
+    pub fn open_session(&mut self, now: MissionTime, peer: NodeId, kind: courier::SessionKind) {
+        self.close_session(peer);
+        let root_kind = match kind {
+            courier::SessionKind::Wan => orbital_root::SessionKind::Wan,
+            courier::SessionKind::TwoWayPass | courier::SessionKind::OneWayPass => orbital_root::SessionKind::Pass,
+        };
+        self.protocols.replica.open_session(now, peer, root_kind);
+        self.protocols.courier.open_session(peer, kind);
+        self.protocols.sessions.insert(peer, Traffic::default());
+    }
+
+    pub fn close_session(&mut self, peer: NodeId) {
+        if self.protocols.sessions.remove(&peer).is_some() {
+            self.protocols.replica.close_session(peer);
+            self.protocols.courier.close_session(peer);
+            self.schedule_courier_write();
+        }
+    }
+
+    /// `is_fresh`: the message cannot be a recording from before this node's start.
+    pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: Message, is_fresh: bool) {
+        match message {
+            Message::Root(message) => self.protocols.replica.handle_message(now, peer, message),
+            Message::Courier(message) => {
+                self.follow_head(now);
+                self.protocols.courier.handle_message(now, peer, message, is_fresh);
+            }
+        }
+    }
+
+    /// Runs the timers that are due and handles what the radio has received.
+    pub fn process_input(&mut self, now: MissionTime) {
+        self.radio.handle_timeout(now);
+        while let Some(event) = self.radio.poll_event() {
+            match event {
+                Event::SessionOpened { peer, is_two_way: true } => {
+                    self.open_session(now, peer, courier::SessionKind::TwoWayPass);
+                }
+                Event::SessionOpened { peer, is_two_way: false } => {
+                    self.open_session(now, peer, courier::SessionKind::OneWayPass);
+                }
+                Event::SessionClosed { peer } => self.close_session(peer),
+                Event::Message { peer, bytes, is_fresh } => match Message::decode_message(&bytes) {
+                    Ok(message) => self.handle_message(now, peer, message, is_fresh),
+                    Err(error) => tracing::debug!(%peer, %error, "dropped a message"),
+                },
+            }
+        }
+        // A clock that has stepped back must reach the replica too, or its deadline would stay far ahead.
+        if now >= self.protocols.replica.get_deadline() || now < self.last_time {
+            self.protocols.replica.handle_timeout(now);
+        }
+        self.last_time = now;
+        self.protocols.courier.handle_timeout(now);
+        self.follow_head(now);
+        self.follow_plan();
+        let view = self.protocols.replica.get_view();
+        if self.view.replace(view) != Some(view) {
+            self.events.push(NodeEvent::View { time: now, view });
+        }
+    }
+
+    /// Returns the frames that may be sent now.
+    pub fn poll_transmits(&mut self, now: MissionTime) -> Vec<Transmit> {
+        self.radio.poll_transmits(now, |peer| {
+            let messages = std::iter::from_fn(|| self.protocols.poll_message(now, peer));
+            messages.map(|message| message.encode_message()).find(|bytes| {
+                let is_within_limit = bytes.len() <= MAX_MESSAGE_SIZE;
+                if !is_within_limit {
+                    tracing::error!(%peer, size = bytes.len(), "dropped a message above MAX_MESSAGE_SIZE");
+                }
+                is_within_limit
+            })
+        })
+    }
+
+    /// Returns the next message of a WAN session.
+    pub fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
+        self.protocols.poll_message(now, peer)
+    }
+
+    /// Call it after the last poll for messages, and make the result durable before any of them leaves.
+    pub fn take_vote_state(&mut self) -> Option<VoteState> {
+        self.protocols.replica.take_durable_state().map(|state| VoteState::Stored(Arc::new(state)))
+    }
+
+    /// Makes the next [`Self::take_courier_writes`] return every change.
+    pub fn schedule_courier_write(&mut self) {
+        self.last_courier_write = None;
+    }
+
+    pub fn take_courier_writes(&mut self, now: MissionTime) -> Vec<Write> {
+        if self.last_courier_write.is_some_and(|time| (time..time.add_ms(COURIER_WRITE_INTERVAL_MS)).contains(&now)) {
+            return Vec::new();
+        }
+        self.last_courier_write = Some(now);
+        let courier = &mut self.protocols.courier;
+        let blobs = courier.take_blob_changes().into_iter();
+        let blobs =
+            blobs.map(|(id, blob)| Write { name: RecordName::Blob(id.digest), value: blob.map(RecordValue::new) });
+        blobs.chain(courier.take_state().map(|state| Write::new(RecordName::Courier, state))).collect()
+    }
+
+    pub fn take_events(&mut self) -> Vec<NodeEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    pub fn get_deadline(&self) -> MissionTime {
+        let deadline = self.protocols.replica.get_deadline().min(self.protocols.courier.get_deadline());
+        self.radio.get_deadline().map_or(deadline, |radio_deadline| radio_deadline.min(deadline))
+    }
+
+    fn follow_head(&mut self, now: MissionTime) {
+        let replica = &self.protocols.replica;
+        if Arc::ptr_eq(&self.snapshot, replica.get_snapshot()) {
+            return;
+        }
+        self.snapshot = replica.get_snapshot().clone();
+        self.root = learn_committees(&self.verifier, replica);
+        let BlockId { committee_epoch, view, height, hash } = replica.get_snapshot().head.header.compute_id();
+        self.events.push(NodeEvent::Head { time: now, committee_epoch, height, view, hash });
+        self.radio.set_registry(&self.root.registry);
+        self.protocols.courier.set_root_state(now, self.root.clone());
+    }
+
+    /// Switches to the plan that the registry names, once all of it has arrived.
+    fn follow_plan(&mut self) {
+        let plan_id = self.root.registry.contact_plan;
+        if plan_id == self.plan_id {
+            return;
+        }
+        let plan = if plan_id == self.setup.genesis.registry.contact_plan {
+            Ok(self.setup.plan.clone())
+        } else {
+            let Some(bytes) = self.protocols.courier.read_blob(plan_id) else { return };
+            ContactPlan::decode(&bytes).map(Arc::new)
+        };
+        self.plan_id = plan_id;
+        match plan {
+            Ok(plan) => {
+                tracing::info!(digest = %plan_id.digest, "switched to a new contact plan");
+                self.protocols.replica.set_plan(plan.clone());
+                self.protocols.courier.set_plan(plan);
+            }
+            Err(error) => tracing::error!(digest = %plan_id.digest, %error, "kept the previous contact plan"),
+        }
+    }
+}
+
+impl Protocols {
+    /// The priority order: the courier's inventory and cancellations, root traffic, then the courier's other data.
+    fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
+        let traffic = self.sessions.get_mut(&peer)?;
+        let is_courier_turn = traffic.root_bytes >= ROOT_HEAD_START_BYTES + ROOT_WEIGHT * traffic.courier_bytes;
+        let urgency = if is_courier_turn { Urgency::Normal } else { Urgency::Immediate };
+        let message = (self.courier.poll_message(now, peer, urgency).map(Message::Courier))
+            .or_else(|| self.replica.poll_message(now, peer).map(Message::Root))
+            .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(Message::Courier))?;
+        *match message {
+            Message::Root(_) => &mut traffic.root_bytes,
+            Message::Courier(_) => &mut traffic.courier_bytes,
+        } += codec::get_encoded_size(&message);
+        Some(message)
+    }
+}
+
+/// Teaches `verifier` the committees up to the replica's final state, and returns that state.
+fn learn_committees(verifier: &RootVerifier, replica: &Replica) -> Arc<RootState> {
+    let root = replica.get_final_state();
+    if verifier.get_committee(root.registry.committee.epoch).is_err()
+        && let Err(error) = verifier.verify_handovers(&replica.get_snapshot().handovers)
+    {
+        tracing::error!(%error, "the replica's committee changes do not verify");
+    }
+    Arc::new(root.clone())
+}

@@ -1,0 +1,76 @@
+//! The satellite's process driver.
+
+use crate::{FlightSoftware, SatelliteEffects, SatelliteMachine, SatelliteNode, create_provisioning_write};
+use anyhow::ensure;
+use orbital_config::SatelliteConfig;
+use orbital_link::modem::FromModem;
+use orbital_protocol::MissionTime;
+use orbital_relay::driver::{Host, RecordDirectory, dispatch_packet, read_setup};
+use orbital_relay::{NodeEvent, NodeSetup, Records};
+use orbital_storage::{Directory, DirectoryLock};
+use std::path::Path;
+
+/// Runs a satellite until its disk fails.
+pub fn run_satellite(config: &SatelliteConfig, flight_software: impl FlightSoftware) -> anyhow::Result<()> {
+    let directory = Directory::open(&config.node.data_directory)?;
+    let mut process = SatelliteProcess::open(config, directory, SatelliteNode::new, flight_software)?;
+    loop {
+        process.run_iteration()?;
+    }
+}
+
+/// Marks an empty data directory as that of a satellite that has never signed anything.
+///
+/// Never do this twice for one key: the satellite would vote and run commands without remembering earlier ones.
+pub fn provision_directory(data_directory: &Path) -> anyhow::Result<()> {
+    let _lock = DirectoryLock::acquire(data_directory)?;
+    let files = std::fs::read_dir(data_directory)?;
+    ensure!(files.count() == 1, "cannot provision {}: it is not empty", data_directory.display());
+    let (mut directory, _) = RecordDirectory::open(Directory::open(data_directory)?)?;
+    directory.queue_writes([create_provisioning_write()]);
+    Ok(directory.flush_critical_records()?)
+}
+
+pub struct SatelliteProcess<Node, Software> {
+    host: Host<FromModem>,
+    node: Node,
+    flight_software: Software,
+}
+
+impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, Software> {
+    /// `directory` is the configured data directory, on the system's disk or on one that injects faults.
+    pub fn open(
+        config: &SatelliteConfig,
+        directory: Directory,
+        create_node: impl FnOnce(MissionTime, NodeSetup, Records) -> Node,
+        flight_software: Software,
+    ) -> anyhow::Result<Self> {
+        ensure!(config.satellite.is_satellite(), "satellite = {} is not a satellite's number", config.satellite);
+        let setup = read_setup(config.satellite, &config.node, &config.plan)?;
+        let (host, records) = Host::open(&config.node, &config.radio, directory)?;
+        let node = create_node(host.clock.get_time(), setup, records);
+        tracing::info!(satellite = %config.satellite, "started");
+        Ok(Self { host, node, flight_software })
+    }
+
+    /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
+    pub fn run_iteration(&mut self) -> anyhow::Result<()> {
+        let SatelliteEffects { writes, transmits, request, events } =
+            self.node.poll_effects(self.host.clock.get_time());
+        self.host.commit_effects(writes, transmits, &events)?;
+        for event in &events {
+            if let NodeEvent::Outcome(outcome) = event {
+                tracing::info!(command = %outcome.command, kind = ?outcome.kind, "gate decision");
+                self.flight_software.observe_outcome(outcome);
+            }
+        }
+        if let Some(request) = request {
+            let (command, result) = request.dispatch_request(&mut self.flight_software);
+            self.node.handle_execution_result(self.host.clock.get_time(), command, result);
+        }
+        for packet in self.host.wait_for_inputs(self.node.get_deadline()) {
+            dispatch_packet(&mut self.node, self.host.clock.get_time(), packet);
+        }
+        Ok(())
+    }
+}

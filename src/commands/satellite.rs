@@ -1,0 +1,25 @@
+//! `orbital satellite`: a satellite process.
+
+use orbital_config::{ConfigFile, SatelliteConfig};
+use orbital_satellite::{ExecutionLog, provision_directory, run_satellite};
+use std::path::PathBuf;
+
+/// Run a satellite, which votes on the root chain and verifies and executes commands.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The satellite's node.toml.
+    #[arg(long)]
+    config: PathBuf,
+    /// Prepare the empty data directory of a satellite whose key has never been used, and exit.
+    #[arg(long)]
+    provision: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    orbital_config::initialize_logging();
+    let config = SatelliteConfig::read_file(&arguments.config)?;
+    if arguments.provision {
+        return provision_directory(&config.node.data_directory);
+    }
+    run_satellite(&config, ExecutionLog::open(&config.node.log_directory)?)
+}
