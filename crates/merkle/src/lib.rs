@@ -4,11 +4,13 @@
 //! logs. A [`CompactRange`] summarizes consecutive leaves in a logarithmic number of hashes. Unlike RFC 6962
 //! consistency proofs, adjacent ranges merge, which lets a relay combine anchors without access to the log.
 
+mod batch;
 mod hash;
 mod memory;
 mod proof;
 mod range;
 
+pub use batch::BatchHasher;
 pub use hash::{Hash, hash_children, hash_leaf};
 pub use memory::MemoryTree;
 pub use proof::{

@@ -11,14 +11,16 @@ pub struct MemoryTree {
 
 impl MemoryTree {
     pub fn append_leaf(&mut self, leaf_hash: Hash) {
-        let mut store_node = |level: u32, _index: u64, hash: &Hash| {
+        self.append_leaves(&[leaf_hash]);
+    }
+
+    pub fn append_leaves(&mut self, leaf_hashes: &[Hash]) {
+        self.frontier.append_leaves(leaf_hashes, |level, hashes| {
             if self.levels.len() == level as usize {
                 self.levels.push(Vec::new());
             }
-            self.levels[level as usize].push(*hash);
-        };
-        store_node(0, 0, &leaf_hash);
-        self.frontier.append_subtree(0, leaf_hash, store_node);
+            self.levels[level as usize].extend_from_slice(hashes);
+        });
     }
 
     pub fn get_size(&self) -> u64 {
@@ -33,7 +35,7 @@ impl MemoryTree {
 impl FromIterator<Hash> for MemoryTree {
     fn from_iter<I: IntoIterator<Item = Hash>>(leaf_hashes: I) -> Self {
         let mut tree = Self::default();
-        leaf_hashes.into_iter().for_each(|leaf_hash| tree.append_leaf(leaf_hash));
+        tree.append_leaves(&Vec::from_iter(leaf_hashes));
         tree
     }
 }

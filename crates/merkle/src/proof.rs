@@ -102,7 +102,7 @@ impl RangeProof {
         root: Hash,
     ) -> Result<(), MerkleError> {
         let mut frontier = self.before.clone();
-        leaf_hashes.into_iter().for_each(|leaf_hash| frontier.append_leaf(leaf_hash));
+        frontier.append_leaves(&Vec::from_iter(leaf_hashes), |_, _| {});
         frontier.append_range(&self.after)?;
         check_frontier(&frontier, tree_size, root)
     }

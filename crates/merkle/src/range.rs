@@ -1,8 +1,9 @@
 //! Compact ranges: the minimal list of perfect subtrees that covers consecutive leaves.
 
-use crate::{Hash, MerkleError, NodeSource, hash_children};
+use crate::{BatchHasher, Hash, MerkleError, NodeSource, hash_children};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 /// The hashes of the maximal perfect subtrees that cover the leaves `start..end`, from left to right.
 ///
@@ -55,6 +56,22 @@ impl CompactRange {
 
     pub fn append_leaf(&mut self, leaf_hash: Hash) {
         self.append_subtree(0, leaf_hash, |_, _, _| {});
+    }
+
+    /// Appends leaves level by level, which is faster than one at a time. Calls `visit_nodes(level, hashes)` with the
+    /// leaves and with all nodes that they complete, from left to right within each level.
+    pub fn append_leaves(&mut self, mut leaf_hashes: &[Hash], mut visit_nodes: impl FnMut(u32, &[Hash])) {
+        visit_nodes(0, leaf_hashes);
+        let mut hasher = BatchHasher::default();
+        for (height, _) in list_subtrees(self.end, self.end + leaf_hashes.len() as u64) {
+            let mut nodes = Cow::Borrowed(leaf_hashes.split_off(..1 << height).expect("the subtrees cover the leaves"));
+            for level in 1..=height {
+                nodes.as_chunks().0.iter().for_each(|[left, right]| hasher.add_children(left, right));
+                nodes = Cow::Owned(hasher.take_hashes());
+                visit_nodes(level, &nodes);
+            }
+            self.append_subtree(height, nodes[0], |level, _, hash| visit_nodes(level, std::slice::from_ref(hash)));
+        }
     }
 
     /// Appends a perfect subtree and calls `visit_parent(level, index, hash)` for each larger one that it completes.

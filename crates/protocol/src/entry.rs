@@ -5,7 +5,7 @@ use crate::{
     derive::*,
     *,
 };
-use orbital_merkle::{NodeSource, SourceError, hash_leaf};
+use orbital_merkle::{BatchHasher, NodeSource, SourceError, hash_leaf};
 
 pub const MAX_SUBMISSION_ENTRY_COUNT: usize = 4096;
 pub const MAX_SUBMISSION_BYTES: usize = 256 * 1024;
@@ -120,12 +120,14 @@ impl Submission {
     /// Returns the hash of each leaf, as ordered at `time`, without building the leaves.
     pub fn hash_leaves(&self, time: MissionTime) -> impl Iterator<Item = Hash> + '_ {
         let mut buffer = Vec::with_capacity(128);
-        self.entries.iter().zip(0..=u16::MAX).map(move |(entry, position)| {
+        let mut hasher = BatchHasher::with_capacity(self.entries.len());
+        for (entry, position) in self.entries.iter().zip(0..=u16::MAX) {
             buffer.clear();
             borsh::to_writer(&mut buffer, &(time, self.client, self.sequence, position, entry))
                 .expect("encoding to memory does not fail");
-            hash_leaf(&buffer)
-        })
+            hasher.add_leaf(&buffer);
+        }
+        hasher.take_hashes().into_iter()
     }
 }
 

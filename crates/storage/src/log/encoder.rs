@@ -74,11 +74,11 @@ pub(super) struct Increment {
 }
 
 impl Increment {
-    fn add_node(&mut self, level: u32, hash: Hash) {
+    fn add_nodes(&mut self, level: u32, hashes: &[Hash]) {
         if self.nodes.len() <= level as usize {
             self.nodes.resize(level as usize + 1, Vec::new());
         }
-        self.nodes[level as usize].push(hash);
+        self.nodes[level as usize].extend_from_slice(hashes);
     }
 
     fn add_item(&mut self, lengths: &mut [u64; STREAM_COUNT], kind: StreamKind, value: &impl BorshSerialize) {
@@ -162,22 +162,26 @@ impl LogState {
         self.next_sequences.insert(submission.client, submission.sequence + 1);
         *last_time = time;
 
-        for (entry, leaf_hash) in submission.entries.iter().zip(submission.hash_leaves(time)) {
-            let index = frontier.get_end();
-            if entry.is_control() {
-                increment.add_item(lengths, StreamKind::Control, &index);
-            }
-            if index % GROUP_LEAF_COUNT == 0 {
+        for (index, _) in (frontier.get_end()..).zip(&submission.entries).filter(|(_, entry)| entry.is_control()) {
+            increment.add_item(lengths, StreamKind::Control, &index);
+        }
+        let leaf_hashes: Vec<Hash> = submission.hash_leaves(time).collect();
+        let mut remaining = &leaf_hashes[..];
+        while !remaining.is_empty() {
+            let free_count = GROUP_LEAF_COUNT - frontier.get_end() % GROUP_LEAF_COUNT;
+            if free_count == GROUP_LEAF_COUNT {
                 *group_start_offset = record_offset;
-            } else if index % GROUP_LEAF_COUNT == GROUP_LEAF_COUNT - 1 {
+            }
+            if remaining.len() as u64 >= free_count {
                 let location = Location::from_range(*group_start_offset..lengths[StreamKind::Records as usize]);
                 increment.add_item(lengths, StreamKind::Tree, &location);
             }
-            increment.add_node(0, leaf_hash);
-            frontier.append_subtree(0, leaf_hash, |level, _, hash| {
-                increment.add_node(level, *hash);
+            let group_leaves;
+            (group_leaves, remaining) = remaining.split_at(remaining.len().min(free_count as usize));
+            frontier.append_leaves(group_leaves, |level, hashes| {
+                increment.add_nodes(level, hashes);
                 if level >= GROUP_LEVEL {
-                    increment.add_item(lengths, StreamKind::Tree, hash);
+                    hashes.iter().for_each(|hash| increment.add_item(lengths, StreamKind::Tree, hash));
                 }
             });
         }
