@@ -8,6 +8,7 @@ mod plan;
 mod satellite;
 mod scenario;
 mod telemetry;
+mod validator;
 mod verify;
 
 #[derive(clap::Subcommand)]
@@ -20,6 +21,7 @@ pub enum Command {
     Satellite(satellite::Arguments),
     Scenario(scenario::Arguments),
     Telemetry(telemetry::Arguments),
+    Validator(validator::Arguments),
     Verify(verify::Arguments),
 }
 
@@ -34,6 +36,7 @@ impl Command {
             Self::Satellite(arguments) => satellite::run_command(arguments),
             Self::Scenario(arguments) => scenario::run_command(arguments),
             Self::Telemetry(arguments) => telemetry::run_command(arguments),
+            Self::Validator(arguments) => validator::run_command(arguments),
             Self::Verify(arguments) => verify::run_command(arguments),
         }
     }

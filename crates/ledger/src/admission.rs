@@ -98,6 +98,14 @@ impl<Ticket> Admission<Ticket> {
         }
     }
 
+    /// Rejects every submission, committed or not.
+    pub fn reject_all(&mut self, rejection: &Rejection) {
+        for Uncertified { waiter, .. } in std::mem::take(&mut self.uncertified) {
+            self.release_waiter(waiter, Outcome::Rejected(rejection.clone()));
+        }
+        self.list_clients().collect::<Vec<_>>().into_iter().for_each(|client| self.reject_client(client, rejection));
+    }
+
     /// Rejects every uncommitted submission of `client`.
     pub fn reject_client(&mut self, client: PrincipalId, rejection: &Rejection) {
         self.reject_from(client, 0, rejection);

@@ -1,1 +1,82 @@
-//! The validator process driver.
+//! The validator process: sockets, disks and threads around [`orbital_ledger`] and [`orbital_finality`].
+//!
+//! | Thread | Count | Does |
+//! |---|---|---|
+//! | `service` | 2, and a pool for disk reads | TLS handshakes, clients, gateways, root heads |
+//! | `consensus` | 1 per active epoch | peer sockets and the ledger; never waits for the disk |
+//! | `verify` | a pool per active epoch | large batches of signatures |
+//! | `wal` | 1 per active epoch | group commit of the write-ahead log |
+//! | `log-sync` | 1 per epoch | syncs the entry log and stores the root head |
+//! | `finality` | 1 per epoch | anchors, fork detection, command bundles |
+//!
+//! `docs/ground-ledger.md` describes the behavior.
+
+mod clients;
+mod consensus;
+mod epoch;
+mod gateways;
+mod lifecycle;
+mod listener;
+mod node;
+
+pub use consensus::{Heartbeat, Hello, PeerMessage};
+pub use epoch::get_log_directory;
+
+use anyhow::Context;
+use node::Node;
+use orbital_config::ValidatorConfig;
+use orbital_storage::{Directory, DirectoryLock};
+use std::sync::Arc;
+use tokio::signal::unix::{SignalKind, signal};
+
+const SERVICE_THREAD_COUNT: usize = 2;
+const READ_THREAD_COUNT: usize = 16;
+
+/// Runs a validator until SIGTERM or SIGINT, or until a failure after which it must not acknowledge anything.
+pub fn run_validator(config: ValidatorConfig) -> anyhow::Result<()> {
+    let _lock = DirectoryLock::acquire(&config.node.data_directory)?;
+    let directory = Directory::open(&config.node.data_directory)?;
+    run_validator_until(config, directory, wait_for_signal())
+}
+
+/// Runs a validator on `directory`, which the caller owns exclusively, until `shutdown` completes or a failure occurs.
+pub fn run_validator_until(
+    config: ValidatorConfig,
+    directory: Directory,
+    shutdown: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(SERVICE_THREAD_COUNT)
+        .max_blocking_threads(READ_THREAD_COUNT)
+        .thread_name("service")
+        .enable_all()
+        .build()?;
+    let _context = runtime.enter();
+    let listener =
+        orbital_net::bind_listener(config.listen).with_context(|| format!("cannot bind {}", config.listen))?;
+    let node = Arc::new(Node::new(config, directory)?);
+    let result = runtime.block_on(async {
+        tokio::select! {
+            biased;
+            result = shutdown => result,
+            failure = node.wait_for_failure() => Err(failure),
+            result = serve_center(&node, listener) => result,
+        }
+    });
+    lifecycle::stop_epochs(&node);
+    result.and(node.take_failure().map_or(Ok(()), Err))
+}
+
+async fn serve_center(node: &Arc<Node>, listener: tokio::net::TcpListener) -> anyhow::Result<()> {
+    lifecycle::open_stored_epochs(node)?;
+    tokio::spawn(listener::accept_connections(node.clone(), listener));
+    lifecycle::follow_root(node).await
+}
+
+async fn wait_for_signal() -> anyhow::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
+}

@@ -37,6 +37,12 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         }
     }
 
+    /// Returns the remaining reply of every submission, for a driver that stops.
+    pub fn cancel_submissions(&mut self) -> impl Iterator<Item = Reply<Ticket>> {
+        self.admission.reject_all(&Rejection::NotReady);
+        self.admission.replies.drain(..)
+    }
+
     /// Makes the checks that cost nothing, so that a refusal under overload costs no signature verification.
     fn check_admission(&self, submission: &SharedSubmission, next_sequence: u64) -> Result<(), Rejection> {
         let (client, sequence) = (submission.get_client(), submission.get_sequence());

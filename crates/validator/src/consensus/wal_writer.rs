@@ -1,0 +1,185 @@
+//! The thread that writes the write-ahead log. Requests that arrive during one sync share the next.
+
+use super::Event;
+use crate::{epoch::Epoch, node::Node};
+use crossbeam_channel::{Receiver, Sender};
+use orbital_ledger::{SyncId, WalRecord};
+use orbital_protocol::codec;
+use orbital_storage::{StorageError, Wal, WalOptions};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread::JoinHandle,
+    time::Duration,
+};
+use tokio::sync::mpsc;
+
+/// A snapshot follows this many bytes. It bounds the replay at a restart.
+const SNAPSHOT_INTERVAL_BYTES: u64 = 16 << 20;
+/// With this many snapshots that the entry log has not made obsolete, the writer waits. That stalls this validator's
+/// votes, and so bounds the entry log's unwritten bytes.
+const MAX_SNAPSHOT_COUNT: usize = 4;
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+enum Request {
+    Sync {
+        records: Vec<WalRecord>,
+        sync_id: SyncId,
+    },
+    /// `records` replace all earlier ones once the entry log is durable up to `log_size`.
+    Snapshot {
+        records: Vec<WalRecord>,
+        log_size: u64,
+    },
+}
+
+pub(super) struct WalWriter {
+    /// Bounded by the ledger, which has a bounded number of blocks and views in flight.
+    requests: Sender<Request>,
+    buffered_records: Vec<WalRecord>,
+    is_stopping: Arc<AtomicBool>,
+    thread: JoinHandle<()>,
+}
+
+impl WalWriter {
+    /// Returns the writer and the records that a restart must replay.
+    pub fn open(
+        node: &Arc<Node>,
+        epoch: &Arc<Epoch>,
+        events: mpsc::UnboundedSender<Event>,
+    ) -> anyhow::Result<(Self, Vec<WalRecord>)> {
+        // `MAX_SNAPSHOT_COUNT` is the bound. A hard limit could block the snapshot that frees a full log after a restart.
+        let options = WalOptions { max_bytes: u64::MAX, max_commit_bytes: usize::MAX, ..WalOptions::default() };
+        let (wal, recovery) = Wal::open(&epoch.directory.open_subdirectory("wal")?, options)?;
+        if recovery.is_corrupt {
+            tracing::warn!(log = %epoch.log, "the write-ahead log is damaged; peers will supply what it lacks");
+        }
+        let written_bytes = recovery.records.iter().map(|record| record.bytes.len() as u64).sum();
+        let decode_record = |record: orbital_storage::WalRecord| codec::decode(&record.bytes);
+        let records = recovery.records.into_iter().map(decode_record).collect::<Result<_, _>>()?;
+        let (requests, receiver) = crossbeam_channel::unbounded();
+        let is_stopping = Arc::new(AtomicBool::new(false));
+        let mut worker = Worker {
+            wal,
+            epoch: epoch.clone(),
+            events,
+            is_stopping: is_stopping.clone(),
+            written_bytes: Some(written_bytes),
+            snapshots: VecDeque::new(),
+            durable_record_number: 0,
+        };
+        let thread = node.spawn_thread("wal", move || Ok(worker.process_requests(&receiver)?))?;
+        Ok((Self { requests, buffered_records: Vec::new(), is_stopping, thread }, records))
+    }
+
+    pub fn append_record(&mut self, record: WalRecord) {
+        self.buffered_records.push(record);
+    }
+
+    /// After a failure the thread has ended and the sync never completes, so nothing is acknowledged.
+    pub fn request_sync(&mut self, sync_id: SyncId) {
+        let _failed =
+            self.requests.send(Request::Sync { records: std::mem::take(&mut self.buffered_records), sync_id });
+    }
+
+    pub fn write_snapshot(&mut self, records: Vec<WalRecord>, log_size: u64) {
+        let _failed = self.requests.send(Request::Snapshot { records, log_size });
+    }
+
+    pub fn stop_thread(self) {
+        self.is_stopping.store(true, Ordering::Release);
+        drop(self.requests);
+        crate::epoch::join_thread(self.thread);
+    }
+}
+
+struct Worker {
+    wal: Wal,
+    epoch: Arc<Epoch>,
+    events: mpsc::UnboundedSender<Event>,
+    is_stopping: Arc<AtomicBool>,
+    /// Since the last snapshot. `None` while the next one is requested.
+    written_bytes: Option<u64>,
+    /// The first record number and the log size of each snapshot that has not replaced its predecessors.
+    snapshots: VecDeque<(u64, u64)>,
+    /// Every record below this number is durable.
+    durable_record_number: u64,
+}
+
+impl Worker {
+    fn process_requests(&mut self, requests: &Receiver<Request>) -> Result<(), StorageError> {
+        while let Ok(first_request) = requests.recv() {
+            let mut newest_sync_id = None;
+            for request in std::iter::once(first_request).chain(requests.try_iter()) {
+                let records = match request {
+                    Request::Sync { records, sync_id } => {
+                        newest_sync_id = Some(sync_id);
+                        records
+                    }
+                    Request::Snapshot { records, log_size } => {
+                        self.snapshots.push_back((self.wal.get_next_record_number(), log_size));
+                        self.written_bytes = Some(0);
+                        self.epoch.log_sync.request_sync();
+                        records
+                    }
+                };
+                for record in records {
+                    let bytes = codec::encode(&record);
+                    self.count_bytes(bytes.len());
+                    self.wal.append_record(&bytes)?;
+                }
+            }
+            if !self.commit_records()? {
+                break;
+            }
+            self.count_bytes(orbital_storage::disk::PAGE_BYTES);
+            let needs_snapshot = self.written_bytes.take_if(|bytes| *bytes >= SNAPSHOT_INTERVAL_BYTES).is_some();
+            let _stopped = self.events.send(Event::WalSynced { sync_id: newest_sync_id, needs_snapshot });
+            self.release_snapshots();
+        }
+        Ok(())
+    }
+
+    fn count_bytes(&mut self, byte_count: usize) {
+        self.written_bytes = self.written_bytes.map(|bytes| bytes + byte_count as u64);
+    }
+
+    /// Retries for as long as the disk is full. Returns false if the writer is stopped meanwhile.
+    fn commit_records(&mut self) -> Result<bool, StorageError> {
+        while !self.is_stopping.load(Ordering::Acquire) {
+            if self.snapshots.len() <= MAX_SNAPSHOT_COUNT {
+                match self.wal.commit_records() {
+                    Ok(()) => {
+                        self.durable_record_number = self.wal.get_next_record_number();
+                        self.epoch.is_disk_full.store(false, Ordering::Relaxed);
+                        return Ok(true);
+                    }
+                    Err(error) if !error.is_retryable() => return Err(error),
+                    Err(error) => {
+                        if !self.epoch.is_disk_full.swap(true, Ordering::Relaxed) {
+                            tracing::error!(log = %self.epoch.log, %error, "refusing submissions");
+                        }
+                    }
+                }
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+            self.release_snapshots();
+        }
+        Ok(false)
+    }
+
+    /// Releases the records before each snapshot that is durable and that the entry log has reached.
+    fn release_snapshots(&mut self) {
+        let durable_size = *self.epoch.log_sync.durable_size.borrow();
+        while let Some(&(record_number, log_size)) = self.snapshots.front()
+            && record_number < self.durable_record_number
+            && log_size <= durable_size
+        {
+            self.wal.release_before(record_number);
+            self.snapshots.pop_front();
+        }
+    }
+}

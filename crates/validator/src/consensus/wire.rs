@@ -1,0 +1,36 @@
+//! The messages of [`orbital_net::Service::Consensus`]. Each pair of validators shares one connection per epoch, which
+//! the lower number dials. The dialer sends a [`Hello`]; every later frame, in both directions, is a [`PeerMessage`].
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{Hash, RootUpdate};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    pub epoch: u32,
+    /// Random at each start. It tells two processes with one key apart.
+    pub process_id: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    Ledger(orbital_ledger::Message),
+    Finality(orbital_finality::PeerMessage),
+    Heartbeat(Heartbeat),
+    /// For a peer whose heartbeats show an older root head.
+    Head(Box<RootUpdate>),
+    /// Another process has connected with the recipient's key since the recipient first did.
+    Superseded,
+}
+
+/// The sender's state at some time after it received the heartbeat that it echoes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    /// Microseconds on the sender's monotonic clock.
+    pub sent_at_us: u64,
+    /// `sent_at_us` of the recipient's newest heartbeat on this connection.
+    pub echoed_us: Option<u64>,
+    pub log_size: u64,
+    /// `BlockHeader::get_position` of the sender's root head.
+    pub head_position: (u32, u64),
+    pub registry_hash: Hash,
+}

@@ -1,0 +1,231 @@
+//! One log of the center: its storage, its threads and what they publish to readers.
+
+mod finality_worker;
+mod log_sync;
+mod store;
+
+pub(crate) use finality_worker::{FinalityHandle, FinalityInput};
+pub(crate) use log_sync::LogSync;
+pub(crate) use store::{RecordReader, StoredLog};
+
+use crate::{clients::TreeCache, consensus::ConsensusHandle, node::Node};
+use anyhow::Context;
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_finality::{BranchStatus, Prover, RootKnowledge};
+use orbital_ledger::LedgerStatus;
+use orbital_protocol::{Checkpoint, LogId, Receipt, Signer, ValidatorId, codec};
+use orbital_storage::{Directory, EntryLog, LogOptions, LogReader, StateStore, StoredState};
+use parking_lot::{Mutex, RwLock};
+use std::{
+    path::{Path, PathBuf},
+    sync::{Arc, atomic::AtomicBool},
+    thread::JoinHandle,
+    time::Instant,
+};
+use tokio::sync::watch;
+
+const STATE_FORMAT_VERSION: u8 = 1;
+const LOG_DIRECTORY_NAME: &str = "log";
+
+/// Returns where a validator with `data_directory` keeps the entries of `log`.
+pub fn get_log_directory(data_directory: &Path, log: LogId) -> PathBuf {
+    data_directory.join(get_epoch_directory_name(log)).join(LOG_DIRECTORY_NAME)
+}
+
+fn get_epoch_directory_name(log: LogId) -> String {
+    format!("epoch-{}", log.epoch)
+}
+
+/// What an epoch stores besides its logs. Peers and gateways can supply it again, except for a lost branch's receipt.
+#[derive(BorshSerialize, BorshDeserialize, PartialEq)]
+struct EpochState {
+    knowledge: RootKnowledge,
+    /// The newest receipt of each branch.
+    receipts: Vec<Arc<Receipt>>,
+}
+
+/// A branch of the log with its newest receipt.
+#[derive(Clone)]
+pub(crate) struct Branch {
+    pub reader: LogReader,
+    pub receipt: Option<Arc<Receipt>>,
+}
+
+impl Branch {
+    /// Selects the largest of `receipts` that certifies a prefix of `reader`.
+    fn new(reader: LogReader, receipts: &[Arc<Receipt>]) -> Self {
+        let is_prefix = |receipt: &&Arc<Receipt>| {
+            let checkpoint = receipt.checkpoint;
+            Checkpoint::read(&reader, checkpoint.log, checkpoint.size) == Ok(checkpoint)
+        };
+        Self {
+            receipt: receipts.iter().filter(is_prefix).max_by_key(|receipt| receipt.checkpoint.size).cloned(),
+            reader,
+        }
+    }
+
+    pub fn get_certified_size(&self) -> u64 {
+        self.receipt.as_ref().map_or(0, |receipt| receipt.checkpoint.size)
+    }
+}
+
+pub(crate) struct Epoch {
+    pub log: LogId,
+    /// `None` if this process's key is not in the log's validator set.
+    pub own_id: Option<ValidatorId>,
+    pub directory: Directory,
+    /// The log's writer. Consensus holds it while it runs.
+    pub writer: Mutex<Option<EntryLog>>,
+    pub active_branch: watch::Sender<Branch>,
+    /// The branches that lost a fork, oldest first.
+    pub orphaned_branches: RwLock<Vec<Branch>>,
+    pub prover: watch::Sender<Arc<Prover>>,
+    pub branch_status: watch::Sender<BranchStatus>,
+    /// Until when a quorum vouches that this validator's log and root head are current.
+    pub lease_end: watch::Sender<Option<Instant>>,
+    /// `None` while consensus does not run.
+    pub ledger_status: Mutex<Option<LedgerStatus>>,
+    /// The write-ahead log cannot grow, so the validator refuses submissions.
+    pub is_disk_full: AtomicBool,
+    pub tree_cache: TreeCache,
+    pub finality: FinalityHandle,
+    pub log_sync: LogSync,
+    /// Once stopped, consensus does not start again.
+    consensus: RwLock<Option<ConsensusHandle>>,
+    consensus_thread: Mutex<ConsensusThread>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+enum ConsensusThread {
+    NotStarted,
+    Running(JoinHandle<()>),
+    Stopped,
+}
+
+impl Epoch {
+    /// Opens or creates the stores of `log`, adopts the root head in them, and starts every thread but consensus.
+    pub fn open(node: &Arc<Node>, log: LogId) -> anyhow::Result<Arc<Self>> {
+        let directory = node.directory.open_subdirectory(&get_epoch_directory_name(log))?;
+        // The write-ahead log and the transfer bound the unwritten bytes, so the appender never has to write.
+        let options = LogOptions { max_unwritten_bytes: u64::MAX, ..LogOptions::default() };
+        let writer = EntryLog::open(&directory.open_subdirectory(LOG_DIRECTORY_NAME)?, log, options)?;
+        let (state_store, stored) = StateStore::open(&directory, "root")?;
+        let EpochState { knowledge, receipts } = match stored {
+            StoredState::Intact { payload, .. } => codec::decode_versioned(STATE_FORMAT_VERSION, &payload)?,
+            StoredState::Empty | StoredState::Corrupt => {
+                EpochState { knowledge: RootKnowledge::from_snapshot(node.get_snapshot()), receipts: Vec::new() }
+            }
+        };
+        node.adopt_snapshot(knowledge.snapshot.clone())
+            .with_context(|| format!("the root head in {} is not from this genesis", directory.get_path().display()))?;
+        let knowledge = RootKnowledge { snapshot: node.get_snapshot(), ..knowledge };
+        let validators = knowledge.snapshot.state.registry.get_validators(log);
+        let own_id = validators.and_then(|validators| validators.find_validator(&node.keys.get_ed25519_key()));
+        let prover =
+            Prover::new(node.get_context().genesis_hash, log, knowledge).context("the root head lacks the log")?;
+        let (active_branch, orphaned_branches) = list_branches(&writer, &receipts);
+        tracing::info!(%log, size = writer.get_size(), number = own_id.map(|id| id.0), "opened the log");
+
+        let (finality, finality_inputs) = FinalityHandle::new();
+        let (log_sync, sync_requests) = LogSync::new(&writer, state_store);
+        let finality_start = finality_worker::LogStart::new(&writer);
+        let epoch = Arc::new(Self {
+            log,
+            own_id,
+            directory,
+            writer: Mutex::new(Some(writer)),
+            active_branch: watch::Sender::new(active_branch),
+            orphaned_branches: RwLock::new(orphaned_branches),
+            prover: watch::Sender::new(Arc::new(prover)),
+            branch_status: watch::Sender::new(BranchStatus::Behind),
+            lease_end: watch::Sender::new(None),
+            ledger_status: Mutex::new(None),
+            is_disk_full: AtomicBool::new(false),
+            tree_cache: TreeCache::default(),
+            finality,
+            log_sync,
+            consensus: RwLock::new(None),
+            consensus_thread: Mutex::new(ConsensusThread::NotStarted),
+            threads: Mutex::default(),
+        });
+        *epoch.threads.lock() = vec![
+            finality_worker::spawn_worker(node, &epoch, finality_start, finality_inputs)?,
+            log_sync::spawn_worker(node, &epoch, sync_requests)?,
+        ];
+        Ok(epoch)
+    }
+
+    pub fn get_active_branch(&self) -> Branch {
+        self.active_branch.borrow().clone()
+    }
+
+    pub fn get_prover(&self) -> Arc<Prover> {
+        self.prover.borrow().clone()
+    }
+
+    pub fn get_consensus(&self) -> Option<ConsensusHandle> {
+        self.consensus.read().clone().filter(ConsensusHandle::is_running)
+    }
+
+    pub fn has_lease(&self) -> bool {
+        self.lease_end.borrow().is_some_and(|lease_end| lease_end > Instant::now())
+    }
+
+    /// Starts consensus if this process is one of the log's validators and has not run it yet.
+    pub fn start_consensus(self: &Arc<Self>, node: &Arc<Node>) -> anyhow::Result<()> {
+        let mut thread = self.consensus_thread.lock();
+        if self.own_id.is_some() && matches!(*thread, ConsensusThread::NotStarted) {
+            let (handle, join_handle) = crate::consensus::spawn_consensus(node, self)?;
+            (*self.consensus.write(), *thread) = (Some(handle), ConsensusThread::Running(join_handle));
+        }
+        Ok(())
+    }
+
+    /// Blocks until consensus has ended for good and has returned [`Self::writer`].
+    pub fn stop_consensus(&self) {
+        let mut thread = self.consensus_thread.lock();
+        if let ConsensusThread::Running(join_handle) = std::mem::replace(&mut *thread, ConsensusThread::Stopped) {
+            self.consensus.write().take().inspect(ConsensusHandle::request_stop);
+            join_thread(join_handle);
+            self.log_sync.request_sync();
+        }
+    }
+
+    /// Publishes the branches of `writer` to readers and to the finality thread, after a change other than by consensus.
+    /// Call [`LogSync::sync_epoch`] before a branch is set aside, so that its receipt survives a restart.
+    #[expect(dead_code)]
+    pub fn reload_branches(&self, writer: &EntryLog) {
+        let (active_branch, orphaned_branches) = list_branches(writer, &self.list_receipts());
+        *self.orphaned_branches.write() = orphaned_branches;
+        self.active_branch.send_replace(active_branch);
+        self.finality.send_input(FinalityInput::Restart(finality_worker::LogStart::new(writer)));
+    }
+
+    pub fn stop_threads(&self) {
+        self.stop_consensus();
+        self.finality.send_input(FinalityInput::Stop);
+        self.log_sync.request_stop();
+        std::mem::take(&mut *self.threads.lock()).into_iter().for_each(join_thread);
+    }
+
+    fn list_receipts(&self) -> Vec<Arc<Receipt>> {
+        let active_branch = self.get_active_branch();
+        self.orphaned_branches
+            .read()
+            .iter()
+            .chain([&active_branch])
+            .filter_map(|branch| branch.receipt.clone())
+            .collect()
+    }
+}
+
+fn list_branches(writer: &EntryLog, receipts: &[Arc<Receipt>]) -> (Branch, Vec<Branch>) {
+    let orphaned = writer.get_orphaned_branches().iter().map(|branch| Branch::new(branch.reader.clone(), receipts));
+    (Branch::new(writer.get_reader(), receipts), orphaned.collect())
+}
+
+pub(crate) fn join_thread(thread: JoinHandle<()>) {
+    if let Err(panic) = thread.join() {
+        std::panic::resume_unwind(panic);
+    }
+}

@@ -1,0 +1,87 @@
+//! Connections to every gateway that the validator can reach, so that no single gateway can cut off the center.
+
+use crate::{
+    epoch::FinalityInput,
+    node::{Node, run_blocking},
+};
+use orbital_net::{Frame, PeerConnection, PeerEvent, PeerKey, PeerOptions, RemotePeer, SendError, Service};
+use orbital_protocol::{FromGateway, NodeId, ToGateway};
+use parking_lot::RwLock;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const OPTIONS: PeerOptions = PeerOptions {
+    max_queued_bytes: 8 << 20,
+    min_redial_delay: Duration::from_millis(20),
+    max_redial_delay: Duration::from_millis(500),
+};
+
+/// By center, with the key that the dialer expects.
+#[derive(Default)]
+pub(crate) struct Gateways(RwLock<BTreeMap<NodeId, (PeerKey, PeerConnection)>>);
+
+impl Gateways {
+    /// Sends `message` to the gateway of `center`, or to all.
+    pub fn send_message(&self, center: Option<NodeId>, message: &ToGateway) {
+        let frame = Frame::encode_message(message);
+        for (_, (_, connection)) in self.0.read().iter().filter(|(id, _)| center.is_none_or(|center| center == **id)) {
+            // A new connection receives everything that is still pending.
+            if connection.try_send_frame(frame.clone()) == Err(SendError::Full) {
+                connection.request_redial();
+            }
+        }
+    }
+
+    pub fn close_connections(&self) {
+        self.0.write().clear();
+    }
+}
+
+/// Dials each configured gateway that has no dialer for its current key.
+pub(crate) fn update_dialers(node: &Arc<Node>) {
+    let snapshot = node.get_snapshot();
+    let mut dialers = node.gateways.0.write();
+    for gateway in &node.config.gateways {
+        let center = gateway.center;
+        let Some(key) = snapshot.state.registry.centers.get(&center).map(|center| center.gateway.ed25519) else {
+            continue;
+        };
+        if dialers.get(&center).is_none_or(|(dialed_key, _)| *dialed_key != key) {
+            let (peer, node) = (RemotePeer { address: gateway.address, key }, node.clone());
+            let endpoint = node.endpoint.clone();
+            let handle_event = move |event| handle_event(node.clone(), center, event);
+            let connection = PeerConnection::spawn_dialer(endpoint, peer, Service::Anchoring, OPTIONS, handle_event);
+            dialers.insert(center, (key, connection));
+        }
+    }
+}
+
+async fn handle_event(node: Arc<Node>, center: NodeId, event: PeerEvent) {
+    let result = run_blocking(move || match event {
+        PeerEvent::Up => {
+            node.list_epochs().iter().for_each(|epoch| epoch.finality.send_input(FinalityInput::GatewayUp(center)));
+            Ok(())
+        }
+        PeerEvent::Received(payload) => handle_message(&node, orbital_net::decode_message(&payload)?),
+        PeerEvent::Down(error) => {
+            tracing::info!(%center, %error, "lost the connection to a gateway");
+            Ok(())
+        }
+    });
+    if let Err(error) = result.await {
+        tracing::debug!(%center, "ignored a gateway's message: {error:#}");
+    }
+}
+
+fn handle_message(node: &Node, message: FromGateway) -> anyhow::Result<()> {
+    let (log, input) = match message {
+        FromGateway::Head(update) => return Ok(node.adopt_update(*update)?),
+        FromGateway::Evidence(evidence) => (evidence.get_log(), FinalityInput::Evidence(evidence)),
+        FromGateway::Certificate(certificate) => {
+            (certificate.get_checkpoint().log, FinalityInput::Certificate(certificate))
+        }
+    };
+    if let Some(epoch) = node.get_epoch(log) {
+        epoch.finality.send_input(input);
+    }
+    Ok(())
+}

@@ -1,0 +1,55 @@
+//! Maps each incoming connection's key to a role and hands the connection to its service.
+
+use crate::{clients, consensus, node::Node};
+use orbital_net::{Connection, PeerKey, Service};
+use orbital_protocol::{PrincipalId, Registry};
+use std::sync::Arc;
+use tokio::net::TcpListener;
+
+enum Caller {
+    Client(PrincipalId),
+    /// A member of one of the center's validator sets. Its first message names the epoch.
+    Validator,
+}
+
+pub(crate) async fn accept_connections(node: Arc<Node>, listener: TcpListener) {
+    let authorizing_node = node.clone();
+    let authorize_peer = move |key: &PeerKey, service| identify_caller(&authorizing_node, key, service);
+    let endpoint = node.endpoint.clone();
+    let handle_connection = move |connection, caller| serve_connection(node.clone(), connection, caller);
+    endpoint.serve_connections(listener, authorize_peer, handle_connection).await;
+}
+
+fn identify_caller(node: &Node, key: &PeerKey, service: Service) -> Result<Caller, String> {
+    let snapshot = node.get_snapshot();
+    let (registry, center) = (&snapshot.state.registry, node.config.center);
+    match service {
+        Service::Ledger => {
+            find_client(registry, key).map(Caller::Client).ok_or(format!("key {key} is not registered or was revoked"))
+        }
+        Service::Consensus => {
+            let mut validator_sets = registry.centers.get(&center).into_iter().flat_map(|center| &center.epochs);
+            let is_member = validator_sets.any(|validators| validators.find_validator(key).is_some());
+            is_member.then_some(Caller::Validator).ok_or(format!("key {key} is not a validator of center {center}"))
+        }
+        _ => Err(format!("a validator does not offer the service {service:?}")),
+    }
+}
+
+fn find_client(registry: &Registry, key: &PeerKey) -> Option<PrincipalId> {
+    let gateways =
+        registry.centers.iter().map(|(id, center)| (PrincipalId::from_gateway(*id), &center.gateway.ed25519));
+    let principals = registry.principals.iter().map(|(id, principal)| (*id, &principal.key));
+    principals.chain(gateways).find(|(_, client_key)| *client_key == key).map(|(id, _)| id)
+}
+
+async fn serve_connection(node: Arc<Node>, connection: Connection, caller: Caller) {
+    let service = connection.service;
+    let result = match caller {
+        Caller::Client(client) => clients::serve_client(node, connection, client).await,
+        Caller::Validator => consensus::accept_peer(&node, connection).await,
+    };
+    if let Err(error) = result {
+        tracing::debug!(?service, "connection ended: {error:#}");
+    }
+}

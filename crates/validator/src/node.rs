@@ -1,0 +1,134 @@
+//! The state that all threads of a validator share.
+
+use crate::{epoch::Epoch, gateways::Gateways};
+use anyhow::ensure;
+use orbital_config::{MissionClock, ValidatorConfig};
+use orbital_net::Endpoint;
+use orbital_protocol::{
+    CertificateError, CryptoContext, LogId, RootSnapshot, RootUpdate, RootVerifier, SecretKeys, StandardScheme,
+};
+use orbital_storage::Directory;
+use parking_lot::{Mutex, RwLock};
+use std::sync::Arc;
+use tokio::sync::{Notify, watch};
+
+pub(crate) struct Node {
+    pub config: ValidatorConfig,
+    pub directory: Directory,
+    pub keys: Arc<SecretKeys>,
+    pub clock: MissionClock,
+    pub verifier: RootVerifier,
+    pub endpoint: Endpoint,
+    /// The runtime of the `service` threads.
+    pub runtime: tokio::runtime::Handle,
+    /// The newest verified root head.
+    pub snapshot: watch::Sender<Arc<RootSnapshot>>,
+    /// By epoch number, from 0. Closed epochs stay for reads.
+    pub epochs: RwLock<Vec<Arc<Epoch>>>,
+    pub gateways: Gateways,
+    /// Held while epochs are opened, started or stopped.
+    pub is_stopped: Mutex<bool>,
+    /// Several gateways deliver each head at once, and only the first copy needs verification.
+    head_verification: Mutex<()>,
+    failure: Mutex<Option<anyhow::Error>>,
+    failure_signal: Notify,
+}
+
+impl Node {
+    /// Must be called inside the `service` runtime.
+    pub fn new(config: ValidatorConfig, directory: Directory) -> anyhow::Result<Self> {
+        let genesis = config.node.read_genesis()?;
+        ensure!(genesis.registry.centers.contains_key(&config.center), "genesis has no center {}", config.center);
+        let keys = Arc::new(config.node.read_secret_keys()?);
+        let verifier = RootVerifier::new(&genesis, Arc::new(StandardScheme::default()));
+        Ok(Self {
+            clock: config.node.read_clock()?,
+            config,
+            directory,
+            endpoint: Endpoint::new(&keys, verifier.get_context().genesis_hash),
+            keys,
+            verifier,
+            runtime: tokio::runtime::Handle::current(),
+            snapshot: watch::Sender::new(Arc::new(genesis.create_snapshot())),
+            epochs: RwLock::default(),
+            gateways: Gateways::default(),
+            is_stopped: Mutex::new(false),
+            head_verification: Mutex::default(),
+            failure: Mutex::default(),
+            failure_signal: Notify::new(),
+        })
+    }
+
+    pub fn get_context(&self) -> &CryptoContext {
+        self.verifier.get_context()
+    }
+
+    pub fn get_snapshot(&self) -> Arc<RootSnapshot> {
+        self.snapshot.borrow().clone()
+    }
+
+    pub fn get_epoch(&self, log: LogId) -> Option<Arc<Epoch>> {
+        self.epochs.read().get(log.epoch as usize).filter(|epoch| epoch.log == log).cloned()
+    }
+
+    pub fn list_epochs(&self) -> Vec<Arc<Epoch>> {
+        self.epochs.read().clone()
+    }
+
+    pub fn get_newest_epoch(&self) -> Arc<Epoch> {
+        self.epochs.read().last().expect("epoch 0 is opened before any request is served").clone()
+    }
+
+    /// Verifies a head from any source and adopts it if it is newer. It blocks for milliseconds.
+    pub fn adopt_update(&self, update: RootUpdate) -> Result<(), CertificateError> {
+        self.adopt_snapshot(Arc::new(update.into_snapshot(&self.get_snapshot())))
+    }
+
+    pub fn adopt_snapshot(&self, snapshot: Arc<RootSnapshot>) -> Result<(), CertificateError> {
+        let _guard = self.head_verification.lock();
+        if snapshot.is_newer_than(&self.get_snapshot()) {
+            self.verifier.verify_snapshot(&snapshot)?;
+            self.snapshot.send_replace(snapshot);
+        }
+        Ok(())
+    }
+
+    /// Stops the process with `error`, unless an earlier failure does.
+    pub fn report_failure(&self, error: anyhow::Error) {
+        self.failure.lock().get_or_insert(error);
+        self.failure_signal.notify_one();
+    }
+
+    pub fn take_failure(&self) -> Option<anyhow::Error> {
+        self.failure.lock().take()
+    }
+
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        self.failure_signal.notified().await;
+        self.take_failure().expect("a failure is stored before it is signaled")
+    }
+
+    /// Starts a named thread whose error stops the process.
+    pub fn spawn_thread(
+        self: &Arc<Self>,
+        name: &str,
+        run_thread: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
+    ) -> std::io::Result<std::thread::JoinHandle<()>> {
+        let node = self.clone();
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            if let Err(error) = run_thread() {
+                node.report_failure(error);
+            }
+        })
+    }
+}
+
+/// Runs `work`, which may wait for the disk or compute for milliseconds, outside the calling runtime's workers.
+pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down and drops the caller.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,17 @@
+//! `orbital validator`: one validator process.
+
+use orbital_config::{ConfigFile, ValidatorConfig};
+use std::path::PathBuf;
+
+/// Run a validator, which orders, stores and certifies its center's entries.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The validator's node.toml.
+    #[arg(long)]
+    config: PathBuf,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    orbital_config::initialize_logging();
+    orbital_validator::run_validator(ValidatorConfig::read_file(&arguments.config)?)
+}
