@@ -1,0 +1,122 @@
+//! Compares the index with a scan of the leaves.
+
+use orbital_protocol::*;
+use orbital_search::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Zipf;
+use std::time::Instant;
+
+/// Returns skewed traffic of 20,000 entries/s in which `packet_count` packets repeat.
+fn generate_leaves(client_count: u32, packet_count: u64) -> impl Iterator<Item = Leaf> {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let (clients, satellites) = (Zipf::new(client_count.into(), 1.1).unwrap(), Zipf::new(31.0, 1.0).unwrap());
+    (0u64..).map(move |index| {
+        let satellite = NodeId(random.sample::<f64, _>(satellites) as u16);
+        let bytes = (index % packet_count).to_le_bytes();
+        let entry = match random.random_range(0..200) {
+            0 => Entry::OperatorAction { bytes: bytes.into() },
+            1..4 => Entry::CommandRecord { satellite, bytes: bytes.into() },
+            _ => Entry::Telemetry { satellite, digest: Hash::compute(&bytes) },
+        };
+        let client = PrincipalId(random.sample::<f64, _>(clients) as u32);
+        Leaf { time: MissionTime(index / 40 * 2), client, sequence: 0, position: 0, entry }
+    })
+}
+
+fn list_all(index: &SearchIndex) -> Result<Vec<u64>, SearchError> {
+    index.find_entries(&Filter::default(), 0..u64::MAX, Order::Ascending, usize::MAX)
+}
+
+#[test]
+fn match_scan_for_random_filters() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = SearchIndex::open(directory.path(), 3000).unwrap();
+    let leaves: Vec<_> = generate_leaves(40, 500).take(20_000).collect();
+    leaves.chunks(7001).for_each(|chunk| index.append_leaves(chunk, 0).unwrap());
+    let mut random = ChaCha8Rng::seed_from_u64(2);
+    let mut nonempty_count = 0;
+    for _ in 0..400 {
+        let kinds = [EntryKind::Telemetry, EntryKind::CommandRecord, EntryKind::OperatorAction, EntryKind::Closing];
+        let filter = Filter {
+            kind: random.random_bool(0.4).then(|| kinds[random.random_range(0..4)]),
+            satellite: random.random_bool(0.4).then(|| NodeId(random.random_range(1..33))),
+            client: random.random_bool(0.4).then(|| PrincipalId(random.random_range(1..10))),
+            from_time: random.random_bool(0.4).then(|| MissionTime(random.random_range(0..1100))),
+            to_time: random.random_bool(0.4).then(|| MissionTime(random.random_range(0..1100))),
+            packet_digest: random
+                .random_bool(0.2)
+                .then(|| Hash::compute(&random.random_range(0..500u64).to_le_bytes())),
+        };
+        let indexes = random.random_range(0..10_000)..random.random_range(8000..30_000);
+        let (order, limit) =
+            ([Order::Ascending, Order::Descending][random.random_range(0..2)], random.random_range(1..5000));
+        let matches =
+            leaves.iter().zip(0..).filter(|(leaf, index)| indexes.contains(index) && filter.matches_leaf(leaf));
+        let mut expected: Vec<u64> = matches.map(|(_, index)| index).collect();
+        if order == Order::Descending {
+            expected.reverse();
+        }
+        expected.truncate(limit);
+        nonempty_count += usize::from(!expected.is_empty());
+        assert_eq!(index.find_entries(&filter, indexes, order, limit).unwrap(), expected, "{filter:?}");
+    }
+    assert!(nonempty_count > 150, "{nonempty_count}");
+}
+
+#[test]
+fn report_corrupt_block_and_recover_by_truncation() {
+    let directory = tempfile::tempdir().unwrap();
+    let leaves: Vec<_> = generate_leaves(5, 500).take(350).collect();
+    SearchIndex::open(directory.path(), 100).unwrap().append_leaves(&leaves, 120).unwrap();
+    let path = directory.path().join("0000000001.block");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[2100] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    let index = SearchIndex::open(directory.path(), 100).unwrap();
+    assert_eq!((index.get_size(), index.get_final_size()), (300, 120));
+    assert!(matches!(list_all(&index), Err(SearchError::CorruptBlock { first_index: 100, .. })));
+    index.truncate_entries(100).unwrap();
+    index.append_leaves(&leaves[100..], 120).unwrap();
+    assert_eq!(list_all(&index).unwrap(), (0..350).collect::<Vec<_>>());
+}
+
+/// `cargo test --release -p orbital-search -- --ignored --nocapture`
+#[test]
+#[ignore = "a benchmark that writes 1.4 GB"]
+fn measure_queries_over_100_million_entries() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = SearchIndex::open(directory.path(), DEFAULT_BLOCK_SIZE).unwrap();
+    let mut leaves = generate_leaves(200, u64::MAX);
+    (0..10_000).for_each(|_| index.append_leaves(&leaves.by_ref().take(10_000).collect::<Vec<_>>(), 0).unwrap());
+    let all = Filter::default();
+    let rare = Filter {
+        kind: Some(EntryKind::CommandRecord),
+        satellite: Some(NodeId(31)),
+        client: Some(PrincipalId(200)),
+        ..all
+    };
+    for (name, filter, expected_counts) in [
+        ("everything", all, 100..=100),
+        ("satellite", Filter { satellite: Some(NodeId(31)), ..all }, 100..=100),
+        (
+            "client and time",
+            Filter { client: Some(PrincipalId(7)), to_time: Some(MissionTime(1_000_000)), ..all },
+            100..=100,
+        ),
+        ("rare combination", rare, 1..=100),
+        ("no match", Filter { kind: Some(EntryKind::Governance), ..all }, 0..=0),
+        ("packet", Filter { packet_digest: Some(Hash::compute(&12_345u64.to_le_bytes())), ..all }, 1..=1),
+    ] {
+        let measure_ms = |_| {
+            let start = Instant::now();
+            assert!(
+                expected_counts
+                    .contains(&index.find_entries(&filter, 0..u64::MAX, Order::Descending, 100).unwrap().len()),
+                "{name}"
+            );
+            start.elapsed().as_secs_f64() * 1000.0
+        };
+        println!("{name}: {:.1?} ms", [0; 3].map(measure_ms));
+    }
+}
