@@ -4,6 +4,7 @@ use anyhow::ensure;
 use orbital_protocol::MAX_CENTER_COUNT;
 use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
 use orbital_scenario::{FleetSize, Report, Scenario};
+use orbital_simulator::SimulationOptions;
 use std::path::PathBuf;
 
 /// Run or generate a scenario: days of passes, faults and hazardous commands.
@@ -44,6 +45,9 @@ struct RunArguments {
     /// Replaces the scenario's seed.
     #[arg(long)]
     seed: Option<u64>,
+    /// Overrides a protocol parameter or tuning value in simulation mode, as in block_window=64. Repeatable.
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
     /// Where to write the JSON report.
     #[arg(long)]
     report: Option<PathBuf>,
@@ -78,6 +82,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
+    if std::env::var_os("ORBITAL_LOG").is_some() {
+        orbital_config::initialize_logging();
+    }
     let mut scenario = Scenario::read_file(&arguments.file)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     let report = match arguments.mode {
@@ -86,9 +93,14 @@ fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
                 arguments.workload.is_none(),
                 "--workload needs --mode cluster; a simulated log is filled without clients"
             );
-            anyhow::bail!("simulation mode is not available yet")
+            let mut options = SimulationOptions::default();
+            arguments.settings.iter().try_for_each(|setting| options.apply_setting(setting))?;
+            orbital_simulator::run_scenario(&scenario, &options)?
         }
-        Mode::Cluster => run_on_cluster(&scenario, arguments)?,
+        Mode::Cluster => {
+            ensure!(arguments.settings.is_empty(), "--set needs --mode simulation");
+            run_on_cluster(&scenario, arguments)?
+        }
     };
     println!("{report}");
     if let Some(path) = &arguments.report {

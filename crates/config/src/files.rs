@@ -64,23 +64,11 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
 /// one. CRLF and CR line endings become LF.
 pub fn read_text(path: &Path) -> Result<String, ConfigError> {
     let bytes = fs::read(path).map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
-    let text = match bytes.as_slice() {
-        [0xff, 0xfe, units @ ..] => decode_utf16(units, u16::from_le_bytes),
-        [0xfe, 0xff, units @ ..] => decode_utf16(units, u16::from_be_bytes),
-        [0xef, 0xbb, 0xbf, content @ ..] | content => {
-            str::from_utf8(content).map(str::to_owned).map_err(|error| format!("the file is not UTF-8 text: {error}"))
-        }
-    };
-    Ok(text.map_err(|reason| ConfigError::from_reason(path, reason))?.replace("\r\n", "\n").replace('\r', "\n"))
-}
-
-fn decode_utf16(bytes: &[u8], decode_unit: fn([u8; 2]) -> u16) -> Result<String, String> {
-    let (units, []) = bytes.as_chunks() else {
-        return Err("the UTF-16 file has an odd number of bytes".to_owned());
-    };
-    char::decode_utf16(units.iter().copied().map(decode_unit))
-        .collect::<Result<_, _>>()
-        .map_err(|error| format!("the file is not UTF-16 text: {error}"))
+    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    if has_errors {
+        return Err(ConfigError::from_reason(path, format!("the file is not valid {} text", encoding.name())));
+    }
+    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }
 
 /// Writes a text file and creates its directory if necessary.
@@ -127,7 +115,7 @@ mod tests {
 
     #[test]
     fn reject_binary_content() {
-        assert!(read_bytes_as_text(&[b'a', 0xc0]).unwrap_err().to_string().contains("not UTF-8"));
-        assert!(read_bytes_as_text(&[0xff, 0xfe, 0]).unwrap_err().to_string().contains("odd number of bytes"));
+        assert!(read_bytes_as_text(&[b'a', 0xc0]).unwrap_err().to_string().contains("not valid UTF-8"));
+        assert!(read_bytes_as_text(&[0xff, 0xfe, 0]).unwrap_err().to_string().contains("not valid UTF-16LE"));
     }
 }

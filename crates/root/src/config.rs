@@ -21,7 +21,7 @@ pub struct ReplicaConfig {
 }
 
 /// Local timing. No value affects safety. Durations are in mission time.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Tuning {
     /// How long a proposer waits after an item for others to share its block.
     pub gather_delay_ms: u64,

@@ -53,6 +53,11 @@ impl Observer {
         }
     }
 
+    /// Records that the center refused the command with `index`, because it has forked.
+    pub fn observe_refusal(&mut self, index: usize) {
+        self.commands[index].is_refused = true;
+    }
+
     /// Checks that no accepted command is orphaned, or arrived before a quorum could have finalized it.
     pub(super) fn check_commands(&mut self) {
         let mut topologies = BTreeMap::new();

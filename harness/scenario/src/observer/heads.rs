@@ -114,12 +114,16 @@ impl Observer {
         self.root.forks.entry(log).or_insert(undetected)
     }
 
-    pub(super) fn check_header(&mut self, now: MissionTime, header: &BlockHeader) {
-        let hash = header.compute_id().hash;
-        self.root.height = self.root.height.max(header.height);
-        if *self.root.block_hashes.entry(header.get_position()).or_insert(hash) != hash {
-            self.record_violation(now, Promise::P2, format!("two blocks are final at height {}", header.height));
+    /// Checks a final block of which only the (committee epoch, height) and the hash are known.
+    pub fn observe_head_hash(&mut self, now: MissionTime, position: (u32, u64), hash: Hash) {
+        self.root.height = self.root.height.max(position.1);
+        if *self.root.block_hashes.entry(position).or_insert(hash) != hash {
+            self.record_violation(now, Promise::P2, format!("two blocks are final at height {}", position.1));
         }
+    }
+
+    pub(super) fn check_header(&mut self, now: MissionTime, header: &BlockHeader) {
+        self.observe_head_hash(now, header.get_position(), header.compute_id().hash);
     }
 
     pub(super) fn check_record(&mut self, now: MissionTime, record: &EpochRecord) {

@@ -1,0 +1,335 @@
+//! Clients that submit entries: one submission in flight per principal and log, retried until it has a receipt.
+
+use super::validator::{Input, InstanceId, Validator};
+use super::{Branch, Ground, GroundEvent};
+use crate::context::Context;
+use crate::space::SpaceEvent;
+use orbital_ledger::{LedgerLog, Outcome, Rejection, Reply, SharedSubmission};
+use orbital_protocol::*;
+use orbital_scenario::{Promise, ScheduledSubmission, Subject};
+use std::collections::VecDeque;
+
+const RETRY_TIMEOUT_MS: u64 = 2_000;
+/// A center with a quorum that acknowledges nothing for this many attempts has stalled.
+const MAX_FAILED_ATTEMPT_COUNT: u64 = 300;
+const MAX_ENTRIES_PER_SUBMISSION: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SessionId {
+    log: LogId,
+    branch: Branch,
+    client: PrincipalId,
+}
+
+/// Who waits for an entry.
+#[derive(Clone)]
+pub(crate) enum Origin {
+    /// The observer follows the entry.
+    Harness(Subject),
+    /// Nobody: the entry only makes the log grow, or precedes an approval.
+    Background,
+    Gateway {
+        gateway: NodeId,
+        request_id: u64,
+    },
+}
+
+#[derive(Clone)]
+pub(crate) struct Item {
+    pub entry: Entry,
+    pub origin: Origin,
+    /// The image of a software load, for the gateways.
+    pub image: Option<Vec<u8>>,
+}
+
+impl Item {
+    pub fn new(entry: Entry, origin: Origin) -> Self {
+        Self { entry, origin, image: None }
+    }
+
+    fn get_client(&self) -> PrincipalId {
+        match self.origin {
+            Origin::Gateway { gateway, .. } => PrincipalId::from_gateway(gateway),
+            Origin::Harness(_) | Origin::Background => FleetSpec::FIRST_OPERATOR,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Session {
+    /// Bounded by the scenario's submissions and the gateways' own queues.
+    items: VecDeque<Item>,
+    /// The submission of the first items.
+    in_flight: Option<SharedSubmission>,
+    attempt_count: u64,
+    failed_attempt_count: u64,
+}
+
+impl Ground {
+    pub(super) fn submit_scheduled(
+        &mut self,
+        context: &mut Context,
+        submission: ScheduledSubmission,
+    ) -> anyhow::Result<()> {
+        let ScheduledSubmission { center, subject, .. } = submission;
+        let Subject::Command(index) = subject else {
+            let item = Item::new(submission.create_telemetry_entry(), Origin::Harness(subject));
+            return self.submit_item(context, center, Branch::First, item);
+        };
+        let branch = if index % 2 == 1 { Branch::Second } else { Branch::First };
+        let incarnation = self.client_heads[&center].state.get_incarnation(context.scenario.commands[index].satellite);
+        let (order, image) = context.scenario.create_order(index, incarnation);
+        let operators = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
+        let [request, approval] =
+            [1, 2].map(|count| Entry::Command(Box::new(context.keys.sign_command(order.clone(), &operators[..count]))));
+        self.submit_item(context, center, branch, Item::new(request, Origin::Background))?;
+        self.submit_item(context, center, branch, Item { entry: approval, origin: Origin::Harness(subject), image })
+    }
+
+    /// Signs the next governance operation and submits it through `center`.
+    pub fn submit_governance(
+        &mut self,
+        context: &mut Context,
+        center: NodeId,
+        actions: Vec<GovernanceAction>,
+    ) -> anyhow::Result<()> {
+        let governance = context.keys.sign_governance(self.governance_sequence, actions);
+        self.governance_sequence += 1;
+        self.submit_item(
+            context,
+            center,
+            Branch::First,
+            Item::new(Entry::Governance(Box::new(governance)), Origin::Background),
+        )
+    }
+
+    pub fn submit_item(
+        &mut self,
+        context: &mut Context,
+        center: NodeId,
+        branch: Branch,
+        item: Item,
+    ) -> anyhow::Result<()> {
+        let log = self.get_current_log(center);
+        // Twins that are too few for a fork are attacked with entries on the second branch too, but nobody waits for those.
+        let is_possible = self.is_split(log)
+            || (self.forks.contains_key(&log) && matches!(item.origin, Origin::Harness(Subject::Probe)));
+        let branch = if is_possible { branch } else { Branch::First };
+        let id = SessionId { log, branch, client: item.get_client() };
+        let session = self.sessions.entry(id).or_default();
+        session.items.push_back(item);
+        if session.in_flight.is_none() { self.send_submission(context, id) } else { Ok(()) }
+    }
+
+    /// Commits one entry, before which the log skips ahead to the size that a busy center's would have.
+    pub(super) fn fill_log(&mut self, context: &mut Context, log: LogId, branch: Branch) -> anyhow::Result<()> {
+        let id = SessionId { log, branch, client: FleetSpec::FIRST_OPERATOR };
+        if log != self.get_current_log(log.center)
+            || self.sessions.get(&id).is_some_and(|session| !session.items.is_empty())
+        {
+            return Ok(());
+        }
+        let origin = if self.forks.contains_key(&log) { Origin::Harness(Subject::Probe) } else { Origin::Background };
+        let digest = codec::hash_value("orbital/1/simulated-telemetry", &(context.now, branch == Branch::First));
+        self.submit_item(
+            context,
+            log.center,
+            branch,
+            Item::new(Entry::Telemetry { satellite: NodeId(1), digest }, origin),
+        )
+    }
+
+    /// Lets every session try again after the conditions have changed.
+    pub(super) fn resume_sessions(&mut self, context: &mut Context) -> anyhow::Result<()> {
+        for id in self.sessions.keys().copied().collect::<Vec<_>>() {
+            self.sessions.entry(id).or_default().failed_attempt_count = 0;
+            self.send_submission(context, id)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn retry_session(
+        &mut self,
+        context: &mut Context,
+        id: SessionId,
+        attempt_count: u64,
+    ) -> anyhow::Result<()> {
+        let session = self.sessions.entry(id).or_default();
+        if session.attempt_count != attempt_count || session.items.is_empty() {
+            return Ok(());
+        }
+        session.failed_attempt_count += 1;
+        if session.failed_attempt_count < MAX_FAILED_ATTEMPT_COUNT {
+            return self.send_submission(context, id);
+        }
+        if self.is_split(id.log) {
+            return self.abandon_session(context, id);
+        }
+        if id.branch == Branch::First {
+            context.observer.observe_stalled_center(context.now, id.log.center);
+        }
+        Ok(())
+    }
+
+    /// Sends the session's first items to the next validator in turn. Without a quorum it waits for new conditions.
+    fn send_submission(&mut self, context: &mut Context, id: SessionId) -> anyhow::Result<()> {
+        let session = &self.sessions[&id];
+        let running: Vec<_> = self
+            .list_validators(id.log)
+            .filter(|validator| validator.branch == id.branch && validator.get_finality().is_some())
+            .collect();
+        let serving: Vec<&Validator> = running.iter().copied().filter(|validator| validator.is_serving()).collect();
+        let quorum_size = self.get_validator_set(id.log).get_quorum_size();
+        let is_reachable =
+            id.client.get_gateway().is_none_or(|gateway| context.are_centers_linked(gateway, id.log.center));
+        if session.items.is_empty() {
+            return Ok(());
+        } else if serving.len() < quorum_size && serving.len() < running.len() {
+            return self.abandon_session(context, id);
+        } else if serving.len() < quorum_size || !is_reachable {
+            return self.reroute_gateway_items(context, id);
+        }
+        let target = serving[(session.attempt_count % serving.len() as u64) as usize];
+        let is_logged = |submission: &&SharedSubmission| target.get_log().find_submission(submission).is_some();
+        let sequence = target.get_log().get_next_sequence(id.client);
+        let submission = match &session.in_flight {
+            Some(submission) if submission.get_sequence() >= sequence && !self.forks.contains_key(&id.log) => {
+                submission.clone()
+            }
+            Some(submission) if is_logged(&submission) => submission.clone(),
+            in_flight => {
+                let count = in_flight
+                    .as_ref()
+                    .map_or(MAX_ENTRIES_PER_SUBMISSION, |submission| submission.get_entry_count() as usize);
+                let entries = session.items.iter().take(count).map(|item| item.entry.clone()).collect();
+                let owner = id.client.get_gateway().map_or(KeyOwner::Principal(id.client), KeyOwner::Gateway);
+                let submission = Submission { log: id.log, client: id.client, sequence, entries };
+                SharedSubmission::new(submission.sign(&context.keys.context, &*context.keys.create_signer(owner)))
+            }
+        };
+        let (target, session) = (target.id, self.sessions.entry(id).or_default());
+        session.in_flight = Some(submission.clone());
+        session.attempt_count += 1;
+        context.schedule_after(
+            RETRY_TIMEOUT_MS,
+            GroundEvent::SessionTimeout { session: id, attempt_count: session.attempt_count },
+        );
+        self.deliver_input(context, target, Input::Submission(id, submission))
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        validator: InstanceId,
+        reply: Reply<SessionId>,
+    ) -> anyhow::Result<()> {
+        let Reply { ticket: id, submission, outcome } = reply;
+        if self.sessions[&id].in_flight.as_ref() != Some(&submission) {
+            return Ok(());
+        }
+        let receipt = match outcome {
+            Outcome::Committed { receipt, .. } | Outcome::SequenceUsed { receipt } => receipt,
+            Outcome::Rejected(Rejection::Closed | Rejection::Invalid(_)) => {
+                self.sessions.entry(id).or_default().in_flight = None;
+                return self.abandon_session(context, id);
+            }
+            Outcome::Rejected(_) => return Ok(()),
+        };
+        let Some((first_index, time)) = self.validators[&validator].get_log().find_submission(&submission) else {
+            self.sessions.entry(id).or_default().in_flight = None;
+            return Ok(());
+        };
+        if let Err(error) =
+            self.verify_receipt(context, validator, &receipt, first_index + submission.get_entry_count() - 1)
+        {
+            context.observer.record_violation(
+                context.now,
+                Promise::P4,
+                format!("a receipt of {} is invalid: {error}", id.log),
+            );
+        }
+        let session = self.sessions.entry(id).or_default();
+        (session.in_flight, session.failed_attempt_count) = (None, 0);
+        let items: Vec<Item> = session.items.drain(..submission.get_entry_count() as usize).collect();
+        for (item, position) in items.into_iter().zip(0..) {
+            let leaf = submission.submission.create_leaf(time, position).expect("each item has an entry");
+            self.complete_item(context, validator, item, first_index + u64::from(position), &leaf);
+        }
+        self.record_fork_receipt(validator, &receipt);
+        self.send_submission(context, id)
+    }
+
+    fn get_validator_set(&self, log: LogId) -> &ValidatorSet {
+        self.client_heads[&log.center].state.registry.get_validators(log).expect("clients use only known logs")
+    }
+
+    fn verify_receipt(
+        &self,
+        context: &Context,
+        validator: InstanceId,
+        receipt: &Receipt,
+        index: u64,
+    ) -> anyhow::Result<()> {
+        let log = self.validators[&validator].get_log();
+        receipt.verify(&context.keys.context, self.get_validator_set(validator.log))?;
+        let inclusion = orbital_merkle::prove_inclusion(log, index, receipt.checkpoint.size)?;
+        Ok(receipt.checkpoint.verify_inclusion(log.read_leaf(index)?.compute_hash(), index, &inclusion)?)
+    }
+
+    fn complete_item(&self, context: &mut Context, validator: InstanceId, item: Item, index: u64, leaf: &Leaf) {
+        let center = validator.log.center;
+        match item.origin {
+            Origin::Background => {}
+            Origin::Harness(subject) => {
+                let key = context.observer.observe_receipt(context.now, subject, validator.log, index, leaf);
+                self.read_entry(context, validator, key);
+            }
+            Origin::Gateway { gateway, request_id } => {
+                if let Entry::Outcome(signed) = &item.entry {
+                    context.observer.observe_logged_outcome(context.now, &signed.outcome);
+                }
+                context.schedule_delivery(center, gateway, SpaceEvent::EntryLogged { gateway, request_id });
+            }
+        }
+        if let Some(image) = item.image {
+            for gateway in context.list_linked_centers(center) {
+                context.schedule_delivery(center, gateway, SpaceEvent::BlobUploaded { gateway, bytes: image.clone() });
+            }
+        }
+    }
+
+    /// Moves the items of a log that accepts no more to the center's newer epoch, or else refuses them. A command
+    /// that was in flight is never replayed.
+    fn abandon_session(&mut self, context: &mut Context, id: SessionId) -> anyhow::Result<()> {
+        self.reroute_gateway_items(context, id)?;
+        let session = self.sessions.entry(id).or_default();
+        let in_flight_count = session.in_flight.take().map_or(0, |submission| submission.get_entry_count() as usize);
+        for (position, item) in std::mem::take(&mut session.items).into_iter().enumerate() {
+            let is_command = matches!(item.entry, Entry::Command(_));
+            if self.get_current_log(id.log.center) != id.log && !(is_command && position < in_flight_count) {
+                self.submit_item(context, id.log.center, Branch::First, item)?;
+            } else if let Origin::Harness(Subject::Command(index)) = item.origin {
+                context.observer.observe_refusal(index);
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves a gateway's items to another center that it can reach and that accepts entries, if there is one.
+    fn reroute_gateway_items(&mut self, context: &mut Context, id: SessionId) -> anyhow::Result<()> {
+        let Some(gateway) = id.client.get_gateway() else { return Ok(()) };
+        let is_usable = |&center: &NodeId| {
+            let log = self.get_current_log(center);
+            let serving = self
+                .list_validators(log)
+                .filter(|validator| validator.branch == Branch::First && validator.is_serving());
+            log != id.log && serving.count() >= self.get_validator_set(log).get_quorum_size()
+        };
+        let Some(center) = context.list_linked_centers(gateway).into_iter().find(is_usable) else { return Ok(()) };
+        let session = self.sessions.entry(id).or_default();
+        session.in_flight = None;
+        std::mem::take(&mut session.items)
+            .into_iter()
+            .try_for_each(|item| self.submit_item(context, center, Branch::First, item))
+    }
+}

@@ -1,0 +1,179 @@
+//! The `center-fork` fault. Each faulty validator runs as two processes with one key (*twins*), one per branch, and
+//! the honest validators are divided between the branches. With 3 or more faulty validators each branch has a quorum;
+//! with fewer, the same attack must not produce two receipts.
+
+use super::reader::holds_checkpoint;
+use super::validator::{Input, InstanceId, Validator};
+use super::{Branch, Ground, GroundEvent};
+use crate::context::Context;
+use crate::space::SpaceEvent;
+use orbital_protocol::*;
+use orbital_scenario::{FaultKind, VALIDATOR_COUNT};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// How a fork comes to light.
+#[derive(Clone, Debug)]
+pub struct ForkOptions {
+    /// How long the honest validators of the two branches cannot reach each other. `None`: for ever.
+    pub partition_ms: Option<u64>,
+    /// The gateways to which the first and the second branch send their anchors and commands. `None`: all.
+    pub gateways: [Option<Vec<NodeId>>; 2],
+    /// Whether the faulty validators refuse to give their log to honest ones.
+    pub is_data_withheld: bool,
+}
+
+impl Default for ForkOptions {
+    fn default() -> Self {
+        Self { partition_ms: Some(1_800_000), gateways: [None, None], is_data_withheld: false }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Fork {
+    is_revealed: bool,
+    /// The newest receipt that clients hold of each branch.
+    receipts: BTreeMap<Branch, Receipt>,
+}
+
+pub(super) fn schedule_forks(context: &mut Context) {
+    for fault in context.scenario.faults.clone() {
+        let FaultKind::CenterFork { nodes, validators } = &fault.kind else { continue };
+        for &center in nodes {
+            context.schedule_at(fault.get_start(), GroundEvent::ForkStarted { center, validators: validators.clone() });
+            if let Some(end) = fault.get_end() {
+                context.schedule_at(end, GroundEvent::ForkEnded(center));
+            }
+        }
+    }
+}
+
+impl Ground {
+    /// Gives each of `faulty_validators` a twin in the center's current epoch, unless that has forked already.
+    pub fn start_fork(
+        &mut self,
+        context: &mut Context,
+        center: NodeId,
+        faulty_validators: &[ValidatorId],
+    ) -> anyhow::Result<()> {
+        let log = self.get_current_log(center);
+        if self.forks.contains_key(&log) {
+            return Ok(());
+        }
+        self.forks.insert(log, Fork::default());
+        let mut honest_branches = [Branch::First, Branch::Second].into_iter().cycle();
+        for id in self.list_validators(log).map(|validator| validator.id).collect::<Vec<_>>() {
+            let validator = self.get_validator(id);
+            if !faulty_validators.contains(&id.number) {
+                validator.branch = honest_branches.next().unwrap_or(Branch::First);
+                continue;
+            }
+            let mut twin = Validator::new(InstanceId { is_twin: true, ..id }, validator.copy_disk());
+            (validator.is_faulty, twin.is_faulty, twin.branch) = (true, true, Branch::Second);
+            self.validators.insert(twin.id, twin);
+        }
+        if let Some(partition_ms) = self.options.fork.partition_ms {
+            context.schedule_after(partition_ms, GroundEvent::ForkRevealed(log));
+        }
+        self.apply_conditions(context)?;
+        [Branch::First, Branch::Second].into_iter().try_for_each(|branch| self.fill_log(context, log, branch))
+    }
+
+    pub(super) fn reveal_fork(&mut self, context: &mut Context, log: LogId) -> anyhow::Result<()> {
+        self.forks.entry(log).or_default().is_revealed = true;
+        self.apply_conditions(context)
+    }
+
+    /// Submits the operation that closes the center's epoch and installs new validators, through another center if
+    /// one has power, and otherwise directly to the gateways.
+    pub(super) fn replace_forked_validators(&mut self, context: &mut Context, center: NodeId) -> anyhow::Result<()> {
+        let log = self.get_current_log(center);
+        let validators =
+            context.keys.fleet.create_validator_set(LogId { center, epoch: log.epoch + 1 }, VALIDATOR_COUNT);
+        let actions =
+            vec![GovernanceAction::ReplaceValidators { center, validators }, GovernanceAction::CloseEpoch { log }];
+        let mut others =
+            context.scenario.fleet.get_centers().filter(|&other| !context.scenario.does_center_fork(other));
+        let first_other = others.clone().next();
+        if let Some(other) = others.find(|&other| context.conditions.is_node_online(other)).or(first_other) {
+            return self.submit_governance(context, other, actions);
+        }
+        let governance = context.keys.sign_governance(self.governance_sequence, actions);
+        self.governance_sequence += 1;
+        let message = Arc::new(ToGateway::Governance(governance));
+        for gateway in context.list_linked_centers(center) {
+            context.schedule_delivery(
+                center,
+                gateway,
+                SpaceEvent::ToGateway { log, validator: ValidatorId(1), gateway, message: Arc::clone(&message) },
+            );
+        }
+        Ok(())
+    }
+
+    /// Lets a client show its newest receipt of `branch` to the honest validators of the other branch.
+    pub fn show_receipt(&mut self, context: &mut Context, log: LogId, branch: Branch) -> anyhow::Result<()> {
+        let receipt = self.forks.get(&log).and_then(|fork| fork.receipts.get(&branch)).cloned();
+        let receipt =
+            receipt.ok_or_else(|| anyhow::anyhow!("no client has a receipt of branch {branch:?} of {log}"))?;
+        let ids: Vec<_> = self
+            .list_validators(log)
+            .filter(|validator| validator.branch != branch)
+            .map(|validator| validator.id)
+            .collect();
+        ids.into_iter().try_for_each(|id| {
+            self.deliver_input(context, id, Input::Certificate(CheckpointCertificate::Receipt(receipt.clone())))
+        })
+    }
+
+    pub(super) fn record_fork_receipt(&mut self, id: InstanceId, receipt: &Receipt) {
+        if let Some(fork) = self.forks.get_mut(&id.log) {
+            fork.receipts.insert(self.validators[&id].branch, receipt.clone());
+        }
+    }
+
+    /// Tests whether `log` has so many faulty validators that two branches can have a quorum.
+    pub(super) fn is_split(&self, log: LogId) -> bool {
+        self.list_validators(log).count() >= 2 * compute_quorum_size(VALIDATOR_COUNT.into())
+    }
+
+    pub(super) fn can_communicate(&self, first: &Validator, second: &Validator) -> bool {
+        let is_revealed = self.forks.get(&first.id.log).is_some_and(|fork| fork.is_revealed);
+        first.branch == second.branch || (is_revealed && !first.is_faulty && !second.is_faulty)
+    }
+
+    pub(super) fn is_sent_to_gateway(&self, sender: &Validator, gateway: NodeId, message: &ToGateway) -> bool {
+        if !self.forks.contains_key(&sender.id.log) {
+            return true;
+        }
+        match message {
+            ToGateway::Evidence(_) => !sender.is_faulty,
+            _ => self.options.fork.gateways[sender.branch as usize]
+                .as_ref()
+                .is_none_or(|gateways| gateways.contains(&gateway)),
+        }
+    }
+
+    /// Counts, for each fork that the root has ruled on, the entries with a receipt that are not root-final.
+    pub(super) fn count_orphaned_entries(&self, context: &mut Context) {
+        for (&log, fork) in &self.forks {
+            let state = &self.client_heads[&log.center].state.chain.logs[&log];
+            if state.status.is_active() || fork.receipts.len() < 2 {
+                continue;
+            }
+            let find_log = |receipt: &Receipt| {
+                self.list_validators(log).find(|validator| holds_checkpoint(validator, &receipt.checkpoint))
+            };
+            let branches =
+                fork.receipts.values().map(|receipt| find_log(receipt).map(|holder| (holder, receipt.checkpoint.size)));
+            let Some([(first, first_size), (second, second_size)]) =
+                branches.collect::<Option<Vec<_>>>().and_then(|branches| <[_; 2]>::try_from(branches).ok())
+            else {
+                continue;
+            };
+            let common_size = first.get_log().find_first_difference(second.get_log()).min(first_size).min(second_size);
+            let distinct_count = first_size + second_size - common_size;
+            context.observer.observe_orphaned_count(log, distinct_count.saturating_sub(state.get_size()));
+        }
+    }
+}

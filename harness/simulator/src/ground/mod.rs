@@ -1,0 +1,364 @@
+//! The ground tier: every center's validators, their network, and the clients that submit and read.
+
+mod client;
+mod fork;
+mod reader;
+mod validator;
+
+pub(crate) use client::{Item, Origin};
+pub use fork::ForkOptions;
+pub use validator::Branch;
+
+use crate::context::Context;
+use crate::space::SpaceEvent;
+use crate::{DiskState, SimulationOptions};
+use anyhow::Context as _;
+use client::{Session, SessionId};
+use fork::Fork;
+use orbital_protocol::*;
+use orbital_scenario::ScheduledSubmission;
+use rand::RngExt;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use validator::{Disk, Input, InstanceId, Message, Output, Validator};
+
+const SYNC_DELAY_MS: u64 = 1;
+
+pub(crate) enum GroundEvent {
+    SubmissionDue(ScheduledSubmission),
+    /// A gateway asks to log an entry, preferably at `center`.
+    LogRequest {
+        center: NodeId,
+        item: Box<Item>,
+    },
+    SessionTimeout {
+        session: SessionId,
+        attempt_count: u64,
+    },
+    ValidatorTimeout(InstanceId),
+    /// From a peer's process, or from the validator's own disk.
+    ValidatorInput {
+        sender: InstanceId,
+        recipient: InstanceId,
+        start_count: u32,
+        input: Box<Input>,
+    },
+    FromGateway {
+        gateway: NodeId,
+        center: NodeId,
+        message: Arc<FromGateway>,
+    },
+    GatewayStarted(NodeId),
+    ForkStarted {
+        center: NodeId,
+        validators: Vec<ValidatorId>,
+    },
+    ForkRevealed(LogId),
+    ForkEnded(NodeId),
+}
+
+pub(crate) struct Ground {
+    options: SimulationOptions,
+    validators: BTreeMap<InstanceId, Validator>,
+    /// The ordered pairs of processes that have a connection.
+    peer_connections: BTreeSet<(InstanceId, InstanceId)>,
+    gateway_connections: BTreeSet<(InstanceId, NodeId)>,
+    /// The newest head that each center's clients have verified.
+    client_heads: BTreeMap<NodeId, Arc<RootSnapshot>>,
+    client_verifier: RootVerifier,
+    sessions: BTreeMap<SessionId, Session>,
+    forks: BTreeMap<LogId, Fork>,
+    governance_sequence: u64,
+    backups: BTreeMap<InstanceId, Disk>,
+}
+
+impl Ground {
+    pub fn new(context: &mut Context, options: &SimulationOptions) -> Self {
+        let genesis = Arc::new(context.keys.genesis.create_snapshot());
+        let mut ground = Self {
+            options: options.clone(),
+            validators: BTreeMap::new(),
+            peer_connections: BTreeSet::new(),
+            gateway_connections: BTreeSet::new(),
+            client_heads: context.scenario.fleet.get_centers().map(|center| (center, Arc::clone(&genesis))).collect(),
+            client_verifier: context.keys.create_verifier(),
+            sessions: BTreeMap::new(),
+            forks: BTreeMap::new(),
+            governance_sequence: 0,
+            backups: BTreeMap::new(),
+        };
+        for center in context.scenario.fleet.get_centers() {
+            ground.add_new_epochs(center);
+        }
+        for submission in context.scenario.list_submissions() {
+            context.schedule_at(submission.time, GroundEvent::SubmissionDue(submission));
+        }
+        fork::schedule_forks(context);
+        ground
+    }
+
+    pub fn get_client_head(&self, center: NodeId) -> &Arc<RootSnapshot> {
+        &self.client_heads[&center]
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: GroundEvent) -> anyhow::Result<()> {
+        match event {
+            GroundEvent::SubmissionDue(submission) => self.submit_scheduled(context, submission),
+            GroundEvent::LogRequest { center, item } => self.submit_item(context, center, Branch::First, *item),
+            GroundEvent::SessionTimeout { session, attempt_count } => {
+                self.retry_session(context, session, attempt_count)
+            }
+            GroundEvent::ValidatorTimeout(id) => match self.get_validator(id).timer.take_expiry(context.now) {
+                true => self.deliver_input(context, id, Input::Timeout),
+                false => Ok(()),
+            },
+            GroundEvent::ValidatorInput { sender, recipient, start_count, input } => {
+                let is_connected = sender == recipient || self.peer_connections.contains(&(sender, recipient));
+                match is_connected && self.validators[&recipient].start_count == start_count {
+                    true => self.deliver_input(context, recipient, *input),
+                    false => Ok(()),
+                }
+            }
+            GroundEvent::FromGateway { gateway, center, message } => {
+                self.deliver_gateway_message(context, gateway, center, &message)
+            }
+            GroundEvent::GatewayStarted(gateway) => self.reconnect_gateway(context, gateway),
+            GroundEvent::ForkStarted { center, validators } => self.start_fork(context, center, &validators),
+            GroundEvent::ForkRevealed(log) => self.reveal_fork(context, log),
+            GroundEvent::ForkEnded(center) => self.replace_forked_validators(context, center),
+        }
+    }
+
+    /// Starts and stops validators, and opens and closes connections, to match the current conditions.
+    pub fn apply_conditions(&mut self, context: &mut Context) -> anyhow::Result<()> {
+        for (id, validator) in &mut self.validators {
+            if !context.conditions.is_validator_online(id.log.center, id.number) {
+                validator.cut_power(context);
+            } else if validator.get_finality().is_none() {
+                validator.start_process(context).with_context(|| format!("{id:?} cannot start"))?;
+                // A new ledger takes every peer to be connected.
+                self.peer_connections.retain(|&(first, second)| first != *id && second != *id);
+                self.gateway_connections.retain(|(other, _)| other != id);
+            }
+        }
+        self.update_peer_connections(context)?;
+        self.update_gateway_connections(context)?;
+        self.resume_sessions(context)
+    }
+
+    /// Cuts the power of validators for an instant, and restarts them with `disk_state`.
+    pub fn restart_validators(
+        &mut self,
+        context: &mut Context,
+        center: NodeId,
+        numbers: &[ValidatorId],
+        disk_state: DiskState,
+    ) -> anyhow::Result<()> {
+        for &number in numbers {
+            let id = InstanceId { log: self.get_current_log(center), number, is_twin: false };
+            let empty_disk = self.create_empty_disk(id.log);
+            let validator = self.validators.get_mut(&id).with_context(|| format!("{id:?} does not exist"))?;
+            validator.cut_power(context);
+            match disk_state {
+                DiskState::Intact => drop(self.backups.insert(id, validator.copy_disk())),
+                DiskState::Empty => validator.disk = empty_disk,
+                DiskState::Stale => validator.disk = self.backups.get(&id).cloned().unwrap_or(empty_disk),
+            }
+        }
+        self.apply_conditions(context)
+    }
+
+    fn get_validator(&mut self, id: InstanceId) -> &mut Validator {
+        self.validators.get_mut(&id).expect("a validator is never removed")
+    }
+
+    fn list_validators(&self, log: LogId) -> impl Iterator<Item = &Validator> + Clone {
+        let first = InstanceId { log, number: ValidatorId(0), is_twin: false };
+        self.validators
+            .range(first..)
+            .map(|(_, validator)| validator)
+            .take_while(move |validator| validator.id.log == log)
+    }
+
+    fn get_current_log(&self, center: NodeId) -> LogId {
+        self.client_heads[&center].state.registry.get_current_log(center).expect("a center is never removed")
+    }
+
+    /// A validator of a later epoch starts from a head that names it.
+    fn create_empty_disk(&self, log: LogId) -> Disk {
+        Disk::create_empty(self.options.entries_per_s, Arc::clone(&self.client_heads[&log.center]))
+    }
+
+    /// Adds the validators of every epoch that the center's clients have learned of. Returns whether there was one.
+    fn add_new_epochs(&mut self, center: NodeId) -> bool {
+        let validator_count = self.validators.len();
+        for (epoch, validators) in (0..).zip(self.client_heads[&center].state.registry.centers[&center].epochs.clone())
+        {
+            for number in (0..validators.members.len()).map(ValidatorId::from_index) {
+                let id = InstanceId { log: LogId { center, epoch }, number, is_twin: false };
+                if !self.validators.contains_key(&id) {
+                    self.validators.insert(id, Validator::new(id, self.create_empty_disk(id.log)));
+                }
+            }
+        }
+        self.validators.len() > validator_count
+    }
+
+    fn update_peer_connections(&mut self, context: &mut Context) -> anyhow::Result<()> {
+        let mut connections = BTreeSet::new();
+        for first in self.validators.values().filter(|validator| validator.get_finality().is_some()) {
+            let peers = self.list_validators(first.id.log).filter(|second| {
+                second.get_finality().is_some()
+                    && first.id.number != second.id.number
+                    && self.can_communicate(first, second)
+            });
+            connections.extend(peers.map(|second| (first.id, second.id)));
+        }
+        let previous = std::mem::replace(&mut self.peer_connections, connections);
+        for id in self.validators.keys().copied().collect::<Vec<_>>() {
+            let peers: Vec<_> =
+                self.list_validators(id.log).map(|peer| peer.id).filter(|peer| peer.number != id.number).collect();
+            for &peer in &peers {
+                let is_connected = |peer: InstanceId| self.peer_connections.contains(&(id, peer));
+                if !peers.iter().any(|&twin| twin.number == peer.number && is_connected(twin)) {
+                    self.deliver_input(context, id, Input::PeerConnection(peer.number, false))?;
+                } else if is_connected(peer) && !previous.contains(&(id, peer)) {
+                    self.deliver_input(context, id, Input::PeerConnection(peer.number, true))?;
+                }
+            }
+            // The clock may have changed.
+            self.deliver_input(context, id, Input::Timeout)?;
+        }
+        Ok(())
+    }
+
+    fn update_gateway_connections(&mut self, context: &mut Context) -> anyhow::Result<()> {
+        let previous = std::mem::take(&mut self.gateway_connections);
+        let mut greeted_pairs = BTreeSet::new();
+        for validator in self.validators.values() {
+            let Some(finality) = validator.get_finality() else { continue };
+            let center = validator.id.log.center;
+            for gateway in context.list_linked_centers(center) {
+                self.gateway_connections.insert((validator.id, gateway));
+                if previous.contains(&(validator.id, gateway)) {
+                    continue;
+                }
+                if greeted_pairs.insert((gateway, center)) {
+                    context.schedule_delivery(center, gateway, SpaceEvent::ValidatorConnected { gateway, center });
+                }
+                for message in finality.list_gateway_messages(validator.get_log())? {
+                    self.send_to_gateway(context, validator, gateway, &Arc::new(message));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the validators connect again to a gateway that has restarted.
+    fn reconnect_gateway(&mut self, context: &mut Context, gateway: NodeId) -> anyhow::Result<()> {
+        self.gateway_connections.retain(|(_, other)| *other != gateway);
+        self.update_gateway_connections(context)
+    }
+
+    fn send_to_gateway(&self, context: &mut Context, sender: &Validator, gateway: NodeId, message: &Arc<ToGateway>) {
+        let InstanceId { log, number: validator, .. } = sender.id;
+        if self.is_sent_to_gateway(sender, gateway, message) {
+            context.schedule_delivery(
+                log.center,
+                gateway,
+                SpaceEvent::ToGateway { log, validator, gateway, message: Arc::clone(message) },
+            );
+        }
+    }
+
+    fn deliver_gateway_message(
+        &mut self,
+        context: &mut Context,
+        gateway: NodeId,
+        center: NodeId,
+        message: &FromGateway,
+    ) -> anyhow::Result<()> {
+        if !context.are_centers_linked(gateway, center) {
+            return Ok(());
+        }
+        let mut position = None;
+        if let FromGateway::Head(update) = message {
+            position = Some(update.head.header.get_position());
+            self.update_client_head(context, center, update)?;
+        }
+        let logs = (0..=self.get_current_log(center).epoch).map(|epoch| LogId { center, epoch });
+        let recipients = logs.flat_map(|log| self.list_validators(log)).filter(|validator| {
+            // Every gateway sends every head. Copying one that the validator would ignore dominated large runs.
+            let is_news = |snapshot: &RootSnapshot| {
+                position.is_none_or(|position| position > snapshot.head.header.get_position())
+            };
+            validator.get_finality().is_some_and(|finality| is_news(finality.get_snapshot()))
+        });
+        for id in recipients.map(|validator| validator.id).collect::<Vec<_>>() {
+            self.deliver_input(context, id, Input::Gateway(message.clone()))?;
+        }
+        Ok(())
+    }
+
+    fn update_client_head(&mut self, context: &mut Context, center: NodeId, update: &RootUpdate) -> anyhow::Result<()> {
+        let known = &self.client_heads[&center];
+        if update.head.header.get_position() <= known.head.header.get_position() {
+            return Ok(());
+        }
+        let snapshot = update.clone().into_snapshot(known);
+        if self.client_verifier.verify_snapshot(&snapshot).is_ok() {
+            self.client_heads.insert(center, Arc::new(snapshot));
+            if self.add_new_epochs(center) {
+                self.apply_conditions(context)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn deliver_input(&mut self, context: &mut Context, id: InstanceId, input: Input) -> anyhow::Result<()> {
+        let validator = self.get_validator(id);
+        let outputs =
+            validator.handle_input(context, input).with_context(|| format!("{id:?} failed at {}", context.now))?;
+        let deadline = validator.get_deadline(context);
+        validator.timer.set_deadline(context, deadline, GroundEvent::ValidatorTimeout(id));
+        for output in outputs {
+            let validator = &self.validators[&id];
+            match output {
+                Output::Send(recipient, message) => self.send_to_peers(context, id, recipient, &message),
+                Output::SendToGateways(message) => {
+                    let message = Arc::new(message);
+                    for gateway in context.list_linked_centers(id.log.center) {
+                        self.send_to_gateway(context, validator, gateway, &message);
+                    }
+                }
+                Output::Sync(input) => {
+                    let (start_count, input) = (validator.start_count, Box::new(input));
+                    context.schedule_after(
+                        SYNC_DELAY_MS,
+                        GroundEvent::ValidatorInput { sender: id, recipient: id, start_count, input },
+                    );
+                }
+                Output::Reply(reply) => self.handle_reply(context, id, reply)?,
+                Output::ProverChanged => self.read_unsettled_entries(context, id),
+                Output::CutReached => self.fill_log(context, id.log, validator.branch)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn send_to_peers(&self, context: &mut Context, sender: InstanceId, number: Option<ValidatorId>, message: &Message) {
+        let peers =
+            self.list_validators(sender.log).filter(|peer| number.is_none_or(|number| peer.id.number == number));
+        for peer in peers.filter(|peer| self.peer_connections.contains(&(sender, peer.id))) {
+            if context.random.random_bool(self.options.validator_message_loss) {
+                continue;
+            }
+            let delay_ms = 1 + context.random.random_range(0..=self.options.validator_jitter_ms);
+            let input = Box::new(Input::Peer(sender.number, message.clone()));
+            context.schedule_after(
+                delay_ms,
+                GroundEvent::ValidatorInput { sender, recipient: peer.id, start_count: peer.start_count, input },
+            );
+        }
+    }
+}

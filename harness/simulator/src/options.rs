@@ -1,0 +1,107 @@
+//! What a scenario file does not say about a simulation.
+
+use crate::ForkOptions;
+use anyhow::{Context, bail};
+use orbital_protocol::{FleetSpec, Parameters};
+use orbital_relay::Routing;
+use orbital_root::Tuning;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use std::sync::Arc;
+
+/// What the satellites of `satellite-byzantine` and the gateways of `station-byzantine` run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ByzantineBehavior {
+    /// Software that withholds, equivocates, replays, forges and floods.
+    Hostile,
+    /// Two honest processes with one key, of which a random one takes each pass.
+    Twins,
+}
+
+/// The disk with which a node restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskState {
+    /// What was synced, and for a validator a random prefix of what was not.
+    Intact,
+    Empty,
+    /// The disk as of the node's last restart with an intact one, or its first start.
+    Stale,
+}
+
+/// Changes the default fleet before its genesis is created.
+pub type FleetConfigurator = Arc<dyn Fn(&mut FleetSpec) + Send + Sync>;
+
+#[derive(Clone)]
+pub struct SimulationOptions {
+    /// The rate at which each center's log grows.
+    pub entries_per_s: u64,
+    pub byzantine_behavior: ByzantineBehavior,
+    pub fork: ForkOptions,
+    /// The probability that a message between validators is lost.
+    pub validator_message_loss: f64,
+    /// The greatest random addition to the 1 ms that a message between validators takes.
+    pub validator_jitter_ms: u64,
+    pub configure_fleet: FleetConfigurator,
+    pub tuning: Tuning,
+    pub routing: Routing,
+}
+
+impl Default for SimulationOptions {
+    fn default() -> Self {
+        Self {
+            entries_per_s: 20_000,
+            byzantine_behavior: ByzantineBehavior::Hostile,
+            fork: ForkOptions::default(),
+            validator_message_loss: 0.0,
+            validator_jitter_ms: 0,
+            configure_fleet: Arc::new(|_| {}),
+            tuning: Tuning::default(),
+            routing: Routing::default(),
+        }
+    }
+}
+
+impl SimulationOptions {
+    /// Overrides a field of [`Parameters`] or [`Tuning`], `routing` or `entries_per_s`, from `KEY=VALUE`.
+    pub fn apply_setting(&mut self, setting: &str) -> anyhow::Result<()> {
+        let (key, text) = setting.split_once('=').with_context(|| format!("setting `{setting}` is not KEY=VALUE"))?;
+        let value = serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
+        let describe_error = || format!("`{text}` is not a value of {key}");
+        if key == "routing" {
+            self.routing = match text {
+                "planned" => Routing::Planned,
+                "flooding" => Routing::Flooding,
+                _ => bail!("{}; expected planned or flooding", describe_error()),
+            };
+        } else if key == "entries_per_s" {
+            self.entries_per_s = text.parse::<u32>().with_context(describe_error)?.into();
+        } else if let Some(tuning) = replace_field(&self.tuning, key, &value) {
+            self.tuning = tuning.with_context(describe_error)?;
+        } else {
+            replace_field(&Parameters::default(), key, &value)
+                .with_context(|| {
+                    format!("{key} is not a protocol parameter, a tuning value, routing or entries_per_s")
+                })?
+                .with_context(describe_error)?;
+            let (configure_fleet, key) = (Arc::clone(&self.configure_fleet), key.to_owned());
+            self.configure_fleet = Arc::new(move |spec| {
+                configure_fleet(spec);
+                spec.parameters =
+                    replace_field(&spec.parameters, &key, &value).and_then(Result::ok).expect("the setting is valid");
+            });
+        }
+        Ok(())
+    }
+}
+
+/// Returns `None` if `T` has no field `key`.
+fn replace_field<T: Serialize + DeserializeOwned>(
+    original: &T,
+    key: &str,
+    value: &Value,
+) -> Option<serde_json::Result<T>> {
+    let mut fields = serde_json::to_value(original).ok()?;
+    *fields.get_mut(key)? = value.clone();
+    Some(serde_json::from_value(fields))
+}

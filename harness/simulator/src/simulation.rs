@@ -1,0 +1,152 @@
+//! The event loop, and the controls with which tests interrupt it.
+
+use crate::context::{Context, Event};
+use crate::ground::{Ground, Item, Origin};
+use crate::space::{Space, SpaceEvent};
+use crate::{Branch, DiskState, SimulationOptions};
+use orbital_finality::ReadError;
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+use orbital_relay::Relay;
+use orbital_scenario::{EntryKey, Observer, Report, Scenario, Subject};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// A run in progress. Its methods fail only if a node fails in a way that no input may cause.
+pub struct Simulation {
+    context: Context,
+    ground: Ground,
+    space: Space,
+}
+
+impl Simulation {
+    pub fn new(scenario: &Scenario, options: &SimulationOptions) -> Self {
+        let mut spec = scenario.create_fleet_spec();
+        (options.configure_fleet)(&mut spec);
+        let keys = TestFleet::create_stand_in(&spec);
+        let mut context = Context {
+            now: MissionTime::ZERO,
+            scenario: scenario.clone(),
+            conditions: scenario.compute_conditions(MissionTime::ZERO),
+            observer: Observer::new(scenario, keys.create_verifier()),
+            keys,
+            random: ChaCha8Rng::seed_from_u64(scenario.seed),
+            events: BTreeMap::new(),
+        };
+        // These come first, so that every other event of a time meets that time's conditions.
+        let mut fault_times = scenario.get_fault_times();
+        fault_times.insert(MissionTime::ZERO);
+        fault_times.into_iter().for_each(|time| context.schedule_at(time, Event::ConditionsChanged));
+        Self { ground: Ground::new(&mut context, options), space: Space::new(&mut context, options), context }
+    }
+
+    /// Handles every event up to and including `end`, or the end of the scenario.
+    pub fn run_until(&mut self, end: MissionTime) -> anyhow::Result<()> {
+        let Self { context, ground, space } = self;
+        let end = end.min(context.scenario.duration).max(context.now);
+        loop {
+            while let Some(event) = context.pop_due_event() {
+                match event {
+                    Event::ConditionsChanged => {
+                        context.conditions = context.scenario.compute_conditions(context.now);
+                        space.apply_conditions(context);
+                        ground.apply_conditions(context)?;
+                    }
+                    Event::Ground(event) => ground.handle_event(context, event)?,
+                    Event::Space(event) => space.handle_event(context, event),
+                }
+            }
+            space.deliver_channel_events(context);
+            space.poll_stations(context);
+            let next_time = context.get_next_event_time().into_iter().chain(space.get_channel_deadline()).min();
+            match next_time.filter(|&time| time <= end) {
+                Some(time) => context.now = time.max(context.now),
+                None => {
+                    context.now = end;
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// Runs to the end of the scenario, audits the stored logs, and returns the report.
+    pub fn finish_run(mut self) -> anyhow::Result<Report> {
+        self.run_until(MissionTime::MAX)?;
+        self.ground.audit_entries(&mut self.context);
+        Ok(self.context.observer.create_report())
+    }
+
+    pub fn get_time(&self) -> MissionTime {
+        self.context.now
+    }
+
+    pub fn get_keys(&self) -> &TestFleet {
+        &self.context.keys
+    }
+
+    pub fn get_observer(&self) -> &Observer {
+        &self.context.observer
+    }
+
+    /// Returns the state of a running satellite or gateway with production software.
+    pub fn get_relay(&self, node: NodeId) -> Option<&Relay> {
+        self.space.get_relay(node)
+    }
+
+    /// Returns the newest head that the clients of `center` have verified.
+    pub fn get_client_head(&self, center: NodeId) -> &Arc<RootSnapshot> {
+        self.ground.get_client_head(center)
+    }
+
+    /// Returns the answer of each running validator that holds the entry.
+    pub fn read_entry(&self, key: EntryKey) -> Vec<Result<EntryProof, ReadError>> {
+        self.ground.list_answers(key).collect()
+    }
+
+    /// Submits an entry as the first operator. The observer follows it once it has a receipt.
+    pub fn submit_entry(&mut self, center: NodeId, branch: Branch, entry: Entry) -> anyhow::Result<()> {
+        self.ground.submit_item(&mut self.context, center, branch, Item::new(entry, Origin::Harness(Subject::Probe)))
+    }
+
+    /// Signs the next governance operation with the genesis keys, and submits it through `center`.
+    pub fn submit_governance(&mut self, center: NodeId, actions: Vec<GovernanceAction>) -> anyhow::Result<()> {
+        self.ground.submit_governance(&mut self.context, center, actions)
+    }
+
+    pub fn upload_blob(&mut self, gateway: NodeId, bytes: Vec<u8>) {
+        self.context.schedule_after(0, SpaceEvent::BlobUploaded { gateway, bytes });
+    }
+
+    /// Restarts a satellite or gateway with one more key, for a rotation.
+    pub fn install_key(&mut self, node: NodeId, signer: Arc<dyn Signer>) {
+        self.space.add_signer(node, signer);
+        self.restart_node(node, DiskState::Intact);
+    }
+
+    /// Cuts the power of a satellite or gateway for an instant.
+    pub fn restart_node(&mut self, node: NodeId, disk_state: DiskState) {
+        self.space.restart_node(&mut self.context, node, disk_state);
+    }
+
+    /// Cuts the power of validators of the center's current epoch for an instant, all at once.
+    pub fn restart_validators(
+        &mut self,
+        center: NodeId,
+        numbers: &[ValidatorId],
+        disk_state: DiskState,
+    ) -> anyhow::Result<()> {
+        self.ground.restart_validators(&mut self.context, center, numbers, disk_state)
+    }
+
+    /// Attacks a center as `center-fork` does, with too few validators to succeed.
+    pub fn add_validator_twins(&mut self, center: NodeId, numbers: &[ValidatorId]) -> anyhow::Result<()> {
+        self.ground.start_fork(&mut self.context, center, numbers)
+    }
+
+    /// Lets a client show its newest receipt of one branch of a fork to the validators of the other.
+    pub fn show_receipt(&mut self, log: LogId, branch: Branch) -> anyhow::Result<()> {
+        self.ground.show_receipt(&mut self.context, log, branch)
+    }
+}

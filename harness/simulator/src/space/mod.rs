@@ -1,0 +1,326 @@
+//! The root tier: satellites and gateways, the space links between them, and the gateways' WAN.
+
+mod disk;
+mod effects;
+mod station;
+
+use crate::context::Context;
+use crate::ground::GroundEvent;
+use crate::{ByzantineBehavior, DiskState, SimulationOptions};
+use disk::RecordDisk;
+use orbital_contact_plan::ContactPlan;
+use orbital_emulator::{Channel, ChannelEvent};
+use orbital_gateway::{GatewayMachine, WanMessage};
+use orbital_protocol::*;
+use orbital_relay::{NodeSetup, Relay};
+use orbital_scenario::FaultKind;
+use rand::RngExt;
+use station::{Software, Station, StationId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+const STORAGE_INTERVAL_MS: u64 = 6 * 3_600_000;
+
+pub(crate) enum SpaceEvent {
+    Timeout(StationId),
+    WanMessage { sender: StationId, recipient: StationId, session: u64, message: Box<WanMessage> },
+    ValidatorConnected { gateway: NodeId, center: NodeId },
+    ToGateway { log: LogId, validator: ValidatorId, gateway: NodeId, message: Arc<ToGateway> },
+    EntryLogged { gateway: NodeId, request_id: u64 },
+    BlobUploaded { gateway: NodeId, bytes: Vec<u8> },
+    DiskWiped(NodeId),
+    BitFlipped(NodeId),
+    StorageMeasurementDue,
+}
+
+pub(crate) struct Space {
+    options: SimulationOptions,
+    genesis: Arc<Genesis>,
+    plan: Arc<ContactPlan>,
+    channel: Channel,
+    stations: BTreeMap<StationId, Station>,
+    /// Keys that a node holds besides the one from genesis.
+    extra_signers: BTreeMap<NodeId, Vec<Arc<dyn Signer>>>,
+    /// The pairs (node, peer) for which the node's twin answers.
+    twin_links: BTreeSet<(NodeId, NodeId)>,
+    /// The number of each open WAN session, under both orders of its ends.
+    wan_sessions: BTreeMap<(StationId, StationId), u64>,
+    wan_session_count: u64,
+    /// The stations that have had input since their last poll.
+    unpolled: BTreeSet<StationId>,
+}
+
+impl Space {
+    pub fn new(context: &mut Context, options: &SimulationOptions) -> Self {
+        let scenario = &context.scenario;
+        let nodes = scenario.fleet.get_satellites().chain(scenario.fleet.get_centers());
+        let mut stations: BTreeMap<StationId, Station> = nodes.map(|node| (node.into(), Station::default())).collect();
+        for (_, station) in stations.iter_mut().filter(|(id, _)| id.node.is_satellite()) {
+            station.disk.apply_writes(vec![orbital_satellite::create_provisioning_write()]);
+            station.backup = station.disk.clone();
+        }
+        let space = Self {
+            options: options.clone(),
+            genesis: Arc::new(context.keys.genesis.clone()),
+            plan: Arc::new(scenario.plan.clone()),
+            channel: Channel::new(&scenario.actual, scenario.link, context.random.random()),
+            stations,
+            extra_signers: BTreeMap::new(),
+            twin_links: BTreeSet::new(),
+            wan_sessions: BTreeMap::new(),
+            wan_session_count: 0,
+            unpolled: BTreeSet::new(),
+        };
+        context.observer.observe_view(0, orbital_root::get_first_view(&space.genesis.registry));
+        context.schedule_after(STORAGE_INTERVAL_MS, SpaceEvent::StorageMeasurementDue);
+        schedule_disk_faults(context);
+        space
+    }
+
+    pub fn get_relay(&self, node: NodeId) -> Option<&Relay> {
+        self.stations.get(&node.into())?.get_relay()
+    }
+
+    /// Gives a node another key, which it holds from its next start.
+    pub fn add_signer(&mut self, node: NodeId, signer: Arc<dyn Signer>) {
+        self.extra_signers.entry(node).or_default().push(signer);
+    }
+
+    pub fn get_channel_deadline(&self) -> Option<MissionTime> {
+        self.channel.get_deadline()
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: SpaceEvent) {
+        match event {
+            SpaceEvent::Timeout(id) => {
+                if self.stations.get_mut(&id).is_some_and(|station| station.timer.take_expiry(context.now)) {
+                    self.unpolled.insert(id);
+                }
+            }
+            SpaceEvent::WanMessage { sender, recipient, session, message } => {
+                if self.wan_sessions.get(&(sender, recipient)) == Some(&session)
+                    && let Some(gateway) = self.get_gateway_for_input(recipient)
+                {
+                    gateway.handle_wan_message(context.get_local_time(recipient.node), sender.node, *message);
+                }
+            }
+            SpaceEvent::ValidatorConnected { gateway, center } => self.visit_gateway(gateway, |machine| {
+                for message in machine.list_validator_messages(center).into_iter().map(Arc::new) {
+                    context.schedule_delivery(gateway, center, GroundEvent::FromGateway { gateway, center, message });
+                }
+            }),
+            SpaceEvent::ToGateway { log, validator, gateway, message } => {
+                if context.are_centers_linked(log.center, gateway) {
+                    let now = context.get_local_time(gateway);
+                    self.visit_gateway(gateway, |machine| {
+                        machine.handle_validator_message(now, log, validator, (*message).clone())
+                    });
+                }
+            }
+            SpaceEvent::EntryLogged { gateway, request_id } => {
+                self.visit_gateway(gateway, |machine| machine.handle_entry_logged(request_id));
+            }
+            SpaceEvent::BlobUploaded { gateway, bytes } => {
+                // A gateway whose quota is full refuses; the others carry the blob.
+                self.visit_gateway(gateway, |machine| {
+                    drop(machine.upload_blob(context.get_local_time(gateway), &bytes))
+                });
+            }
+            SpaceEvent::DiskWiped(node) => self.restart_node(context, node, DiskState::Empty),
+            SpaceEvent::BitFlipped(node) => {
+                // A running node never reads its disk, so only a restart puts the damage to the test.
+                self.stations.entry(node.into()).or_default().disk.flip_bit(&mut context.random);
+                self.restart_node(context, node, DiskState::Intact);
+            }
+            SpaceEvent::StorageMeasurementDue => {
+                for (_, station) in
+                    self.stations.iter().filter(|(id, station)| id.node.is_satellite() && station.is_honest())
+                {
+                    context.observer.observe_storage(station.disk.count_bytes());
+                }
+                context.schedule_after(STORAGE_INTERVAL_MS, SpaceEvent::StorageMeasurementDue);
+            }
+        }
+    }
+
+    /// Delivers the carrier changes and datagrams that are due.
+    pub fn deliver_channel_events(&mut self, context: &mut Context) {
+        while let Some(event) = self.channel.poll_event(context.now) {
+            match event {
+                ChannelEvent::Carrier { node, peer, bytes_per_s } => {
+                    if let Some(radio) = self.get_radio_for_input(node, peer) {
+                        radio.handle_carrier(peer, bytes_per_s);
+                    }
+                    if bytes_per_s.is_none() {
+                        self.choose_twin(context, node, peer);
+                    }
+                }
+                ChannelEvent::Datagram { sender, receiver, datagram } => {
+                    if let Some(radio) = self.get_radio_for_input(receiver, sender) {
+                        radio.handle_datagram(context.get_local_time(receiver), sender, &datagram);
+                    }
+                }
+                ChannelEvent::PassEnded(pass) => {
+                    context.observer.observe_pass(MissionTime(pass.start_ms), NodeId(pass.sender), pass.sent_bytes);
+                }
+            }
+        }
+    }
+
+    /// Starts, stops and replaces processes, and opens and closes WAN sessions, to match the current conditions.
+    pub fn apply_conditions(&mut self, context: &mut Context) {
+        let fleet = context.scenario.fleet;
+        for node in fleet.get_satellites().chain(fleet.get_centers()) {
+            let software = context.conditions.is_node_online(node).then(|| self.select_software(context, node));
+            if self.stations[&node.into()].get_software() != software {
+                self.replace_processes(context, node, software);
+            }
+        }
+        self.update_wan_sessions(context);
+        // A clock may have changed.
+        self.unpolled.extend(self.stations.keys());
+    }
+
+    /// Cuts a node's power for an instant, and restarts it with `disk_state`.
+    pub fn restart_node(&mut self, context: &mut Context, node: NodeId, disk_state: DiskState) {
+        let station = self.stations.entry(node.into()).or_default();
+        match disk_state {
+            DiskState::Intact => station.backup = station.disk.clone(),
+            DiskState::Empty => station.disk = RecordDisk::default(),
+            DiskState::Stale => (station.disk, station.was_rolled_back) = (station.backup.clone(), node.is_satellite()),
+        }
+        let software = station.get_software();
+        self.replace_processes(context, node, software);
+        self.update_wan_sessions(context);
+    }
+
+    fn select_software(&self, context: &Context, node: NodeId) -> Software {
+        match self.options.byzantine_behavior {
+            _ if !context.conditions.is_node_byzantine(node) => Software::Honest,
+            ByzantineBehavior::Hostile => Software::Hostile,
+            ByzantineBehavior::Twins => Software::Twin,
+        }
+    }
+
+    fn replace_processes(&mut self, context: &mut Context, node: NodeId, software: Option<Software>) {
+        let ids = [false, true].map(|is_twin| StationId { node, is_twin });
+        self.close_wan_sessions(|(first, second)| first.node == node || second.node == node);
+        self.twin_links.retain(|link| link.0 != node);
+        self.stations.remove(&ids[1]);
+        let station = self.stations.entry(ids[0]).or_default();
+        station.process = None;
+        context.observer.observe_restart(node);
+        let Some(software) = software else { return };
+        if software == Software::Twin {
+            let twin = Station { disk: station.disk.clone(), ..Station::default() };
+            self.stations.insert(ids[1], twin);
+            let fleet = context.scenario.fleet;
+            fleet.get_satellites().chain(fleet.get_centers()).for_each(|peer| self.choose_twin(context, node, peer));
+        }
+        for id in ids.into_iter().take(if software == Software::Twin { 2 } else { 1 }) {
+            let setup = self.create_setup(context, node);
+            let mut carriers = self.channel.get_carriers(node);
+            carriers.retain(|carrier| self.select_station(node, carrier.peer) == id);
+            let station = self.stations.entry(id).or_default();
+            station.start_process(context, software, setup);
+            station.get_radio().into_iter().for_each(|radio| radio.handle_carriers(&carriers));
+            self.unpolled.insert(id);
+        }
+        if node.is_center() {
+            context.schedule_after(0, GroundEvent::GatewayStarted(node));
+        }
+    }
+
+    fn create_setup(&self, context: &mut Context, node: NodeId) -> NodeSetup {
+        let owner = if node.is_satellite() { KeyOwner::Satellite(node) } else { KeyOwner::Gateway(node) };
+        let (scheme, signer) = (Arc::clone(&context.keys.context.scheme), context.keys.create_signer(owner));
+        let mut setup = NodeSetup::new(
+            node,
+            Arc::clone(&self.genesis),
+            scheme,
+            signer,
+            Arc::clone(&self.plan),
+            context.random.random(),
+        );
+        setup.signers.extend(self.extra_signers.get(&node).into_iter().flatten().cloned());
+        (setup.tuning, setup.routing) = (self.options.tuning.clone(), self.options.routing);
+        setup
+    }
+
+    /// Decides which process of `node` takes its next pass with `peer`.
+    fn choose_twin(&mut self, context: &mut Context, node: NodeId, peer: NodeId) {
+        if self.stations.contains_key(&StationId { node, is_twin: true }) && context.random.random() {
+            self.twin_links.insert((node, peer));
+        } else {
+            self.twin_links.remove(&(node, peer));
+        }
+    }
+
+    fn select_station(&self, node: NodeId, peer: NodeId) -> StationId {
+        StationId { node, is_twin: self.twin_links.contains(&(node, peer)) }
+    }
+
+    fn get_radio_for_input(&mut self, node: NodeId, peer: NodeId) -> Option<&mut dyn orbital_relay::RadioNode> {
+        let id = self.select_station(node, peer);
+        self.unpolled.insert(id);
+        self.stations.get_mut(&id)?.get_radio()
+    }
+
+    fn get_gateway_for_input(&mut self, id: StationId) -> Option<&mut dyn GatewayMachine> {
+        let gateway = self.stations.get_mut(&id)?.get_gateway()?;
+        self.unpolled.insert(id);
+        Some(gateway)
+    }
+
+    /// Calls `visit` with each running process of a gateway.
+    fn visit_gateway(&mut self, node: NodeId, mut visit: impl FnMut(&mut dyn GatewayMachine)) {
+        for is_twin in [false, true] {
+            self.get_gateway_for_input(StationId { node, is_twin }).into_iter().for_each(&mut visit);
+        }
+    }
+
+    fn close_wan_sessions(&mut self, is_selected: impl Fn(&(StationId, StationId)) -> bool) {
+        for (own, peer) in self.wan_sessions.keys().copied().filter(is_selected).collect::<Vec<_>>() {
+            self.wan_sessions.remove(&(own, peer));
+            self.get_gateway_for_input(own).into_iter().for_each(|gateway| gateway.close_wan_session(peer.node));
+        }
+    }
+
+    fn update_wan_sessions(&mut self, context: &mut Context) {
+        self.close_wan_sessions(|(first, second)| !context.are_centers_linked(first.node, second.node));
+        for center in context.scenario.fleet.get_centers() {
+            for peer in context.list_linked_centers(center).into_iter().filter(|&peer| peer > center) {
+                let (first, second) = (self.select_station(center, peer), self.select_station(peer, center));
+                if self.wan_sessions.contains_key(&(first, second)) {
+                    continue;
+                }
+                self.wan_session_count += 1;
+                for (own, other) in [(first, second), (second, first)] {
+                    self.wan_sessions.insert((own, other), self.wan_session_count);
+                    let now = context.get_local_time(own.node);
+                    self.get_gateway_for_input(own)
+                        .into_iter()
+                        .for_each(|gateway| gateway.open_wan_session(now, other.node));
+                }
+            }
+        }
+    }
+}
+
+fn schedule_disk_faults(context: &mut Context) {
+    for fault in context.scenario.faults.clone() {
+        let (start, end) = (fault.get_start(), fault.get_end().unwrap_or(context.scenario.duration));
+        for &node in fault.kind.get_nodes() {
+            match fault.kind {
+                FaultKind::SatelliteWipe { .. } => context.schedule_at(start, SpaceEvent::DiskWiped(node)),
+                FaultKind::SatelliteBitFlip { count, .. } if start < end => {
+                    for _ in 0..count {
+                        let time = MissionTime(context.random.random_range(start.0..end.0));
+                        context.schedule_at(time, SpaceEvent::BitFlipped(node));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}
