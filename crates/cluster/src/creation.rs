@@ -25,6 +25,9 @@ pub fn create_fleet_spec(satellite_count: u16, center_count: u16, plan: &Contact
     let mut spec = FleetSpec::new(satellite_count, center_count);
     spec.contact_plan = BlobId::from_bytes(&plan.encode()).expect("a plan has less than 4 GiB");
     spec.parameters.has_wan = has_wan;
+    let satellites: Vec<_> = (1..=satellite_count).map(NodeId).collect();
+    let centers: Vec<_> = (NodeId::FIRST_CENTER.0..=u16::MAX).take(center_count.into()).map(NodeId).collect();
+    spec.proposers = orbital_root::order_proposers(plan, &satellites, &centers, has_wan, 0);
     spec
 }
 
