@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::path::Path;
 
-const OPTIONS: WalOptions = WalOptions { file_bytes: 32 << 10, max_bytes: 256 << 10, max_commit_bytes: 64 << 10 };
+const OPTIONS: WalOptions = WalOptions { file_bytes: 32 << 10, max_bytes: 384 << 10, max_commit_bytes: 64 << 10 };
 
 fn open_wal(disk: &FaultyDisk) -> (Wal, WalRecovery) {
     Wal::open(&disk.open_directory("/wal"), OPTIONS).unwrap()
@@ -25,7 +25,7 @@ fn keep_committed_records_through_power_loss() {
         let (disk, mut random) = (FaultyDisk::new(seed), ChaCha8Rng::seed_from_u64(seed));
         let mut appended: Vec<Vec<u8>> = Vec::new();
         let (mut committed_count, mut released_before) = (0, 0);
-        for _restart in 0..8 {
+        for max_retained_count in [4, 8, 2, 8, 30, 8, 30, 30] {
             let (mut wal, recovery) = open_wal(&disk);
             let next_number = wal.get_next_record_number();
             assert!(!recovery.is_corrupt, "seed {seed}");
@@ -37,7 +37,8 @@ fn keep_committed_records_through_power_loss() {
 
             disk.schedule_power_loss(random.random_range(0..60));
             loop {
-                released_before = released_before.max(committed_count.saturating_sub(random.random_range(0..8)));
+                released_before =
+                    released_before.max(committed_count.saturating_sub(random.random_range(0..max_retained_count)));
                 wal.release_before(released_before);
                 for _ in 0..random.random_range(1..4) {
                     appended.push(vec![random.random(); random.random_range(0..12_000)]);
@@ -105,7 +106,7 @@ fn refuse_cleanly_on_full_disk_and_resume() {
     let disk = FaultyDisk::new(0);
     let (mut wal, _) = open_wal(&disk);
     disk.set_free_bytes(Some(5000));
-    let error = (0..100).find_map(|_| commit_record(&mut wal, &[1; 3000]).err()).unwrap();
+    let error = (0..200).find_map(|_| commit_record(&mut wal, &[1; 3000]).err()).unwrap();
     assert!(matches!(error, StorageError::DiskFull { .. }));
     disk.set_free_bytes(None);
     wal.commit_records().unwrap();
@@ -118,7 +119,7 @@ fn stay_within_max_bytes_and_resume_after_release() {
     let disk = FaultyDisk::new(0);
     let (mut wal, _) = open_wal(&disk);
     for _round in 0..5 {
-        let error = (0..100).find_map(|_| commit_record(&mut wal, &[1; 3000]).err()).unwrap();
+        let error = (0..200).find_map(|_| commit_record(&mut wal, &[1; 3000]).err()).unwrap();
         assert!(matches!(error, StorageError::WalFull { .. }));
         wal.release_before(u64::MAX);
         wal.commit_records().unwrap();

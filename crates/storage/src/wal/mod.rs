@@ -1,6 +1,6 @@
 //! A bounded write-ahead log with group commit.
 //!
-//! One commit is one direct write and one `fdatasync` into a file that was filled with zeros beforehand, so the file
+//! One commit is one direct write and one `fdatasync` into a file whose blocks were written before, so the file
 //! system has no metadata to journal. Frames carry their own numbers: a file is reused without a rename or an erase.
 
 mod frame;
@@ -15,10 +15,13 @@ use crate::error::PoisonFlag;
 use crate::{Directory, StorageError};
 use frame::{LENGTH_PREFIX_BYTES, encode_frame};
 
+/// Files that exist from the start. With the default size they hold about four seconds of everyday load.
+const PREALLOCATED_FILE_COUNT: usize = 4;
+
 /// Size limits of a [`Wal`].
 #[derive(Clone, Copy, Debug)]
 pub struct WalOptions {
-    /// Preallocated size of each file. A larger commit extends its file.
+    /// Size of each file. A larger commit extends its file.
     pub file_bytes: u64,
     /// Files are added on demand until their total size reaches this value.
     pub max_bytes: u64,
@@ -28,7 +31,13 @@ pub struct WalOptions {
 
 impl Default for WalOptions {
     fn default() -> Self {
-        Self { file_bytes: 8 << 20, max_bytes: 256 << 20, max_commit_bytes: 64 << 20 }
+        Self { file_bytes: 4 << 20, max_bytes: 256 << 20, max_commit_bytes: 64 << 20 }
+    }
+}
+
+impl WalOptions {
+    fn get_file_length(&self) -> u64 {
+        self.file_bytes.next_multiple_of(PAGE_BYTES as u64)
     }
 }
 
@@ -160,27 +169,29 @@ impl Wal {
             .find(|&index| index != self.slot_index && self.slots[index].end_record_number <= released_before)
     }
 
+    /// Only the first files are filled with zeros. A later one grows by its first commits, each of which then also
+    /// syncs the file's size; filling it at once would stall one commit for tens of milliseconds.
     fn add_slot(&mut self) -> Result<usize, StorageError> {
-        let length = self.options.file_bytes.next_multiple_of(PAGE_BYTES as u64);
+        let length = self.options.get_file_length();
         let used_bytes = self.slots.iter().map(|slot| slot.length).sum::<u64>();
-        if self.slots.len() >= MIN_SLOT_COUNT && used_bytes + length > self.options.max_bytes {
+        let is_preallocated = self.slots.len() < PREALLOCATED_FILE_COUNT;
+        if !is_preallocated && used_bytes + length > self.options.max_bytes {
             return Err(StorageError::WalFull { used_bytes, max_bytes: self.options.max_bytes });
         }
         let name = get_slot_name(self.slots.len());
         let file = self.directory.create_file(&name, Caching::Direct)?;
-        if let Err(error) = file.write_at(0, &vec![0; length as usize]) {
-            self.directory.remove_file(&name)?;
-            return Err(error);
+        if is_preallocated {
+            if let Err(error) = file.write_at(0, &vec![0; length as usize]) {
+                self.directory.remove_file(&name)?;
+                return Err(error);
+            }
+            file.sync_data()?;
         }
-        file.sync_data()?;
         self.directory.sync_names()?;
         self.slots.push(Slot { file, length, end_record_number: 0 });
         Ok(self.slots.len() - 1)
     }
 }
-
-/// Recycling needs a second file while the first one holds the newest frame.
-const MIN_SLOT_COUNT: usize = 2;
 
 fn get_slot_name(slot_index: usize) -> String {
     format!("wal-{slot_index:04}")

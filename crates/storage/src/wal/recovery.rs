@@ -1,7 +1,7 @@
 //! Reads the files of a write-ahead log after a restart.
 
 use super::frame::decode_frames;
-use super::{MIN_SLOT_COUNT, Slot, Wal, WalOptions, get_slot_name};
+use super::{PREALLOCATED_FILE_COUNT, Slot, Wal, WalOptions, get_slot_name};
 use crate::disk::Caching;
 use crate::error::PoisonFlag;
 use crate::{Directory, StateStore, StorageError, StoredState};
@@ -68,7 +68,7 @@ pub(super) fn recover_wal(directory: &Directory, options: WalOptions) -> Result<
             records.extend((frame.first_record_number..).zip(frame_records.into_iter().map(<[u8]>::to_vec)));
         }
         records = records.split_off(&tail.released_before);
-        slots.push(Slot { file, length: bytes.len() as u64, end_record_number });
+        slots.push(Slot { file, length: options.get_file_length().max(bytes.len() as u64), end_record_number });
     }
     directory.sync_names()?;
     if let Some(Slot { file, .. }) = slots.get(tail.slot_index) {
@@ -103,7 +103,7 @@ pub(super) fn recover_wal(directory: &Directory, options: WalOptions) -> Result<
         durable_released_before: tail.released_before,
         poison: PoisonFlag::default(),
     };
-    while wal.slots.len() < MIN_SLOT_COUNT {
+    while wal.slots.len() < PREALLOCATED_FILE_COUNT {
         wal.add_slot()?;
     }
     Ok((wal, recovery))
