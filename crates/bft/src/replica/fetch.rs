@@ -107,11 +107,11 @@ impl<P: Payload> Replica<P> {
                 .filter(|(_, peer)| !peer.is_disconnected && !peer.fetch_history.is_exhausted)
                 .filter(|(_, peer)| peer.pruned_height <= committed_height)
                 .map(|(member, peer)| (member, peer, self.needs_lock_blocks(member, peer)))
-                .filter(|(_, peer, include_lock)| *include_lock || peer.committed_height > committed_height)
+                .filter(|(_, peer, include_lock)| *include_lock || peer.get_committed_height() > committed_height)
                 .min_by_key(|(_, peer, _)| peer.fetch_history.cost);
             if let Some((member, peer, include_lock)) = source {
                 // The lock's blocks are useless until the committed ones have arrived.
-                let include_lock = include_lock && peer.committed_height <= committed_height;
+                let include_lock = include_lock && peer.get_committed_height() <= committed_height;
                 self.get_peer(member).fetch_history.cost += 1;
                 self.fetcher.request = Some((member, false));
                 self.send_message(member, Message::Fetch { committed_height, include_lock });
@@ -122,16 +122,24 @@ impl<P: Payload> Replica<P> {
         }
     }
 
+    /// Requests the state of one peer at that peer's own commit. The highest known commit would not do: only a member
+    /// that has since stopped may hold it, while the others need this replica's vote to commit it again.
     fn request_catch_up(&mut self, committed_height: u64) {
-        let has_pruned = |peer: &Peer| !peer.is_disconnected && peer.pruned_height > committed_height;
-        let sources: Vec<_> = self.iterate_peers().filter(|(_, peer)| has_pruned(peer)).collect();
+        let sources: Vec<_> = self
+            .iterate_peers()
+            .filter(|(_, peer)| !peer.is_disconnected && peer.pruned_height > committed_height)
+            .filter(|(_, peer)| peer.get_committed_height() > committed_height)
+            .filter_map(|(member, peer)| Some((member, peer.committed.as_ref()?)))
+            .collect();
         if self.fetcher.has_requested_catch_up || sources.is_empty() {
             return;
         }
-        let (peer, _) = sources[self.fetcher.catch_up_count % sources.len()];
+        let (peer, certificate) = sources[self.fetcher.catch_up_count % sources.len()];
+        if certificate.verify_quorum(&self.config, &*self.keys.0) {
+            self.effects.push_back(Effect::CatchUp { certificate: certificate.clone(), peer });
+        }
         self.fetcher.catch_up_count += 1;
         self.fetcher.has_requested_catch_up = true;
-        self.effects.push_back(Effect::CatchUp { certificate: self.store.get_highest_commit().clone(), peer });
     }
 
     /// Ends the fetch from `member`. Without a useful block it counts as failed.

@@ -34,11 +34,18 @@ pub(super) struct Peer {
     pub reported_rank: Option<(u64, u64)>,
     /// The peer's highest verified lock, if it was not below this replica's lock on arrival.
     pub lock: Option<Certificate>,
-    pub committed_height: u64,
+    /// The peer's committed block. The certificate is not verified, but no higher than a verified one.
+    pub committed: Option<Certificate>,
     pub pruned_height: u64,
     pub fetch_history: FetchHistory,
     report_requests: RateLimit,
     retransmissions: RateLimit,
+}
+
+impl Peer {
+    pub fn get_committed_height(&self) -> u64 {
+        self.committed.as_ref().map_or(0, |certificate| certificate.vote.block.height)
+    }
 }
 
 impl<P: Payload> Replica<P> {
@@ -105,7 +112,7 @@ impl<P: Payload> Replica<P> {
             self.enter_view(view);
         }
         if committed.vote.phase != Phase::Commit
-            || !self.handle_commit_certificate(committed)
+            || !self.handle_commit_certificate(&committed)
             || !self.handle_certificate(sender, lock)
         {
             return;
@@ -114,7 +121,7 @@ impl<P: Payload> Replica<P> {
         let peer = self.get_peer(sender);
         peer.nonce = Some(nonce);
         peer.has_echoed_nonce |= has_echoed_nonce;
-        peer.committed_height = committed_height;
+        peer.committed = Some(committed);
         peer.pruned_height = pruned_height;
 
         let is_current = sender_view == self.get_view();
@@ -152,14 +159,14 @@ impl<P: Payload> Replica<P> {
     }
 
     /// Keeps a commit certificate if it is news. Returns false if it is news and invalid.
-    fn handle_commit_certificate(&mut self, certificate: Certificate) -> bool {
+    fn handle_commit_certificate(&mut self, certificate: &Certificate) -> bool {
         let height = certificate.vote.block.height;
         if self.store.needs_commit(height) {
             if !certificate.verify_quorum(&self.config, &*self.keys.0) {
                 return false;
             }
             self.recovery.observe_height(height);
-            self.store.insert_commit(certificate);
+            self.store.insert_commit(certificate.clone());
         }
         true
     }
@@ -167,7 +174,7 @@ impl<P: Payload> Replica<P> {
     /// Keeps a certificate of either phase whose blocks `sender` holds. Returns false if it is news and invalid.
     pub(super) fn handle_certificate(&mut self, sender: MemberIndex, mut certificate: Certificate) -> bool {
         let vote = certificate.vote;
-        if vote.phase == Phase::Commit && !self.handle_commit_certificate(certificate.clone()) {
+        if vote.phase == Phase::Commit && !self.handle_commit_certificate(&certificate) {
             return false;
         }
         let (rank, own_lock) = (certificate.get_rank(), &self.safety.lock);

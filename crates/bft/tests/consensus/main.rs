@@ -2,7 +2,10 @@
 
 mod adversary;
 mod cluster;
+mod model_check;
 mod node;
+mod rules;
 mod scenarios;
+mod scripted;
 mod simulation;
 mod support;
