@@ -4,10 +4,9 @@ use crate::outbox::Outbox;
 use crate::validator_feed::{ValidatorFeed, list_initial_messages};
 use crate::{GatewayEffects, GatewayMachine, WanMessage};
 use orbital_command::courier::{self, SessionKind, Source, UploadError};
-use orbital_link::modem::Carrier;
 use orbital_net::gateway::GatewayStatus;
 use orbital_protocol::*;
-use orbital_relay::{NodeSetup, RadioNode, RecordName, Records, Relay, Write};
+use orbital_relay::{NodeSetup, Radio, RadioNode, RecordName, Records, Relay, Write};
 use orbital_root::Item;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -137,12 +136,8 @@ impl GatewayNode {
 }
 
 impl RadioNode for GatewayNode {
-    fn handle_carrier(&mut self, peer: NodeId, bytes_per_s: Option<u32>) {
-        self.relay.get_radio_mut().handle_carrier(peer, bytes_per_s);
-    }
-
-    fn handle_carriers(&mut self, carriers: &[Carrier]) {
-        self.relay.get_radio_mut().handle_carriers(carriers);
+    fn get_radio_mut(&mut self) -> &mut Radio {
+        self.relay.get_radio_mut()
     }
 
     fn handle_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]) {

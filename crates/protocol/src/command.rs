@@ -112,6 +112,8 @@ pub struct SignedCommand {
 pub enum CommandError {
     #[error("satellite {0} is not in the fleet")]
     UnknownSatellite(NodeId),
+    #[error("center {0} is not in the fleet")]
+    UnknownCenter(NodeId),
     #[error("packet has {0} bytes, expected 1..={MAX_COMMAND_PACKET_BYTES}")]
     InvalidPacketSize(usize),
     #[error("image has {0} bytes, expected 1..={MAX_BLOB_BYTES}")]
@@ -334,6 +336,9 @@ impl SignedOutcome {
     pub fn verify(&self, context: &CryptoContext, registry: &Registry) -> Result<(), CommandError> {
         let satellite = self.outcome.satellite;
         let keys = registry.committee.get_keys(satellite).ok_or(CommandError::UnknownSatellite(satellite))?;
+        if !registry.centers.contains_key(&self.outcome.center) {
+            return Err(CommandError::UnknownCenter(self.outcome.center));
+        }
         let is_valid = context.verify_ed25519(&keys.ed25519, &self.outcome, &self.signature);
         is_valid.then_some(()).ok_or(CertificateError::InvalidSignature.into())
     }

@@ -1,9 +1,10 @@
 //! The interface between a driver and a node with a radio.
 
-use crate::Routing;
+use crate::{Radio, Routing};
 use orbital_contact_plan::ContactPlan;
 use orbital_link::modem::Carrier;
 use orbital_protocol::*;
+use orbital_root::ReplicaConfig;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -37,6 +38,11 @@ impl NodeSetup {
         Self { node, genesis, scheme, signers: vec![signer], plan, entropy, tuning, routing }
     }
 
+    pub fn create_replica_config(&self) -> ReplicaConfig {
+        let Self { node, genesis, scheme, signers, plan, entropy, tuning, .. } = self.clone();
+        ReplicaConfig { genesis, scheme, signers, node, plan, entropy, tuning }
+    }
+
     /// Returns the key that `registry` lists for this node, if the node holds it.
     pub fn find_signer(&self, registry: &Registry) -> Option<&Arc<dyn Signer>> {
         let key = registry.get_node_keys(self.node)?.ed25519;
@@ -46,13 +52,21 @@ impl NodeSetup {
 
 /// The inputs that come from a modem. Their effects appear at the next poll.
 pub trait RadioNode {
+    fn get_radio_mut(&mut self) -> &mut Radio;
+
     /// The transmitter toward `peer` is up at `bytes_per_s`, or down.
-    fn handle_carrier(&mut self, peer: NodeId, bytes_per_s: Option<u32>);
+    fn handle_carrier(&mut self, peer: NodeId, bytes_per_s: Option<u32>) {
+        self.get_radio_mut().handle_carrier(peer, bytes_per_s);
+    }
 
     /// The transmitter is up toward exactly these peers.
-    fn handle_carriers(&mut self, carriers: &[Carrier]);
+    fn handle_carriers(&mut self, carriers: &[Carrier]) {
+        self.get_radio_mut().handle_carriers(carriers);
+    }
 
-    fn handle_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]);
+    fn handle_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]) {
+        self.get_radio_mut().handle_datagram(now, peer, datagram);
+    }
 
     /// Returns when to poll again if no input comes first. Read it after each poll.
     fn get_deadline(&self) -> Option<MissionTime>;

@@ -51,6 +51,11 @@ impl RecordValue {
         Self(Arc::new(move || codec::encode_versioned(RECORD_FORMAT_VERSION, &value)))
     }
 
+    /// Wraps bytes as they are on a disk.
+    pub fn from_bytes(bytes: Vec<u8>) -> Self {
+        Self(Arc::new(move || bytes.clone()))
+    }
+
     pub fn encode_value(&self) -> Vec<u8> {
         (self.0)()
     }

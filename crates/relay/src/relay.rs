@@ -5,7 +5,7 @@ use orbital_command::courier::{self, Courier, CourierConfig, Urgency};
 use orbital_contact_plan::ContactPlan;
 use orbital_link::{Event, MAX_MESSAGE_SIZE};
 use orbital_protocol::*;
-use orbital_root::{Replica, ReplicaConfig};
+use orbital_root::Replica;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -49,16 +49,7 @@ pub struct Relay {
 impl Relay {
     /// Takes the courier's records out of `records`.
     pub fn new(now: MissionTime, setup: NodeSetup, votes: VoteState, records: &mut Records) -> Self {
-        let replica_config = ReplicaConfig {
-            genesis: setup.genesis.clone(),
-            scheme: setup.scheme.clone(),
-            signers: setup.signers.clone(),
-            node: setup.node,
-            plan: setup.plan.clone(),
-            entropy: setup.entropy,
-            tuning: setup.tuning.clone(),
-        };
-        let replica = Replica::new(replica_config, votes.into(), now);
+        let replica = Replica::new(setup.create_replica_config(), votes.into(), now);
         let verifier = RootVerifier::new(&setup.genesis, setup.scheme.clone());
         let root = learn_committees(&verifier, &replica);
         let plan_id = setup.genesis.registry.contact_plan;

@@ -2,9 +2,8 @@
 
 use orbital_command::courier::{self, Source};
 use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateState};
-use orbital_link::modem::Carrier;
 use orbital_protocol::*;
-use orbital_relay::{NodeEvent, NodeSetup, RadioNode, RecordName, Records, Relay, Transmit, VoteState, Write};
+use orbital_relay::{NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, Transmit, VoteState, Write};
 use std::sync::Arc;
 
 /// The driver must make `writes` durable before it sends `transmits` or dispatches `request`. Otherwise a restarted
@@ -127,16 +126,8 @@ impl SatelliteNode {
 }
 
 impl RadioNode for SatelliteNode {
-    fn handle_carrier(&mut self, peer: NodeId, bytes_per_s: Option<u32>) {
-        self.relay.get_radio_mut().handle_carrier(peer, bytes_per_s);
-    }
-
-    fn handle_carriers(&mut self, carriers: &[Carrier]) {
-        self.relay.get_radio_mut().handle_carriers(carriers);
-    }
-
-    fn handle_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]) {
-        self.relay.get_radio_mut().handle_datagram(now, peer, datagram);
+    fn get_radio_mut(&mut self) -> &mut Radio {
+        self.relay.get_radio_mut()
     }
 
     fn get_deadline(&self) -> Option<MissionTime> {

@@ -55,7 +55,7 @@ impl Network {
     /// Queues an input for the node's thread, and waits while its queue is full.
     pub fn send_input(&self, input: Input) {
         if let Err(error) = self.inputs.try_send(input) {
-            let _ = tokio::task::block_in_place(|| self.inputs.send(error.into_inner()));
+            tokio::task::block_in_place(|| drop(self.inputs.send(error.into_inner())));
         }
     }
 

@@ -1,0 +1,22 @@
+//! Byzantine nodes that hold their real keys and speak the real pass protocol. Test equipment only.
+//!
+//! They implement the same traits as honest nodes, so the simulator and the process drivers run them unchanged.
+//!
+//! | Behavior | [`ByzantineSatellite`] | [`ByzantineStation`] |
+//! |---|---|---|
+//! | withholds | every block, vote, command and outcome of others | the same, and every ledger entry |
+//! | equivocates | votes in both phases for conflicting blocks; proposes a different block to each peer | proposes likewise |
+//! | complains | in every pass, for every reachable view | |
+//! | replays | old messages and frames | the same, and old heads to validators |
+//! | forges | altered messages, bundles, chunks and outcomes | the same, and uplinks commands that are not final |
+//! | floods | [`FLOOD_BYTES`] per pass | the same, and on the WAN |
+
+mod adversary;
+mod archive;
+mod forgery;
+mod satellite;
+mod station;
+
+pub use adversary::FLOOD_BYTES;
+pub use satellite::ByzantineSatellite;
+pub use station::ByzantineStation;

@@ -1,0 +1,373 @@
+//! A small fleet on virtual time, whose nodes a test can stop, wipe, roll back or replace.
+
+use crate::ground::Ground;
+use orbital_byzantine::{ByzantineSatellite, ByzantineStation};
+use orbital_config::LinkConditions;
+use orbital_contact_plan::{Contact, ContactPlan};
+use orbital_emulator::{Channel, ChannelEvent};
+use orbital_fixtures::TestFleet;
+use orbital_gateway::{GatewayMachine, GatewayNode, WanMessage};
+use orbital_protocol::*;
+use orbital_relay::{NodeEvent, NodeSetup, RadioNode, RecordName, RecordValue, Records, apply_writes};
+use orbital_satellite::*;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+pub const HOUR_MS: u64 = 3_600_000;
+pub const SATELLITE_COUNT: u16 = 4;
+pub const CENTERS: [NodeId; 2] = [NodeId(1001), NodeId(1002)];
+pub const BOTH_OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
+const PASS_MS: u64 = 240_000;
+
+pub type Disk = BTreeMap<RecordName, RecordValue>;
+
+/// Each hour, every satellite meets each center and its two neighbors once. Satellite 5 is not in genesis.
+pub fn create_plan(hour_count: u64, is_kept: impl Fn(&Contact) -> bool) -> ContactPlan {
+    let mut contacts = Vec::new();
+    for (hour, number) in (0..hour_count).flat_map(|hour| (1..=SATELLITE_COUNT + 1).map(move |number| (hour, number))) {
+        let satellite = NodeId(number);
+        for (slot, peer) in (0..).zip([CENTERS[0], NodeId(number % SATELLITE_COUNT + 1), CENTERS[1]]) {
+            let start = MissionTime(hour * HOUR_MS + (slot * 5 + u64::from(number) - 1) * PASS_MS);
+            for (sender, receiver) in [(satellite, peer), (peer, satellite)] {
+                contacts.push(Contact {
+                    start,
+                    end: start.add_ms(PASS_MS - 10_000),
+                    sender,
+                    receiver,
+                    bytes_per_s: 2000,
+                });
+            }
+        }
+    }
+    ContactPlan::new(contacts.into_iter().filter(is_kept))
+}
+
+#[derive(Default)]
+pub struct Recorder {
+    pub executions: Vec<Execution>,
+}
+
+impl FlightSoftware for Recorder {
+    fn execute_command(&mut self, execution: &Execution) -> ExecutionResult {
+        self.executions.push(execution.clone());
+        ExecutionResult::Succeeded
+    }
+}
+
+enum Machine {
+    Satellite(Box<dyn SatelliteMachine>),
+    Gateway(Box<dyn GatewayMachine>),
+}
+
+struct Running {
+    machine: Machine,
+    /// How many of the ground's messages a gateway has received.
+    ground_cursor: usize,
+    needs_poll: bool,
+}
+
+impl Running {
+    fn get_radio_node(&mut self) -> &mut dyn RadioNode {
+        match &mut self.machine {
+            Machine::Satellite(satellite) => &mut **satellite,
+            Machine::Gateway(gateway) => &mut **gateway,
+        }
+    }
+}
+
+pub struct VirtualFleet {
+    pub keys: TestFleet,
+    pub now: MissionTime,
+    pub ground: Ground,
+    pub disks: BTreeMap<NodeId, Disk>,
+    pub flight: Recorder,
+    pub events: Vec<(NodeId, NodeEvent)>,
+    /// Keys that a node gets at its next start, besides its own.
+    pub next_signers: BTreeMap<NodeId, Arc<dyn Signer>>,
+    /// While false, gateways get no receipts.
+    pub is_ledger_up: bool,
+    /// This satellite loses power after it has run its next command, before it learns the result.
+    pub crash_after_execution: Option<NodeId>,
+    plan: Arc<ContactPlan>,
+    channel: Channel,
+    nodes: BTreeMap<NodeId, Running>,
+    carriers: BTreeMap<(NodeId, NodeId), u32>,
+    wan_queue: VecDeque<(NodeId, NodeId, WanMessage)>,
+    start_count: u64,
+    order_count: u128,
+}
+
+impl VirtualFleet {
+    pub fn start() -> Self {
+        Self::start_with(create_plan(120, |_| true), |_| {})
+    }
+
+    pub fn start_with(plan: ContactPlan, change_spec: impl FnOnce(&mut FleetSpec)) -> Self {
+        let mut spec = FleetSpec::new(SATELLITE_COUNT, CENTERS.len() as u16);
+        spec.contact_plan = BlobId::from_bytes(&plan.encode()).unwrap();
+        spec.parameters.has_sequencer = false;
+        change_spec(&mut spec);
+        let keys = TestFleet::create_stand_in(&spec);
+        let conditions = LinkConditions { delay_ms: 20, loss: 0.02, bit_error_rate: 1e-6 };
+        let mut fleet = Self {
+            now: MissionTime::ZERO,
+            ground: Ground::new(&keys),
+            keys,
+            disks: BTreeMap::new(),
+            flight: Recorder::default(),
+            events: Vec::new(),
+            next_signers: BTreeMap::new(),
+            is_ledger_up: true,
+            crash_after_execution: None,
+            channel: Channel::new(&plan, conditions, 1),
+            plan: Arc::new(plan),
+            nodes: BTreeMap::new(),
+            carriers: BTreeMap::new(),
+            wan_queue: VecDeque::new(),
+            start_count: 0,
+            order_count: 0,
+        };
+        (1..=SATELLITE_COUNT).for_each(|number| fleet.launch_satellite(NodeId(number)));
+        CENTERS.into_iter().for_each(|center| fleet.start_node(center));
+        fleet
+    }
+
+    pub fn launch_satellite(&mut self, satellite: NodeId) {
+        apply_writes(self.disks.entry(satellite).or_default(), [create_provisioning_write()]);
+        self.start_node(satellite);
+    }
+
+    /// Starts or restarts an honest node from its disk.
+    pub fn start_node(&mut self, node: NodeId) {
+        let (now, setup, records) = self.prepare_start(node);
+        self.insert_node(
+            node,
+            match node.is_center() {
+                true => Machine::Gateway(Box::new(GatewayNode::new(now, setup, records))),
+                false => Machine::Satellite(Box::new(SatelliteNode::new(now, setup, records))),
+            },
+        );
+    }
+
+    pub fn start_byzantine_node(&mut self, node: NodeId) {
+        let (now, setup, records) = self.prepare_start(node);
+        self.insert_node(
+            node,
+            match node.is_center() {
+                true => Machine::Gateway(Box::new(ByzantineStation::new(now, setup, records))),
+                false => Machine::Satellite(Box::new(ByzantineSatellite::new(now, setup, records))),
+            },
+        );
+    }
+
+    pub fn stop_node(&mut self, node: NodeId) {
+        self.nodes.remove(&node);
+        if node.is_center() {
+            self.wan_queue.clear();
+            self.list_gateways().for_each(|(_, gateway)| gateway.close_wan_session(node));
+        }
+    }
+
+    pub fn get_gateway(&mut self, center: NodeId) -> &mut dyn GatewayMachine {
+        self.list_gateways().find(|(other, _)| *other == center).unwrap().1
+    }
+
+    /// Returns an order for the current incarnation, valid for two days.
+    pub fn create_order(&mut self, satellite: NodeId, apid: u16) -> CommandOrder {
+        self.order_count += 1;
+        CommandOrder {
+            incarnation: self.ground.head.state.get_incarnation(satellite),
+            not_before: self.now,
+            not_after: self.now.add_ms(48 * HOUR_MS),
+            ..TestFleet::create_order(satellite, apid, self.order_count)
+        }
+    }
+
+    /// Logs the order at the first center and returns its bundle with a receipt, which is not released.
+    pub fn log_order(&mut self, order: &CommandOrder, operators: &[PrincipalId]) -> CommandBundle {
+        let entry = Entry::Command(Box::new(self.keys.sign_command(order.clone(), operators)));
+        self.ground.log_entry(self.now, CENTERS[0], entry)
+    }
+
+    /// Logs the order as honest operators and validators would.
+    pub fn submit_order(&mut self, order: &CommandOrder) -> CommandId {
+        let bundle = self.log_order(order, &BOTH_OPERATORS);
+        if self.ground.head.state.registry.hazard_table.classify_action(&order.action) == CommandClass::Routine {
+            self.ground.release_bundle(bundle);
+        }
+        order.compute_id()
+    }
+
+    pub fn submit_burn(&mut self, satellite: NodeId) -> CommandId {
+        let order = self.create_order(satellite, BURN_APID);
+        self.submit_order(&order)
+    }
+
+    /// Submits the actions and waits until they are final.
+    pub fn apply_governance(&mut self, actions: Vec<GovernanceAction>) {
+        let sequence = self.ground.head.state.registry.governance_sequence;
+        let governance = self.keys.sign_governance(sequence, actions);
+        self.ground.messages.push((TestFleet::LOG, ToGateway::Governance(governance)));
+        self.run_until(24, |fleet| fleet.ground.head.state.registry.governance_sequence > sequence);
+    }
+
+    pub fn count_executions(&self, command: CommandId) -> usize {
+        self.flight.executions.iter().filter(|execution| execution.command == command).count()
+    }
+
+    /// Waits until a ledger has this outcome of `command`.
+    #[track_caller]
+    pub fn wait_for_outcome(&mut self, satellite: NodeId, command: CommandId, kind: OutcomeKind) {
+        self.run_until(40, |fleet| fleet.ground.list_outcomes(satellite, command).contains(&kind));
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, timeout_hours: u64, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now.add_ms(timeout_hours * HOUR_MS);
+        while !is_done(self) {
+            assert!(self.now < deadline, "the condition did not hold within {timeout_hours} hours");
+            self.run_for(60_000);
+        }
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        let end = self.now.add_ms(duration_ms);
+        loop {
+            self.settle_nodes();
+            let deadlines = self.nodes.values_mut().filter_map(|node| node.get_radio_node().get_deadline());
+            let next = deadlines.chain(self.channel.get_deadline()).fold(end, MissionTime::min);
+            if self.now == end {
+                return;
+            }
+            self.now = self.now.max(next);
+        }
+    }
+
+    fn prepare_start(&mut self, node: NodeId) -> (MissionTime, NodeSetup, Records) {
+        self.stop_node(node);
+        self.start_count += 1;
+        let owner = if node.is_center() { KeyOwner::Gateway(node) } else { KeyOwner::Satellite(node) };
+        let (genesis, scheme) = (Arc::new(self.keys.genesis.clone()), self.keys.context.scheme.clone());
+        let entropy = Hash::compute(&self.start_count.to_le_bytes()).0;
+        let mut setup =
+            NodeSetup::new(node, genesis, scheme, self.keys.create_signer(owner), self.plan.clone(), entropy);
+        setup.signers.extend(self.next_signers.get(&node).cloned());
+        (self.now, setup, Records::from(&*self.disks.entry(node).or_default()))
+    }
+
+    fn insert_node(&mut self, node: NodeId, machine: Machine) {
+        let mut running = Running { machine, ground_cursor: 0, needs_poll: true };
+        for ((_, peer), rate) in self.carriers.iter().filter(|((sender, _), _)| *sender == node) {
+            running.get_radio_node().handle_carrier(*peer, Some(*rate));
+        }
+        if let Machine::Gateway(gateway) = &mut running.machine {
+            gateway.list_validator_messages(node).into_iter().for_each(|message| self.ground.handle_message(message));
+            let (now, has_wan) = (self.now, self.keys.genesis.registry.parameters.has_wan);
+            for (peer, other) in self.list_gateways().filter(|_| has_wan) {
+                other.open_wan_session(now, node);
+                gateway.open_wan_session(now, peer);
+            }
+        }
+        self.nodes.insert(node, running);
+    }
+
+    /// The caller may give them input, so all of them are polled again.
+    fn list_gateways(&mut self) -> impl Iterator<Item = (NodeId, &mut (dyn GatewayMachine + 'static))> {
+        self.nodes.iter_mut().filter_map(|(id, running)| match &mut running.machine {
+            Machine::Gateway(gateway) => {
+                running.needs_poll = true;
+                Some((*id, &mut **gateway))
+            }
+            Machine::Satellite(_) => None,
+        })
+    }
+
+    /// Runs everything that happens at the current instant.
+    fn settle_nodes(&mut self) {
+        for _ in 0..10_000 {
+            self.deliver_inputs();
+            let now = self.now;
+            let is_due = |node: &mut Running| {
+                std::mem::take(&mut node.needs_poll)
+                    || node.get_radio_node().get_deadline().is_some_and(|time| time <= now)
+            };
+            let due: BTreeSet<_> = self.nodes.iter_mut().filter_map(|(id, node)| is_due(node).then_some(*id)).collect();
+            if due.is_empty() {
+                return;
+            }
+            due.into_iter().for_each(|node| self.poll_node(node));
+        }
+        panic!("the nodes do not settle at {}", self.now);
+    }
+
+    fn deliver_inputs(&mut self) {
+        let now = self.now;
+        while let Some(event) = self.channel.poll_event(now) {
+            let (node, peer) = match &event {
+                ChannelEvent::Carrier { node, peer, bytes_per_s } => {
+                    self.carriers.remove(&(*node, *peer));
+                    self.carriers.extend(bytes_per_s.map(|rate| ((*node, *peer), rate)));
+                    (*node, *peer)
+                }
+                ChannelEvent::Datagram { sender, receiver, .. } => (*receiver, *sender),
+                ChannelEvent::PassEnded(_) => continue,
+            };
+            let Some(running) = self.nodes.get_mut(&node) else { continue };
+            running.needs_poll = true;
+            match event {
+                ChannelEvent::Datagram { datagram, .. } => {
+                    running.get_radio_node().handle_datagram(now, peer, &datagram)
+                }
+                _ => running.get_radio_node().handle_carrier(peer, self.carriers.get(&(node, peer)).copied()),
+            }
+        }
+        while let Some((sender, receiver, message)) = self.wan_queue.pop_front() {
+            self.get_gateway(receiver).handle_wan_message(now, sender, message);
+        }
+        let has_wan = self.keys.genesis.registry.parameters.has_wan;
+        for (center, running) in &mut self.nodes {
+            let Machine::Gateway(gateway) = &mut running.machine else { continue };
+            let messages = &self.ground.messages[running.ground_cursor..];
+            running.ground_cursor += messages.len();
+            running.needs_poll |= !messages.is_empty();
+            for (log, message) in messages.iter().filter(|(log, _)| has_wan || log.center == *center) {
+                gateway.handle_validator_message(now, *log, ValidatorId(1), message.clone());
+            }
+        }
+    }
+
+    fn poll_node(&mut self, node: NodeId) {
+        let (now, running) = (self.now, self.nodes.get_mut(&node).unwrap());
+        let mut has_crashed = false;
+        let (writes, transmits, events) = match &mut running.machine {
+            Machine::Satellite(satellite) => {
+                let effects = satellite.poll_effects(now);
+                if let Some(request) = effects.request {
+                    let (command, result) = request.dispatch_request(&mut self.flight);
+                    satellite.handle_execution_result(now, command, result);
+                    has_crashed = self.crash_after_execution.take_if(|satellite| *satellite == node).is_some();
+                }
+                (effects.writes, effects.transmits, effects.events)
+            }
+            Machine::Gateway(gateway) => {
+                let effects = gateway.poll_effects(now);
+                self.wan_queue.extend(effects.wan_messages.into_iter().map(|(peer, message)| (node, peer, message)));
+                effects.validator_messages.into_iter().for_each(|sent| self.ground.handle_message(sent.message));
+                for request in effects.log_requests.into_iter().filter(|_| self.is_ledger_up) {
+                    self.ground.gateway_entries.push((node, request.entry));
+                    gateway.handle_entry_logged(request.id);
+                    running.needs_poll = true;
+                }
+                (effects.writes, effects.transmits, effects.events)
+            }
+        };
+        apply_writes(self.disks.entry(node).or_default(), writes);
+        self.events.extend(events.into_iter().map(|event| (node, event)));
+        for transmit in transmits {
+            self.channel.send_datagram(now, node, transmit.peer, transmit.datagram);
+        }
+        if has_crashed {
+            self.start_node(node);
+        }
+    }
+}

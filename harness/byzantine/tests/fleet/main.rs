@@ -1,0 +1,8 @@
+//! Satellites and gateways as a whole, on virtual time, over lossy links.
+
+mod adversaries;
+mod delivery;
+mod fleet;
+mod governance;
+mod ground;
+mod recovery;

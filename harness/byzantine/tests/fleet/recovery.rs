@@ -1,0 +1,131 @@
+//! Crashes and lost, old or damaged disks.
+
+use crate::delivery::submit_load;
+use crate::fleet::*;
+use orbital_protocol::{OutcomeKind::*, *};
+use orbital_relay::{RecordName, RecordValue};
+
+const TARGET: NodeId = NodeId(3);
+
+/// Gives every gateway the chance to uplink every command again.
+fn wipe_gateways(fleet: &mut VirtualFleet) {
+    for center in CENTERS {
+        fleet.stop_node(center);
+        fleet.disks.remove(&center);
+    }
+    CENTERS.into_iter().for_each(|center| fleet.start_node(center));
+}
+
+#[test]
+fn never_repeat_command_after_crash_during_execution() {
+    let mut fleet = VirtualFleet::start();
+    fleet.crash_after_execution = Some(TARGET);
+    let burn = fleet.submit_burn(TARGET);
+    fleet.wait_for_outcome(TARGET, burn, Failed);
+    wipe_gateways(&mut fleet);
+    fleet.run_for(6 * HOUR_MS);
+    assert_eq!((fleet.count_executions(burn), fleet.ground.list_outcomes(TARGET, burn)), (1, vec![Failed]));
+}
+
+#[test]
+fn never_repeat_command_after_wipe() {
+    let mut fleet = VirtualFleet::start();
+    let burn = fleet.submit_burn(TARGET);
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+    // No node remembers the outcome, so only the incarnation protects the command.
+    fleet.disks.values_mut().for_each(|disk| drop(disk.remove(&RecordName::Courier)));
+    fleet.disks.remove(&TARGET);
+    CENTERS.into_iter().for_each(|center| fleet.stop_node(center));
+    (1..=SATELLITE_COUNT).for_each(|number| fleet.start_node(NodeId(number)));
+    wipe_gateways(&mut fleet);
+    fleet.wait_for_outcome(TARGET, burn, WrongIncarnation);
+    assert_eq!(fleet.count_executions(burn), 1);
+
+    fleet.run_until(6, |fleet| fleet.ground.head.state.get_incarnation(TARGET) == 1);
+    let next_burn = fleet.submit_burn(TARGET);
+    fleet.wait_for_outcome(TARGET, next_burn, Executed);
+}
+
+#[test]
+fn never_repeat_command_after_rollback() {
+    // With a further burn the root votes reveal the rollback. Without, only the returned outcome does.
+    for has_further_burn in [false, true] {
+        let mut fleet = VirtualFleet::start();
+        let order =
+            CommandOrder { execute_at: Some(MissionTime(8 * HOUR_MS)), ..fleet.create_order(TARGET, BURN_APID) };
+        let burn = fleet.submit_order(&order);
+        fleet.run_for(7 * HOUR_MS);
+        let old_disk = fleet.disks[&TARGET].clone();
+        if has_further_burn {
+            fleet.submit_burn(NodeId(1));
+        }
+        fleet.run_for(4 * HOUR_MS);
+        assert_eq!(fleet.count_executions(burn), 1);
+        fleet.disks.insert(TARGET, old_disk);
+        fleet.start_node(TARGET);
+        fleet.run_for(12 * HOUR_MS);
+        assert_eq!(fleet.count_executions(burn), 1);
+        assert_eq!(fleet.ground.list_outcomes(TARGET, burn), [Accepted, Executed]);
+    }
+}
+
+#[test]
+fn log_every_entry_across_ledger_outage_and_gateway_restart() {
+    for is_outbox_lost in [false, true] {
+        let mut fleet = VirtualFleet::start();
+        fleet.is_ledger_up = false;
+        let burn = fleet.submit_burn(TARGET);
+        fleet.run_for(10 * HOUR_MS);
+        assert_eq!((fleet.count_executions(burn), fleet.ground.gateway_entries.len()), (1, 0));
+        fleet.is_ledger_up = true;
+        for center in CENTERS {
+            fleet.disks.get_mut(&center).unwrap().retain(|name, _| !is_outbox_lost || *name != RecordName::Outbox);
+            fleet.start_node(center);
+        }
+        fleet.wait_for_outcome(TARGET, burn, Executed);
+        assert_eq!(fleet.ground.list_deliveries(burn).is_empty(), is_outbox_lost);
+    }
+}
+
+#[test]
+fn log_outcome_after_days_without_ground_contact() {
+    let plan = create_plan(120, |contact| {
+        !(MissionTime(6 * HOUR_MS)..MissionTime(100 * HOUR_MS)).contains(&contact.start)
+            || (contact.sender.is_satellite() && contact.receiver.is_satellite())
+    });
+    let mut fleet = VirtualFleet::start_with(plan, |_| {});
+    let order = CommandOrder { execute_at: Some(MissionTime(8 * HOUR_MS)), ..fleet.create_order(TARGET, BURN_APID) };
+    let burn = fleet.submit_order(&order);
+    fleet.run_for(99 * HOUR_MS);
+    assert_eq!(fleet.ground.list_outcomes(TARGET, burn), [Accepted]);
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+}
+
+#[test]
+fn repair_flipped_bit_in_stored_image() {
+    let mut fleet = VirtualFleet::start();
+    let image = vec![9; 900_000];
+    let load = submit_load(&mut fleet, &image);
+    let name = RecordName::Blob(Hash::compute(&image));
+    fleet.run_until(12, |fleet| fleet.disks[&TARGET].contains_key(&name));
+    let disk = fleet.disks.get_mut(&TARGET).unwrap();
+    let mut bytes = disk[&name].encode_value();
+    bytes[100_000] ^= 4;
+    disk.insert(name, RecordValue::from_bytes(bytes));
+    fleet.start_node(TARGET);
+    fleet.wait_for_outcome(TARGET, load, Executed);
+    assert!(fleet.flight.executions[0].image == Some(image));
+}
+
+#[test]
+fn resume_after_all_nodes_restart_at_once() {
+    let mut fleet = VirtualFleet::start();
+    let mut burns = Vec::new();
+    for _ in 0..8 {
+        burns.push(fleet.submit_burn(TARGET));
+        fleet.run_for(HOUR_MS + 250_000);
+        (1..=SATELLITE_COUNT).map(NodeId).chain(CENTERS).for_each(|node| fleet.start_node(node));
+    }
+    burns.iter().for_each(|burn| fleet.wait_for_outcome(TARGET, *burn, Executed));
+    assert_eq!(fleet.flight.executions.iter().map(|execution| execution.command).collect::<Vec<_>>(), burns);
+}
