@@ -1,0 +1,173 @@
+//! What a courier stores, and what it sends to whom.
+
+use crate::ledger::*;
+use orbital_command::courier::*;
+use orbital_contact_plan::{Contact, ContactPlan};
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+use std::sync::Arc;
+
+const GATEWAY: NodeId = NodeId::FIRST_CENTER;
+const START: MissionTime = MissionTime::ZERO;
+
+fn create_courier(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> Courier {
+    let config = CourierConfig {
+        node,
+        verifier: ledger.keys.create_verifier(),
+        plan: Arc::new(plan),
+        plan_id: ledger.keys.genesis.registry.contact_plan,
+        routing: Routing::Planned,
+    };
+    Courier::new(START, config, Arc::new(ledger.head.state.clone()), CourierState::default(), Vec::new())
+}
+
+/// Returns what `courier` sends in a pass with a peer that holds nothing.
+fn run_pass(courier: &mut Courier, now: MissionTime, peer: NodeId) -> Vec<Message> {
+    courier.handle_timeout(now);
+    courier.open_session(peer, SessionKind::TwoWayPass);
+    courier.handle_message(now, peer, Message::Inventory { tags: Vec::new(), is_starting: false }, true);
+    let messages = std::iter::from_fn(|| courier.poll_message(now, peer, Urgency::Normal)).collect();
+    courier.close_session(peer);
+    messages
+}
+
+/// Lists the log indexes in each message that carries bundles.
+fn list_sent_indexes(messages: &[Message]) -> Vec<Vec<u64>> {
+    let batches = messages.iter().filter_map(|message| match message {
+        Message::Bundles { leaves, .. } => Some(leaves.iter().map(|leaf| leaf.index).collect()),
+        _ => None,
+    });
+    batches.collect()
+}
+
+fn send_bundle(courier: &mut Courier, peer: NodeId, bundle: &CommandBundle) {
+    courier.handle_message(START, peer, Message::from_bundles([bundle]).unwrap(), true);
+}
+
+fn sign_outcome(ledger: &Ledger, signer: NodeId, satellite: NodeId, command: CommandId) -> SignedOutcome {
+    let outcome = Outcome { command, center: GATEWAY, satellite, kind: OutcomeKind::Executed, time: START };
+    outcome.sign(&ledger.keys.context, &*ledger.keys.create_signer(KeyOwner::Satellite(signer)))
+}
+
+#[test]
+fn send_cancellations_then_hazardous_then_routine_and_share_proofs() {
+    let mut ledger = Ledger::new();
+    let orders =
+        [create_routine(0), create_burn(1), create_burn(2), create_burn(9).create_cancellation([0; 16], START)];
+    let mut bundles = orders.map(|order| ledger.log_order(&order, &BOTH_OPERATORS));
+    bundles[1..3].iter_mut().for_each(|bundle| *bundle = ledger.finalize_bundle(bundle));
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    bundles.into_iter().for_each(|bundle| gateway.insert_bundle(START, Source::Local, bundle).unwrap());
+    assert_eq!(list_sent_indexes(&run_pass(&mut gateway, START, TARGET)), [vec![3], vec![1, 2], vec![0]]);
+    assert_eq!(std::iter::from_fn(|| gateway.poll_event()).count(), 4, "each uplink is reported for logging");
+}
+
+#[test]
+fn never_store_or_uplink_command_that_is_not_final() {
+    let mut ledger = Ledger::new();
+    let bundle = ledger.log_order(&create_burn(1), &BOTH_OPERATORS);
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    assert_eq!(gateway.insert_bundle(START, Source::Local, bundle), Err(CommandError::NotRootFinal.into()));
+    assert!(list_sent_indexes(&run_pass(&mut gateway, START, TARGET)).is_empty());
+}
+
+#[test]
+fn accept_bundle_once_its_key_is_known_despite_forged_copies() {
+    let mut ledger = Ledger::new();
+    let mut target = create_courier(&ledger, TARGET, ContactPlan::default());
+    let id = PrincipalId(9);
+    let key = ledger.keys.create_signer(KeyOwner::Principal(id)).get_ed25519_key();
+    let principal = Principal { name: "new".into(), key, roles: vec![Role::Approver] };
+    ledger.apply_governance(GovernanceAction::SetPrincipal { id, principal });
+    let bundle = ledger.log_order(&create_burn(1), &[BOTH_OPERATORS[0], id]);
+    let bundle = ledger.finalize_bundle(&bundle);
+    send_bundle(&mut target, GATEWAY, &bundle);
+    for index in 1..2000 {
+        let _ = target.insert_bundle(
+            START,
+            Source::Peer(NodeId(1002)),
+            Arc::new(CommandBundle { index, ..(*bundle).clone() }),
+        );
+    }
+    assert_eq!(target.get_status().bundle_count, 0);
+    target.set_root_state(START, Arc::new(ledger.head.state.clone()));
+    assert_eq!(target.list_bundles().map(|(_, held)| held).collect::<Vec<_>>(), [&bundle]);
+}
+
+#[test]
+fn stop_verifying_for_peer_that_sends_forgeries() {
+    let mut ledger = Ledger::new();
+    let bundle = ledger.finalize_order(&create_burn(1));
+    let mut target = create_courier(&ledger, TARGET, ContactPlan::default());
+    (1..500).for_each(|index| send_bundle(&mut target, NodeId(2), &CommandBundle { index, ..(*bundle).clone() }));
+    send_bundle(&mut target, GATEWAY, &bundle);
+    let status = target.get_status();
+    assert_eq!((status.invalid_count, status.bundle_count), (32, 1));
+}
+
+#[test]
+fn retire_bundle_only_on_outcome_of_its_target() {
+    let mut ledger = Ledger::new();
+    let (command, bundle) = (create_burn(1).compute_id(), ledger.finalize_order(&create_burn(1)));
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    gateway.insert_bundle(START, Source::Local, bundle.clone()).unwrap();
+    assert!(gateway.insert_outcome(START, sign_outcome(&ledger, NodeId(2), TARGET, command)).is_err());
+    gateway.insert_outcome(START, sign_outcome(&ledger, NodeId(2), NodeId(2), command)).unwrap();
+    assert_eq!(gateway.get_status().bundle_count, 1);
+    gateway.insert_outcome(START, sign_outcome(&ledger, TARGET, TARGET, command)).unwrap();
+    gateway.insert_bundle(START, Source::Local, bundle).unwrap();
+    assert_eq!(gateway.get_status().bundle_count, 0);
+}
+
+#[test]
+fn bound_bundles_per_submitter_and_outcomes_per_satellite() {
+    let mut ledger = Ledger::new();
+    let mut carrier = create_courier(&ledger, NodeId(1), ContactPlan::default());
+    let bytes = create_telecommand_packet(HOUSEKEEPING_APID, &[0; 4000]).unwrap();
+    for nonce in 0..1000 {
+        ledger.client = PrincipalId(100 + nonce as u32 % 5);
+        let order = CommandOrder { action: CommandAction::Packet { bytes: bytes.clone() }, ..create_routine(nonce) };
+        let _ = carrier.insert_bundle(START, Source::Local, ledger.log_order(&order, &BOTH_OPERATORS[..1]));
+        carrier.insert_outcome(START, sign_outcome(&ledger, NodeId(2), NodeId(2), order.compute_id())).unwrap();
+    }
+    carrier.insert_bundle(START, Source::Local, ledger.finalize_order(&create_burn(1))).unwrap();
+    carrier.insert_outcome(START, sign_outcome(&ledger, TARGET, TARGET, Hash::default())).unwrap();
+    assert_eq!(carrier.get_status().outcome_count, 64 + 1);
+    assert!(codec::get_encoded_size(&carrier.take_state().unwrap()) < 2_200_000);
+    let pass_bytes: usize = run_pass(&mut carrier, START, NodeId(4)).iter().map(codec::get_encoded_size).sum();
+    assert!(pass_bytes < 150_000, "carried {pass_bytes} bytes for others");
+
+    carrier.handle_timeout(from_hours(73));
+    assert_eq!(carrier.take_state(), Some(CourierState::default()));
+}
+
+#[test]
+fn give_copy_only_to_satellite_that_can_help_until_overdue() {
+    let create_contact = |(hour, sender, receiver): (u64, NodeId, NodeId)| {
+        let start = from_hours(hour);
+        Contact { start, end: start.add_ms(480_000), sender, receiver, bytes_per_s: 2000 }
+    };
+    let ground_passes = (1..10).map(|index| (index * 4, GATEWAY, TARGET));
+    let crosslinks = [(2, NodeId(1), TARGET), (9, NodeId(2), TARGET)];
+    let mut ledger = Ledger::new();
+    let bundle = ledger.finalize_order(&TestFleet::create_order(TARGET, BURN_APID, 1));
+    let mut gateway =
+        create_courier(&ledger, GATEWAY, ContactPlan::new(ground_passes.chain(crosslinks).map(create_contact)));
+    gateway.insert_bundle(START, Source::Local, bundle).unwrap();
+    for (hour, peer, expected_count) in [(1, 1, 1), (1, 2, 0), (1, 4, 0), (11, 4, 0), (12, 4, 1)] {
+        let messages = run_pass(&mut gateway, from_hours(hour), NodeId(peer));
+        assert_eq!(list_sent_indexes(&messages).len(), expected_count, "hour {hour}, satellite {peer}");
+    }
+}
+
+#[test]
+fn uplink_nothing_while_unable_to_log() {
+    let mut ledger = Ledger::new();
+    let bundle = ledger.finalize_order(&create_burn(1));
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    gateway.insert_bundle(START, Source::Local, bundle).unwrap();
+    for is_paused in [true, false] {
+        gateway.set_paused(is_paused);
+        assert_eq!(list_sent_indexes(&run_pass(&mut gateway, START, TARGET)).is_empty(), is_paused);
+    }
+}

@@ -1,0 +1,71 @@
+//! One center's log and the root chain over it.
+
+use orbital_fixtures::{FillerLog, TestFleet};
+use orbital_protocol::*;
+use std::sync::Arc;
+
+pub const TARGET: NodeId = NodeId(3);
+pub const BOTH_OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
+
+pub const fn from_hours(hour_count: u64) -> MissionTime {
+    MissionTime::from_seconds(hour_count * 3600)
+}
+
+pub struct Ledger {
+    pub keys: TestFleet,
+    pub log: FillerLog,
+    pub head: RootSnapshot,
+    /// The submitter of the next entries.
+    pub client: PrincipalId,
+}
+
+impl Ledger {
+    pub fn new() -> Self {
+        let keys = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
+        Self { head: keys.genesis.create_snapshot(), keys, log: FillerLog::default(), client: BOTH_OPERATORS[0] }
+    }
+
+    /// Returns the bundle with a receipt. All entries have the same time.
+    pub fn log_command(&mut self, command: SignedCommand) -> Arc<CommandBundle> {
+        let leaf = TestFleet::create_leaf(MissionTime::ZERO, Entry::Command(Box::new(command)));
+        let index = self.log.append_leaf(Leaf { client: self.client, ..leaf });
+        let receipt = self.keys.sign_receipt(Checkpoint::read(&self.log, TestFleet::LOG, index + 1).unwrap(), 1..=5);
+        Arc::new(TestFleet::create_bundle(&self.log, index, CommandFinality::GroundFinal(receipt)))
+    }
+
+    pub fn log_order(&mut self, order: &CommandOrder, operators: &[PrincipalId]) -> Arc<CommandBundle> {
+        self.log_command(self.keys.sign_command(order.clone(), operators))
+    }
+
+    /// Returns the bundle with a root-final proof.
+    pub fn finalize_bundle(&mut self, bundle: &CommandBundle) -> Arc<CommandBundle> {
+        if bundle.index >= self.head.state.chain.logs[&TestFleet::LOG].get_size() {
+            self.head = self.keys.finalize_log(&self.head, &self.log, TestFleet::LOG);
+        }
+        let proof = Arc::new(self.head.prove_record(TestFleet::LOG).unwrap());
+        Arc::new(TestFleet::create_bundle(&self.log, bundle.index, CommandFinality::RootFinal(proof)))
+    }
+
+    pub fn finalize_order(&mut self, order: &CommandOrder) -> Arc<CommandBundle> {
+        let bundle = self.log_order(order, &BOTH_OPERATORS);
+        self.finalize_bundle(&bundle)
+    }
+
+    pub fn change_state(&mut self, change_state: impl FnOnce(&mut RootState)) {
+        self.head = self.keys.finalize_block(&self.head, change_state);
+    }
+
+    pub fn apply_governance(&mut self, action: GovernanceAction) {
+        let governance = self.keys.sign_governance(self.head.state.registry.governance_sequence, vec![action]);
+        let context = self.keys.context.clone();
+        self.change_state(|state| state.apply_governance(&context, &governance).unwrap());
+    }
+}
+
+pub fn create_burn(nonce: u128) -> CommandOrder {
+    TestFleet::create_order(TARGET, BURN_APID, nonce)
+}
+
+pub fn create_routine(nonce: u128) -> CommandOrder {
+    TestFleet::create_order(TARGET, HOUSEKEEPING_APID, nonce)
+}

@@ -1,0 +1,5 @@
+//! The gate and the courier, through their public interfaces.
+
+mod courier;
+mod gate;
+mod ledger;
