@@ -2,27 +2,40 @@
 
 mod cluster;
 mod bench;
+mod client_session;
+mod command;
+mod command_history;
 mod emulator;
 mod gateway;
+mod get;
+mod log;
 mod plan;
 mod satellite;
 mod scenario;
+mod submit;
 mod telemetry;
 mod validator;
 mod verify;
+mod workload;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     Cluster(cluster::Arguments),
     Bench(bench::Arguments),
+    #[command(name = "command")]
+    Spacecraft(command::Arguments),
     Emulator(emulator::Arguments),
     Gateway(gateway::Arguments),
+    Get(get::Arguments),
+    Log(log::Arguments),
     Plan(plan::Arguments),
     Satellite(satellite::Arguments),
     Scenario(scenario::Arguments),
+    Submit(submit::Arguments),
     Telemetry(telemetry::Arguments),
     Validator(validator::Arguments),
     Verify(verify::Arguments),
+    Workload(workload::Arguments),
 }
 
 impl Command {
@@ -30,14 +43,19 @@ impl Command {
         match self {
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Bench(arguments) => bench::run_command(arguments),
+            Self::Spacecraft(arguments) => command::run_command(arguments),
             Self::Emulator(arguments) => emulator::run_command(arguments),
             Self::Gateway(arguments) => gateway::run_command(arguments),
+            Self::Get(arguments) => get::run_command(arguments),
+            Self::Log(arguments) => log::run_command(arguments),
             Self::Plan(arguments) => plan::run_command(arguments),
             Self::Satellite(arguments) => satellite::run_command(arguments),
             Self::Scenario(arguments) => scenario::run_command(arguments),
+            Self::Submit(arguments) => submit::run_command(arguments),
             Self::Telemetry(arguments) => telemetry::run_command(arguments),
             Self::Validator(arguments) => validator::run_command(arguments),
             Self::Verify(arguments) => verify::run_command(arguments),
+            Self::Workload(arguments) => workload::run_command(arguments),
         }
     }
 }

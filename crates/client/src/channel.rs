@@ -33,7 +33,7 @@ pub(crate) struct Channel {
     pub head_lock: tokio::sync::Mutex<()>,
     sender: FrameSender,
     requests: Arc<Mutex<Requests>>,
-    _reader_task: AbortOnDropHandle<()>,
+    _task: AbortOnDropHandle<()>,
 }
 
 #[derive(Default)]
@@ -57,11 +57,14 @@ impl Drop for WaiterGuard<'_> {
 impl Channel {
     pub fn new(connection: Connection) -> Self {
         let requests = Arc::<Mutex<Requests>>::default();
+        let (sender, write_frames) = FrameSender::create_writer(connection.writer, MAX_QUEUED_BYTES);
+        let read_frames = read_responses(connection.reader, requests.clone());
         Self {
             key: connection.peer_key,
             head_lock: Default::default(),
-            sender: FrameSender::spawn_writer(connection.writer, MAX_QUEUED_BYTES),
-            _reader_task: AbortOnDropHandle::new(tokio::spawn(read_responses(connection.reader, requests.clone()))),
+            sender,
+            // A failed write also fails the next read, which reports it.
+            _task: AbortOnDropHandle::new(tokio::spawn(async { drop(tokio::join!(write_frames, read_frames)) })),
             requests,
         }
     }

@@ -1,12 +1,13 @@
 //! Issues, approves and cancels commands, and reports what became of them.
 
 use crate::{Acknowledgement, Client, ClientError, ProvenEntry, Submitter};
-use orbital_net::ledger::{EntryLocation, Request};
+use orbital_net::ledger::{EntryLocation, Refusal, Request};
 use orbital_protocol::{
     CommandAction, CommandClass, CommandError, CommandId, CommandOrder, Delivery, DeliveryEvent, Entry, EntryStatus,
-    MissionTime, NodeId, Outcome, OutcomeKind, PrincipalId, RootSnapshot, SignedCommand, SignedOutcome,
+    Leaf, LogId, MissionTime, NodeId, Outcome, OutcomeKind, PrincipalId, RootSnapshot, SignedCommand, SignedOutcome,
 };
 use serde::Serialize;
+use std::collections::BTreeMap;
 
 /// The parts of an order that the operator chooses besides its action. All times are mission time.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +39,12 @@ pub enum CommandStage {
     Reported(OutcomeKind),
 }
 
+impl std::fmt::Display for CommandStage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
 /// Everything that one center has logged about a command.
 #[derive(Clone, Debug, Serialize)]
 pub struct CommandReport {
@@ -48,6 +55,9 @@ pub struct CommandReport {
     pub command: SignedCommand,
     pub location: EntryLocation,
     pub status: EntryStatus,
+    /// When the first copy was logged.
+    #[serde(rename = "issued_at_ms")]
+    pub issued_at: MissionTime,
     pub deliveries: Vec<Delivery>,
     /// Verified against the target's key.
     pub outcomes: Vec<Outcome>,
@@ -83,21 +93,45 @@ impl Client {
 
     /// Collects the entries about a command from a quorum of the validators of `center`, and verifies each.
     pub async fn get_command_report(&self, center: NodeId, id: CommandId) -> Result<CommandReport, ClientError> {
-        let is_expected = |_: &EntryLocation, leaf: &orbital_protocol::Leaf| match &leaf.entry {
-            Entry::Command(command) => command.order.compute_id() == id,
-            Entry::Delivery(delivery) => delivery.command == id,
-            Entry::Outcome(signed) => signed.outcome.command == id,
-            _ => false,
-        };
-        let log = orbital_protocol::LogId { center, epoch: u32::MAX };
+        let is_expected = |_: &EntryLocation, leaf: &Leaf| get_command_id(leaf) == Some(id);
+        let log = LogId { center, epoch: u32::MAX };
         let entries = self.collect_entries(log, Request::FindCommand { command: id }, is_expected).await?;
         self.summarize_command(id, entries).ok_or(ClientError::CommandNotFound { center, command: id })
+    }
+
+    /// Returns a report for every command that `center` has logged, in log order, and the earlier logs that its
+    /// validators do not hold, whose commands are missing from the result.
+    pub async fn list_command_reports(&self, center: NodeId) -> Result<(Vec<CommandReport>, Vec<LogId>), ClientError> {
+        let (mut entries, mut missing_logs) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for log in (0..=self.get_session().get_current_log(center)?.epoch).map(|epoch| LogId { center, epoch }) {
+            let mut next_index = Some(0);
+            while let Some(index) = next_index {
+                let page = match self.collect_control_entries(EntryLocation { log, index }).await {
+                    Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => {
+                        missing_logs.push(log);
+                        break;
+                    }
+                    page => page?,
+                };
+                next_index = page.last().map(|(location, _)| location.index + 1);
+                for (location, proven) in page {
+                    if let Some(id) = get_command_id(&proven.entry.leaf) {
+                        entries.entry(id).or_default().push((location, proven));
+                    }
+                }
+            }
+        }
+        let mut reports: Vec<_> =
+            entries.into_iter().filter_map(|(id, entries)| self.summarize_command(id, entries)).collect();
+        reports.sort_by_key(|report| report.location);
+        Ok((reports, missing_logs))
     }
 
     fn summarize_command(&self, id: CommandId, entries: Vec<(EntryLocation, ProvenEntry)>) -> Option<CommandReport> {
         let head = self.get_session().get_head();
         let registry = &head.state.registry;
         let (mut copies, mut deliveries, mut outcomes) = (Vec::new(), Vec::new(), Vec::new());
+        let issued_at = entries.iter().map(|(_, proven)| proven.entry.leaf.time).min()?;
         for (location, ProvenEntry { entry, .. }) in entries {
             match entry.leaf.entry {
                 Entry::Command(command) => {
@@ -137,7 +171,7 @@ impl Client {
             _ if deliveries.is_empty() => CommandStage::AwaitingUplink,
             _ => CommandStage::Uplinked,
         };
-        Some(CommandReport { id, stage, class, command, location: location.0, status, deliveries, outcomes })
+        Some(CommandReport { id, stage, class, command, location: location.0, status, issued_at, deliveries, outcomes })
     }
 
     /// Accepts the satellite's key in any committee, so that an outcome stays valid after a key rotation.
@@ -148,6 +182,16 @@ impl Client {
         committees
             .filter_map(|committee| Some(committee.get_keys(signed.outcome.satellite)?.ed25519))
             .any(|key| verifier.get_context().verify_ed25519(&key, &signed.outcome, &signed.signature))
+    }
+}
+
+/// Returns the command that a command, delivery or outcome entry is about.
+fn get_command_id(leaf: &Leaf) -> Option<CommandId> {
+    match &leaf.entry {
+        Entry::Command(command) => Some(command.order.compute_id()),
+        Entry::Delivery(delivery) => Some(delivery.command),
+        Entry::Outcome(signed) => Some(signed.outcome.command),
+        _ => None,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::channel::{Channel, expect_response};
 use crate::query::{Agreement, Query};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, ProvenEntry};
 use futures::future::join_all;
 use orbital_merkle::{CompactRange, hash_leaf};
 use orbital_net::ledger::{
@@ -148,6 +148,14 @@ impl Client {
     /// Returns up to `MAX_LOCATION_COUNT` command, delivery, outcome and governance entries from `start`, in log order.
     /// The result is empty at the end of the log.
     pub async fn list_control_entries(&self, start: EntryLocation) -> Result<Vec<(EntryLocation, Leaf)>, ClientError> {
+        let entries = self.collect_control_entries(start).await?;
+        Ok(entries.into_iter().map(|(location, proven)| (location, proven.entry.leaf)).collect())
+    }
+
+    pub(crate) async fn collect_control_entries(
+        &self,
+        start: EntryLocation,
+    ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
         let request =
             Request::ListControlEntries { log: start.log, start_index: start.index, max_count: MAX_LOCATION_COUNT };
         let is_expected = |location: &EntryLocation, leaf: &Leaf| {
@@ -156,7 +164,7 @@ impl Client {
         let mut entries = self.collect_entries(start.log, request, is_expected).await?;
         // Beyond this count, an entry that an honest validator's answer had no room for could be missing.
         entries.truncate(MAX_LOCATION_COUNT as usize);
-        Ok(entries.into_iter().map(|(location, proven)| (location, proven.entry.leaf)).collect())
+        Ok(entries)
     }
 
     /// Sends a request for locations to a quorum, and returns each entry that any of them names and that verifies and
@@ -166,7 +174,7 @@ impl Client {
         log: LogId,
         request: Request,
         is_expected: impl Fn(&EntryLocation, &Leaf) -> bool,
-    ) -> Result<Vec<(EntryLocation, crate::ProvenEntry)>, ClientError> {
+    ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
         let fetch_locations = |channel: Arc<Channel>| {
             let request = request.clone();
             async move {

@@ -38,14 +38,24 @@ impl QueueCapacity {
 
 impl FrameSender {
     /// Starts a task that writes queued frames until a write fails or every sender is dropped.
-    pub fn spawn_writer(mut writer: FrameWriter, max_queued_bytes: usize) -> Self {
-        let (sender, mut receiver) = create_queue(max_queued_bytes);
+    pub fn spawn_writer(writer: FrameWriter, max_queued_bytes: usize) -> Self {
+        let (sender, write_frames) = Self::create_writer(writer, max_queued_bytes);
         tokio::spawn(async move {
-            if let Err(error) = receiver.write_frames(&mut writer).await {
+            if let Err(error) = write_frames.await {
                 tracing::debug!(%error, "write failed");
             }
         });
         sender
+    }
+
+    /// Like [`Self::spawn_writer`], but the caller polls the writing future. Dropping it discards the queue at once,
+    /// even if the peer has stopped reading.
+    pub fn create_writer(
+        mut writer: FrameWriter,
+        max_queued_bytes: usize,
+    ) -> (Self, impl Future<Output = Result<(), NetError>>) {
+        let (sender, mut receiver) = create_queue(max_queued_bytes);
+        (sender, async move { receiver.write_frames(&mut writer).await })
     }
 
     /// Queues `frame` without waiting.

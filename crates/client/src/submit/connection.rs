@@ -11,6 +11,7 @@ use orbital_protocol::{LogId, RootSnapshot};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 
 /// A validator that responds but gives no receipt is left after this many timeouts. It may be censoring the client,
 /// and the next validator's wait adds to the evidence against a censoring leader.
@@ -84,7 +85,9 @@ impl<'a> SubmitConnection<'a> {
         log: LogId,
         timeout: &'a mut AdaptiveTimeout,
     ) -> ConnectionEnd {
-        let sender = FrameSender::spawn_writer(writer, 4 * MAX_WINDOW_BYTES);
+        let (sender, write_frames) = FrameSender::create_writer(writer, 4 * MAX_WINDOW_BYTES);
+        // Aborted at the end, so that a validator that was left receives no backlog when it resumes.
+        let _writer_task = AbortOnDropHandle::new(tokio::spawn(write_frames));
         shared.pipeline.lock().attach_connection(sender.clone());
         let mut connection = Self {
             shared,

@@ -1,0 +1,383 @@
+//! Drives the real client, in an open or a closed loop, and records every result.
+
+use crate::entries::{EntryFactory, compute_checksum};
+use crate::pacing::{LoadClock, run_open_loop};
+use crate::record::{AcknowledgedSubmission, CenterRecord, ClientRecord, LoadRecord, LoggedSubmission, ReadRecord};
+use crate::schedule::{ArrivalSchedule, ShapeSampler, SubmissionShape, compute_submissions_per_entry, create_rng};
+use crate::specification::{Workload, format_client_name};
+use anyhow::{Context, bail};
+use futures::future::join_all;
+use orbital_client::{
+    Acknowledgement, Client, ClientError, EntryLocation, Session, SessionOptions, SubmitLimits, Submitter,
+};
+use orbital_cluster::Cluster;
+use orbital_config::{ClientProfile, ConfigFile, ValidatorAddress};
+use orbital_protocol::{Genesis, NodeId, PrincipalId, ValidatorId};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+use tokio::runtime::{Handle, Runtime};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
+/// After the load, a center that gives no result for this long is taken to be down.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A pacing thread creates and signs this much with half a core.
+const SUBMISSIONS_PER_PACER_S: f64 = 15_000.0;
+const ENTRIES_PER_PACER_S: f64 = 1_500_000.0;
+const CLOSED_LOOP_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_ERROR_TEXT_COUNT: usize = 16;
+
+/// The clients of a workload, connected to a running cluster.
+pub struct LoadGenerator {
+    workload: Arc<Workload>,
+    centers: Vec<Arc<CenterLoad>>,
+    clock: Option<Arc<LoadClock>>,
+    threads: Vec<JoinHandle<()>>,
+    runtime: Runtime,
+}
+
+/// Counts entries over all centers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LoadProgress {
+    pub elapsed: Duration,
+    pub acknowledged_count: u64,
+}
+
+pub(crate) struct CenterLoad {
+    pub center: NodeId,
+    pub clients: Vec<LoadClient>,
+    /// The location after the newest acknowledged entry.
+    pub log_end: Mutex<Option<EntryLocation>>,
+    pub reads: Mutex<Vec<ReadRecord>>,
+    errors: Mutex<BTreeMap<String, u64>>,
+    acknowledged_count: AtomicU64,
+    entries: EntryFactory,
+    /// Present in a closed loop.
+    shapes: Option<ShapeSampler>,
+    runtime: Handle,
+}
+
+pub(crate) struct LoadClient {
+    pub client: Client,
+    principal: PrincipalId,
+    /// Held across a call to submit, so that `call_index` is the order of the calls. `None` once the load is over.
+    sender: Mutex<Option<Sender>>,
+    record: Mutex<ClientRecord>,
+}
+
+struct Sender {
+    submitter: Submitter,
+    call_index: u64,
+    rng: SmallRng,
+}
+
+impl LoadGenerator {
+    /// Connects every client of `workload`. `validators` replaces the addresses in the clients' profiles.
+    pub fn connect_clients(
+        workload: &Workload,
+        cluster: &Cluster,
+        validators: Option<&[ValidatorAddress]>,
+    ) -> anyhow::Result<Self> {
+        raise_file_limit();
+        let thread_count = std::thread::available_parallelism().map_or(2, |count| (count.get() / 4).clamp(2, 8));
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(thread_count).thread_name("load").enable_all().build()?;
+        let (workload, genesis) = (Arc::new(workload.clone()), cluster.read_genesis()?);
+        let centers = {
+            let _context = runtime.enter();
+            let create_center =
+                |center| CenterLoad::new(&workload, cluster, &genesis, center, validators).map(Arc::new);
+            workload.list_centers().map(create_center).collect::<anyhow::Result<Vec<_>>>()?
+        };
+        let deadline = Instant::now() + CONNECT_TIMEOUT;
+        for center in &centers {
+            center.clients.iter().try_for_each(|client| client.wait_until_connected(&runtime, deadline))?;
+        }
+        Ok(Self { workload, centers, clock: None, threads: Vec::new(), runtime })
+    }
+
+    /// Starts the load. Without `duration`, the workload's bursts repeat until [`Self::stop_load`]. Faults are ignored.
+    pub fn start_load(&mut self, duration: Option<Duration>) -> Arc<LoadClock> {
+        let clock = self.clock.insert(Arc::new(LoadClock::start_clock(duration))).clone();
+        for center in self.centers.clone() {
+            if self.workload.is_closed_loop() {
+                for client_index in 0..center.clients.len() {
+                    let (center, clock, outstanding_count) =
+                        (center.clone(), clock.clone(), self.workload.outstanding_per_client);
+                    self.runtime.spawn(async move {
+                        (0..outstanding_count).for_each(|_| center.refill_window(&clock, client_index))
+                    });
+                }
+            } else {
+                self.start_pacers(&center, &clock);
+            }
+            if self.workload.read_rate > 0.0 {
+                let (workload, clock, runtime) = (self.workload.clone(), clock.clone(), self.runtime.handle().clone());
+                self.threads
+                    .push(std::thread::spawn(move || crate::reads::run_reads(&workload, &center, &clock, &runtime)));
+            }
+        }
+        clock
+    }
+
+    fn start_pacers(&mut self, center: &Arc<CenterLoad>, clock: &Arc<LoadClock>) {
+        let peak_rate = self.workload.get_peak_rate();
+        let submission_rate = peak_rate * compute_submissions_per_entry(&self.workload);
+        let pacer_count =
+            (submission_rate / SUBMISSIONS_PER_PACER_S + peak_rate / ENTRIES_PER_PACER_S).ceil().clamp(1.0, 32.0);
+        for pacer_index in 0..pacer_count as u32 {
+            let rng = create_rng(self.workload.seed, ("arrivals", center.center, pacer_index));
+            let schedule = ArrivalSchedule::new(self.workload.clone(), 1.0 / pacer_count, rng);
+            let (center, clock) = (center.clone(), clock.clone());
+            self.threads.push(std::thread::spawn(move || {
+                run_open_loop(&clock, schedule, |arrival| {
+                    center.send_submission(&clock, arrival.client_index, arrival.time, Some(arrival.shape))
+                });
+            }));
+        }
+    }
+
+    pub fn get_progress(&self) -> LoadProgress {
+        LoadProgress {
+            elapsed: self.clock.as_ref().map_or(Duration::ZERO, |clock| clock.get_time()),
+            acknowledged_count: self
+                .centers
+                .iter()
+                .map(|center| center.acknowledged_count.load(Ordering::Relaxed))
+                .sum(),
+        }
+    }
+
+    /// Returns the leader of the highest view that the responsive validators of `center` report.
+    pub fn find_leader(&self, center: NodeId) -> anyhow::Result<ValidatorId> {
+        let load = self.centers.iter().find(|load| load.center == center).context("the center has no clients")?;
+        for timeout_ms in [50, 500, 5_000] {
+            let get_statuses = load.clients[0].client.get_validator_statuses(center, Duration::from_millis(timeout_ms));
+            let statuses = self.runtime.block_on(get_statuses)?.into_iter().filter_map(|(_, status)| status.ok());
+            if let Some(status) = statuses.filter(|status| status.is_ready).max_by_key(|status| status.view) {
+                return Ok(status.leader);
+            }
+        }
+        bail!("no validator of center {center} is ready, so its leader is unknown")
+    }
+
+    /// Ends the load now, unless it has ended, and waits for the outstanding results for as long as any arrive.
+    pub fn stop_load(self) -> LoadRecord {
+        let Self { workload, centers, clock, threads, runtime } = self;
+        clock.iter().for_each(|clock| clock.stop_load());
+        threads.into_iter().for_each(|thread| thread.join().expect("a pacing thread does not panic"));
+        runtime.block_on(join_all(centers.iter().map(|center| center.drain_submissions())));
+        let centers = centers.iter().map(|center| center.take_record()).collect();
+        let duration = clock.map_or(Duration::ZERO, |clock| clock.get_end());
+        LoadRecord { workload, duration, centers, fault_periods: Vec::new(), runtime }
+    }
+}
+
+/// A workload needs one socket per client, and two more where a proxy is in between.
+fn raise_file_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _keeps_the_old_limit = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+impl CenterLoad {
+    /// Each center has a session of its own, as its clients would on their own machines.
+    fn new(
+        workload: &Arc<Workload>,
+        cluster: &Cluster,
+        genesis: &Genesis,
+        center: NodeId,
+        validators: Option<&[ValidatorAddress]>,
+    ) -> anyhow::Result<Self> {
+        let first_client_index = u32::from(center.0 - NodeId::FIRST_CENTER.0) * workload.client_count;
+        let read_profile = |index| {
+            ClientProfile::read_file(&cluster.get_profile_path(&format_client_name(first_client_index + index)))
+                .with_context(|| {
+                    let submitter_count = u32::from(workload.center_count) * workload.client_count;
+                    format!("the workload needs a cluster that was created with {submitter_count} submitters")
+                })
+        };
+        let mut addresses =
+            validators.map_or_else(|| anyhow::Ok(read_profile(0)?.validators), |addresses| Ok(addresses.to_vec()))?;
+        addresses.retain(|address| address.center == center);
+        anyhow::ensure!(!addresses.is_empty(), "the cluster has no center {center}");
+        let session = Session::new(genesis, SessionOptions::new(addresses, Vec::new()));
+        let limits = match workload.is_closed_loop() {
+            true => SubmitLimits { max_submission_count: usize::MAX, max_bytes: usize::MAX / 2 },
+            false => SubmitLimits::default(),
+        };
+        let create_client = |index| {
+            let client = session.create_client(orbital_config::read_secret_keys(&read_profile(index)?.key)?);
+            let rng = create_rng(workload.seed, ("entries", center, index));
+            let sender = Sender { submitter: client.open_submitter_with_limits(center, limits), call_index: 0, rng };
+            Ok(LoadClient {
+                principal: client.get_principal()?,
+                client,
+                sender: Mutex::new(Some(sender)),
+                record: Mutex::default(),
+            })
+        };
+        Ok(Self {
+            center,
+            clients: (0..workload.client_count).map(create_client).collect::<anyhow::Result<_>>()?,
+            log_end: Mutex::default(),
+            reads: Mutex::default(),
+            errors: Mutex::default(),
+            acknowledged_count: AtomicU64::new(0),
+            entries: EntryFactory::new(workload.clone()),
+            shapes: workload.is_closed_loop().then(|| ShapeSampler::new(workload.clone())),
+            runtime: Handle::current(),
+        })
+    }
+
+    /// In a closed loop, sends the client's next submission.
+    fn refill_window(self: &Arc<Self>, clock: &Arc<LoadClock>, client_index: usize) {
+        if self.shapes.is_some() && clock.is_running() {
+            self.send_submission(clock, client_index, clock.get_time(), None);
+        }
+    }
+
+    fn send_submission(
+        self: &Arc<Self>,
+        clock: &Arc<LoadClock>,
+        client_index: usize,
+        scheduled_time: Duration,
+        shape: Option<SubmissionShape>,
+    ) {
+        let mut sender = self.clients[client_index].sender.lock();
+        let Some(Sender { submitter, call_index, rng }) = &mut *sender else { return };
+        let Some(shape) = shape.or_else(|| Some(self.shapes.as_ref()?.draw_shape(rng))) else { return };
+        let entries = self.entries.create_entries(shape, rng);
+        *call_index += 1;
+        let call = Call {
+            client_index,
+            call_index: *call_index,
+            scheduled_time,
+            entry_count: shape.entry_count,
+            entries_checksum: compute_checksum(&entries),
+        };
+        let (center, result_clock) = (self.clone(), clock.clone());
+        if let Err(error) =
+            submitter.submit_with_callback(entries, move |result| center.handle_result(result_clock, call, result))
+        {
+            self.record_failure(clock, call, &error);
+        }
+    }
+
+    fn handle_result(self: Arc<Self>, clock: Arc<LoadClock>, call: Call, result: Result<Acknowledgement, ClientError>) {
+        match result {
+            Ok(acknowledgement) => {
+                self.record_acknowledgement(call, call.scheduled_time..clock.get_time(), &acknowledgement);
+                self.refill_window(&clock, call.client_index);
+            }
+            Err(error) => {
+                self.record_failure(&clock, call, &error);
+                if self.shapes.is_some() && clock.is_running() {
+                    self.runtime.clone().spawn(async move {
+                        tokio::time::sleep(CLOSED_LOOP_RETRY_DELAY).await;
+                        self.refill_window(&clock, call.client_index);
+                    });
+                }
+            }
+        }
+    }
+
+    fn record_acknowledgement(&self, call: Call, wait: std::ops::Range<Duration>, acknowledgement: &Acknowledgement) {
+        let Acknowledgement { log, client, sequence, first_index, time, .. } = *acknowledgement;
+        let Call { call_index, entry_count, entries_checksum, .. } = call;
+        let submission = LoggedSubmission { client, sequence, first_index, entry_count, time, entries_checksum };
+        self.clients[call.client_index].record.lock().acknowledged.push(AcknowledgedSubmission {
+            log,
+            submission,
+            call_index,
+            wait,
+        });
+        self.acknowledged_count.fetch_add(entry_count.into(), Ordering::Relaxed);
+        let mut log_end = self.log_end.lock();
+        *log_end = (*log_end).max(Some(acknowledgement.get_location(entry_count)));
+    }
+
+    fn record_failure(&self, clock: &LoadClock, call: Call, error: &ClientError) {
+        let mut record = self.clients[call.client_index].record.lock();
+        match error {
+            ClientError::UnknownResult { cause, .. } => {
+                record.unanswered.push(call.scheduled_time..clock.get_time());
+                record.unanswered_count += u64::from(call.entry_count);
+                self.count_error(cause);
+            }
+            error => {
+                record.rejected_count += u64::from(call.entry_count);
+                if !matches!(error, ClientError::Overloaded { .. }) {
+                    self.count_error(error);
+                }
+            }
+        }
+    }
+
+    pub fn count_error(&self, error: &ClientError) {
+        let (mut errors, text) = (self.errors.lock(), error.to_string());
+        let is_listed = errors.len() < MAX_ERROR_TEXT_COUNT || errors.contains_key(&text);
+        *errors.entry(if is_listed { text } else { "other errors".to_owned() }).or_default() += 1;
+    }
+
+    async fn drain_submissions(&self) {
+        let count_pending = |client: &LoadClient| {
+            client.sender.lock().as_ref().map_or(0, |sender| sender.submitter.get_pending_count())
+        };
+        let (mut last_count, mut last_change_time) = (usize::MAX, Instant::now());
+        while last_count > 0 && last_change_time.elapsed() < DRAIN_TIMEOUT {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            let pending_count = self.clients.iter().map(count_pending).sum();
+            if pending_count != last_count {
+                (last_count, last_change_time) = (pending_count, Instant::now());
+            }
+        }
+        for client in &self.clients {
+            let sender = client.sender.lock().take();
+            drop(sender);
+        }
+        // The last callbacks may still be running.
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+
+    fn take_record(&self) -> CenterRecord {
+        CenterRecord {
+            center: self.center,
+            clients: self
+                .clients
+                .iter()
+                .map(|client| (client.principal, std::mem::take(&mut *client.record.lock())))
+                .collect(),
+            reads: std::mem::take(&mut self.reads.lock()),
+            errors: self.errors.lock().clone(),
+            client: self.clients[0].client.clone(),
+        }
+    }
+}
+
+/// One call to submit.
+#[derive(Clone, Copy)]
+struct Call {
+    client_index: usize,
+    call_index: u64,
+    scheduled_time: Duration,
+    entry_count: u32,
+    entries_checksum: u32,
+}
+
+impl LoadClient {
+    fn wait_until_connected(&self, runtime: &Runtime, deadline: Instant) -> anyhow::Result<()> {
+        let sender = self.sender.lock();
+        let submitter = &sender.as_ref().context("the load is over")?.submitter;
+        runtime
+            .block_on(async { tokio::time::timeout_at(deadline.into(), submitter.wait_until_connected()).await })
+            .map_err(|_| {
+                let cause = submitter.get_last_failure().map_or("no answer".to_owned(), |error| error.to_string());
+                anyhow::anyhow!("client {} did not connect within {CONNECT_TIMEOUT:?}: {cause}", self.principal)
+            })
+    }
+}

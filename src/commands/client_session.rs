@@ -1,0 +1,165 @@
+//! What every subcommand that acts as a client shares: the profile, the runtime, the saved state and the output.
+
+use anyhow::{Context, anyhow};
+use indicatif::{ProgressBar, ProgressStyle};
+use orbital_client::{Client, ClientError, Submitter, Timeouts};
+use orbital_config::{ClientProfile, ConfigFile};
+use orbital_protocol::{LogId, MissionTime, NodeId};
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Client")]
+pub struct ClientArguments {
+    /// The client profile [default: that of --as in the directory of --cluster].
+    #[arg(long, global = true, env = "ORBITAL_PROFILE")]
+    profile: Option<PathBuf>,
+    /// The principal of a local cluster to act as. It overrides --profile [default: operator-1].
+    #[arg(long = "as", global = true, value_name = "NAME")]
+    principal: Option<String>,
+    /// The directory of a local cluster.
+    #[arg(long, global = true, env = "ORBITAL_CLUSTER", default_value = "cluster")]
+    cluster: PathBuf,
+    /// The center to use [default: the profile's].
+    #[arg(long, global = true)]
+    center: Option<NodeId>,
+    /// How long to wait for each answer of the center.
+    #[arg(long, global = true, default_value = "10s", value_parser = parse_timeout)]
+    timeout: Duration,
+    /// Print the result as JSON.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+/// A client whose root head has just been refreshed.
+pub struct ClientSession {
+    pub client: Client,
+    pub profile: ClientProfile,
+    pub center: NodeId,
+    pub is_json: bool,
+    timeout: Duration,
+}
+
+impl ClientArguments {
+    fn read_profile(&self) -> anyhow::Result<ClientProfile> {
+        if let (Some(path), None) = (&self.profile, &self.principal) {
+            return Ok(ClientProfile::read_file(path)?);
+        }
+        let cluster = orbital_cluster::Cluster::open_directory(&self.cluster).with_context(|| {
+            format!("pass --profile, or --cluster with a cluster directory, which {} is not", self.cluster.display())
+        })?;
+        let name = self.principal.as_deref().unwrap_or("operator-1");
+        ClientProfile::read_file(&cluster.get_profile_path(name))
+            .with_context(|| format!("the cluster has no usable profile for `{name}`"))
+    }
+
+    /// Loads the profile and the saved state, refreshes the root head and runs `run_action`. Afterwards, also if the
+    /// action failed, it compares the certificates that the client has seen and saves its state.
+    pub fn run_session(
+        &self,
+        run_action: impl AsyncFnOnce(&ClientSession) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let profile = self.read_profile()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        runtime.block_on(async {
+            let client = Client::from_profile_with_timeouts(
+                &profile,
+                Timeouts { request: self.timeout, ..Timeouts::default() },
+            )?;
+            let center = self.center.unwrap_or(profile.center);
+            let session = ClientSession { client, profile, center, is_json: self.json, timeout: self.timeout };
+            session.client.refresh_head(center).await.map_err(|error| match error {
+                ClientError::Timeout { .. } => anyhow!(error)
+                    .context("the center is unreachable; is the cluster up? `orbital cluster status` shows it"),
+                error => error.into(),
+            })?;
+            let result = run_action(&session).await;
+            for log in session.client.audit_certificates().await {
+                eprintln!("warning: {log} has forked; the evidence was sent to every center that is reachable");
+            }
+            // The action has taken effect, so a failure here must not suggest that it should be repeated.
+            if let Err(error) = session.client.get_session().save_state(&session.profile.data_directory) {
+                eprintln!("warning: {error}");
+            }
+            // A pipe that its reader has closed, as `head` does, is not a failure.
+            let is_pipe_closed = |error: &anyhow::Error| {
+                error
+                    .downcast_ref::<std::io::Error>()
+                    .is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
+            };
+            result.or_else(|error| if is_pipe_closed(&error) { Ok(()) } else { Err(error) })
+        })
+    }
+}
+
+impl ClientSession {
+    pub fn get_time(&self) -> anyhow::Result<MissionTime> {
+        Ok(self.profile.read_clock()?.get_time())
+    }
+
+    /// Returns the center's log of `epoch`, by default its newest.
+    pub fn select_log(&self, epoch: Option<u32>) -> anyhow::Result<LogId> {
+        let current_log = self.client.get_session().get_current_log(self.center)?;
+        let epoch = epoch.unwrap_or(current_log.epoch);
+        anyhow::ensure!(
+            epoch <= current_log.epoch,
+            "center {} has no epoch {epoch}; its newest is {}",
+            self.center,
+            current_log.epoch
+        );
+        Ok(LogId { epoch, ..current_log })
+    }
+
+    /// Limits the wait for a result of `submitter` to the timeout.
+    pub async fn await_receipt<T>(
+        &self,
+        submitter: &Submitter,
+        result: impl Future<Output = Result<T, ClientError>>,
+    ) -> anyhow::Result<T> {
+        let result = tokio::time::timeout(self.timeout, result).await.map_err(|_| {
+            let cause = submitter.get_last_failure().map_or("no answer".to_owned(), |error| error.to_string());
+            anyhow!("no receipt within {:?} ({cause}). The submission may still be logged: check with `orbital log` before you repeat it", self.timeout)
+        })?;
+        Ok(result?)
+    }
+
+    /// Prints `value` with --json, and `text` otherwise.
+    pub fn print_result(&self, value: &impl serde::Serialize, text: impl std::fmt::Display) -> anyhow::Result<()> {
+        let text = if self.is_json { serde_json::to_string_pretty(value)? } else { text.to_string() };
+        Ok(writeln!(std::io::stdout(), "{text}")?)
+    }
+}
+
+/// Returns a spinner on standard error, which shows only on a terminal and disappears when dropped.
+pub fn start_spinner(message: String) -> ProgressBar {
+    let style = ProgressStyle::with_template("{spinner} {msg} [{elapsed}]").expect("the template is valid");
+    let spinner = ProgressBar::new_spinner().with_style(style).with_message(message);
+    spinner.enable_steady_tick(Duration::from_millis(120));
+    spinner
+}
+
+pub fn create_progress_bar(length: u64, template: &str) -> ProgressBar {
+    ProgressBar::new(length).with_style(ProgressStyle::with_template(template).expect("the template is valid"))
+}
+
+/// Parses hexadecimal digits, with or without `0x`, spaces and colons.
+pub fn parse_hex_bytes(text: &str) -> Result<Box<[u8]>, String> {
+    let digits: String = text
+        .trim()
+        .trim_start_matches("0x")
+        .chars()
+        .filter(|character| !character.is_whitespace() && *character != ':')
+        .collect();
+    hex::decode(digits).map(Vec::into_boxed_slice).map_err(|error| format!("expected hexadecimal bytes: {error}"))
+}
+
+fn parse_timeout(text: &str) -> Result<Duration, String> {
+    let timeout = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let range = Duration::from_millis(1)..=Duration::from_secs(7 * 86_400);
+    if range.contains(&timeout) { Ok(timeout) } else { Err("expected a duration from 1ms to 7d".to_owned()) }
+}
+
+pub fn read_input_file(path: &std::path::Path) -> anyhow::Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}

@@ -1,0 +1,62 @@
+//! `orbital get`: reads one entry with its status and proof.
+
+use super::client_session::{ClientArguments, start_spinner};
+use orbital_client::{ClientError, EntryLocation, Refusal};
+use orbital_protocol::{EntryStatus, Hash, VerifiedEntry};
+use std::path::PathBuf;
+
+/// Read an entry, verify its status against the newest root head, and optionally save the proof.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The entry's index in its log, as `orbital submit` prints it.
+    index: u64,
+    /// The log's epoch [default: the center's newest].
+    #[arg(long)]
+    epoch: Option<u32>,
+    /// Write the proof to this file, for `orbital verify`.
+    #[arg(long, value_name = "FILE")]
+    proof: Option<PathBuf>,
+    /// Wait until the entry is root-final or orphaned, which can take hours of mission time.
+    #[arg(long)]
+    wait: bool,
+    /// After a fork, select the entry with this RFC 6962 leaf hash, even if it lost.
+    #[arg(long, value_name = "HEX")]
+    leaf_hash: Option<Hash>,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    arguments.client.run_session(async |session| {
+        let location = EntryLocation { log: session.select_log(arguments.epoch)?, index: arguments.index };
+        let result = if arguments.wait {
+            let _spinner = start_spinner(format!("waiting for the root's ruling on index {}", location.index));
+            session.client.wait_until_ruled(location, arguments.leaf_hash).await
+        } else {
+            session.client.get_entry(location, arguments.leaf_hash).await
+        };
+        if let Err(ClientError::Refused(Refusal::Unavailable)) = result {
+            let status = EntryStatus::Unavailable;
+            session.print_result(
+                &serde_json::json!({"status": status, "log": location.log, "index": location.index}),
+                status,
+            )?;
+        }
+        let proven = result?;
+        if let Some(path) = &arguments.proof {
+            orbital_config::write_text(path, &proven.proof.to_json())?;
+        }
+        session.print_result(&proven.entry, format_entry(&proven.entry)?)
+    })
+}
+
+pub fn format_entry(entry: &VerifiedEntry) -> anyhow::Result<String> {
+    let lines = [
+        entry.status.to_string(),
+        format!("  entry      {}, index {}", entry.log, entry.index),
+        format!("  submitted  by client {} at {}", entry.leaf.client, entry.leaf.time),
+        format!("  content    {}", serde_json::to_string(&entry.leaf.entry)?),
+        format!("  root head  height {}, hash {}", entry.head.height, entry.head.hash),
+    ];
+    Ok(lines.join("\n"))
+}
