@@ -19,11 +19,12 @@ fn list_files(directory: &Path) -> Vec<(PathBuf, fs::Metadata)> {
 }
 
 /// Returns the bytes that the file system has allocated to the directory's files, including preallocated ones.
-pub(crate) fn measure_allocated_bytes(directory: &Path) -> u64 {
+pub fn measure_allocated_bytes(directory: &Path) -> u64 {
     list_files(directory).iter().map(|(_, metadata)| metadata.blocks() * 512).sum()
 }
 
-pub(crate) fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
+/// Copies `source` recursively. No process may write to it meanwhile.
+pub fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
     for entry in WalkDir::new(source) {
         let entry = entry?;
         let target = destination.join(entry.path().strip_prefix(source).map_err(io::Error::other)?);

@@ -35,7 +35,7 @@ mod specification;
 mod stalls;
 mod usage;
 
-pub use disk::flip_stored_bit;
+pub use disk::{copy_directory, flip_stored_bit, measure_allocated_bytes};
 pub use entries::EntryFactory;
 pub use generator::{LoadGenerator, LoadProgress};
 pub use pacing::{LoadClock, run_open_loop};
