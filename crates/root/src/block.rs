@@ -72,7 +72,7 @@ pub enum BlockError {
     WrongParent(BlockId),
     #[error("items have {0} bytes; the limit is {MAX_BODY_BYTES}")]
     TooLarge(usize),
-    #[error("block has items although an ancestor changes the committee")]
+    #[error("an item follows a change of the committee")]
     ItemsAfterCommitteeChange,
     #[error("content_hash does not match the items and the state")]
     WrongContentHash,
@@ -160,7 +160,10 @@ impl Block {
         let mut state = parent.begin_child();
         let mut items: Vec<Item> = Vec::new();
         let mut byte_count = codec::get_encoded_size(&items);
-        for item in candidates.into_iter().filter(|_| !parent.changes_committee()) {
+        for item in candidates {
+            if state.registry.committee.epoch != parent.id.committee_epoch {
+                break;
+            }
             let next_byte_count = byte_count + codec::get_encoded_size(&item);
             if next_byte_count <= MAX_BODY_BYTES && item.apply(context, &mut state, |_| true).is_ok() {
                 byte_count = next_byte_count;
@@ -205,11 +208,15 @@ impl Block {
         if byte_count > MAX_BODY_BYTES {
             return Err(BlockError::TooLarge(byte_count));
         }
-        if parent.changes_committee() && !self.items.is_empty() {
-            return Err(BlockError::ItemsAfterCommitteeChange);
-        }
+
         let mut state = parent.begin_child();
-        self.items.iter().try_for_each(|item| item.apply(context, &mut state, &is_verified))?;
+        for item in &self.items {
+            // A second change in the same block would skip an epoch, and no handover could prove it.
+            if state.registry.committee.epoch != self.committee_epoch {
+                return Err(BlockError::ItemsAfterCommitteeChange);
+            }
+            item.apply(context, &mut state, &is_verified)?;
+        }
         let header = parent.create_child_header(self.view, &self.items, &state);
         if header.compute_content_hash() != self.content_hash {
             return Err(BlockError::WrongContentHash);

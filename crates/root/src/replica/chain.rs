@@ -99,7 +99,7 @@ impl Replica {
         self.pool.prune_items(&self.context, &self.tree.get_snapshot().state);
         self.select_tip(dropped_blocks);
         if let Some(monitor) = &mut self.monitor {
-            monitor.record_final_block(self.now, head.view == self.view);
+            monitor.record_final_block(self.now, head.height);
         }
         self.needs_sync = true;
         self.revision += 1;

@@ -11,9 +11,9 @@ mod vote;
 pub use propose::Proposal;
 
 use crate::{
-    BlockError, Complaint, DurableState, Equivocation, Item, Proposer, ReplicaConfig, SessionKind, SignedReport,
-    StoredState, ViewCertificate, get_first_view, heartbeat::HeartbeatTable, pool::Pool, safety::VoteState,
-    session::Session, summary::Progress, tree::BlockTree, votes::VoteTable,
+    BlockError, Complaint, DurableState, Equivocation, Item, Parent, Proposer, ReplicaConfig, SessionKind,
+    SignedReport, StoredState, ViewCertificate, get_first_view, heartbeat::HeartbeatTable, pool::Pool,
+    safety::VoteState, session::Session, summary::Progress, tree::BlockTree, votes::VoteTable,
 };
 use monitor::Monitor;
 use orbital_contact_plan::ContactPlan;
@@ -266,6 +266,16 @@ impl Replica {
         self.pool.list_certificates(log).chain(tip)
     }
 
+    /// Returns the block that this replica votes for, forwards and extends.
+    pub fn get_tip(&self) -> Parent<'_> {
+        self.tree.get_tip()
+    }
+
+    /// Returns the arrival of the oldest pending item that the tip lacks and could apply.
+    pub fn get_oldest_pending_arrival(&self) -> Option<MissionTime> {
+        self.pool.find_oldest_arrival()
+    }
+
     pub fn is_voting(&self) -> bool {
         self.get_standing() == Standing::Voting
     }
@@ -296,9 +306,9 @@ impl Replica {
 
     /// Does everything that the last input has made possible.
     fn advance_state(&mut self) {
-        self.check_deadlines();
         loop {
             let revision = self.revision;
+            self.check_deadlines();
             self.form_certificates();
             self.advance_rejoin();
             self.sign_report();

@@ -35,7 +35,9 @@ pub(super) struct Monitor {
     next_check: MissionTime,
     view_start: MissionTime,
     last_final: MissionTime,
-    /// When the first block of the current view became final.
+    /// The first height at which the view's chain held every item that was pending on entry.
+    backlog_height: Option<u64>,
+    /// When that height became final. A proposer that finalizes only empty blocks never gets this far.
     first_final: Option<MissionTime>,
     failed_view_count: usize,
     failed_term_count: u32,
@@ -49,6 +51,7 @@ impl Monitor {
             next_check: now,
             view_start: now,
             last_final: now,
+            backlog_height: None,
             first_final: None,
             failed_view_count: 0,
             failed_term_count: 0,
@@ -67,9 +70,11 @@ impl Monitor {
         self.next_check = now;
     }
 
-    pub fn record_final_block(&mut self, now: MissionTime, is_in_current_view: bool) {
+    pub fn record_final_block(&mut self, now: MissionTime, height: u64) {
         self.last_final = now;
-        if is_in_current_view && now.get_ms_since(*self.first_final.get_or_insert(now)) >= SUSTAINED_PROGRESS_MS {
+        if self.backlog_height.is_some_and(|backlog_height| height >= backlog_height)
+            && now.get_ms_since(*self.first_final.get_or_insert(now)) >= SUSTAINED_PROGRESS_MS
+        {
             self.failed_view_count = 0;
         }
     }
@@ -82,7 +87,7 @@ impl Monitor {
         }
         self.failed_view_count += 1;
         self.view_start = now;
-        self.first_final = None;
+        (self.backlog_height, self.first_final) = (None, None);
         self.is_complaining = false;
         self.deadlines.clear_timers();
     }
@@ -127,6 +132,9 @@ impl Replica {
     pub(super) fn check_deadlines(&mut self) {
         let Some(mut monitor) = self.monitor.take_if(|monitor| monitor.next_check <= self.now) else { return };
         monitor.next_check = self.now.add_ms(CHECK_INTERVAL_MS);
+        if !self.is_view_empty() && self.pool.find_oldest_arrival().is_none_or(|arrival| arrival > monitor.view_start) {
+            monitor.backlog_height.get_or_insert(self.tree.get_tip().id.height);
+        }
         let signer = self.get_voting_signer();
         let targets = if signer.is_some() { self.list_targets(&mut monitor) } else { Vec::new() };
         monitor.is_complaining = !targets.is_empty();

@@ -1,0 +1,115 @@
+//! Committee changes, governance and fork evidence in blocks.
+
+use crate::{forge::*, network::*};
+use orbital_fixtures::{FillerLog, TestFleet};
+use orbital_protocol::*;
+use orbital_root::*;
+
+fn submit_operation(network: &mut Network, sequence: u64, actions: Vec<GovernanceAction>) {
+    let operation = network.forge.fleet.sign_governance(sequence, actions);
+    network.submit_item(PEER, &Item::Governance(operation.into()));
+}
+
+#[test]
+fn launch_retire_and_rekey_satellites() {
+    for lock_rule in [LockRule::Reports, LockRule::Unlock] {
+        let (spec, grown_spec) = (create_spec(4, 2, lock_rule), create_spec(5, 2, lock_rule));
+        let mut network = Network::new(Forge::new(&spec), &generate_plan(&grown_spec, 240, 1), 1);
+        let next_signer = network.forge.create_signer(NodeId(99));
+        network.extra_signers.insert(NodeId(2), next_signer.clone());
+        network.start_nodes(&list_nodes(&spec));
+        network.run_for_hours(6);
+        let keys = network.forge.create_signer(NodeId(5)).get_node_keys();
+        submit_operation(
+            &mut network,
+            0,
+            vec![GovernanceAction::SetSatellite { id: NodeId(2), keys: next_signer.get_node_keys() }],
+        );
+        let actions = vec![
+            GovernanceAction::SetSatellite { id: NodeId(5), keys },
+            GovernanceAction::RetireSatellite { id: NodeId(1) },
+        ];
+        submit_operation(&mut network, 1, actions);
+        network.wait_until(96, |network| {
+            network.replicas.values().all(|replica| replica.get_status().committee_epoch == 2)
+        });
+        assert_eq!(network.get_replica(1).get_status().standing, Standing::Relaying);
+
+        // The quorum now needs the rekeyed satellite, and the new one, which jumps over both changes.
+        network.stop_nodes(&[NodeId(4)]);
+        network.start_nodes(&[NodeId(5)]);
+        network.run_for_hours(1);
+        network.wait_for_finality(96);
+        assert_eq!(
+            network.forge.fleet.create_verifier().verify_snapshot(network.get_replica(5).get_snapshot()),
+            Ok(())
+        );
+    }
+}
+
+#[test]
+fn finalize_a_committee_change_across_a_view_change() {
+    for lock_rule in [LockRule::Reports, LockRule::Unlock] {
+        let mut network = Network::start(&create_spec(7, 2, lock_rule), 200, 2);
+        submit_operation(&mut network, 0, vec![GovernanceAction::RetireSatellite { id: NodeId(7) }]);
+        // No block of the first view of the first committee gets a commit certificate.
+        network.filter = Box::new(|_, _, _, message| {
+            let is_blocked = |vote: &Vote| {
+                let VoteStatement { phase, block } = vote.statement;
+                (phase, block.committee_epoch, block.view) == (Phase::Commit, 0, create_view(1))
+            };
+            !matches!(message, Message::Votes(votes) if votes.iter().any(is_blocked))
+        });
+        network.run_for_hours(1);
+        network.wait_until(150, |network| network.get_replica(1001).get_status().committee_epoch == 1);
+        assert_eq!(network.get_replica(1001).get_snapshot().handovers[0].head.header.view, create_view(2));
+        network.wait_for_finality(36);
+    }
+}
+
+#[test]
+fn change_the_proposer_within_a_view() {
+    let mut network = Network::start(&create_spec(7, 2, LockRule::Unlock), 96, 3);
+    let plan = network.forge.genesis.registry.contact_plan;
+    submit_operation(
+        &mut network,
+        0,
+        vec![GovernanceAction::SetContactPlan { plan, proposers: vec![NodeId(1002), NodeId(3)] }],
+    );
+    network.run_for_hours(36);
+    network.wait_for_finality(24);
+    let status = network.get_replica(5).get_status();
+    assert_eq!((status.view, status.proposer), (create_view(1), Proposer::Node(NodeId(1002))));
+}
+
+#[test]
+fn leave_out_an_operation_that_does_not_apply() {
+    let mut network = Network::start(&create_spec(4, 2, LockRule::Unlock), 96, 4);
+    submit_operation(&mut network, 1, vec![GovernanceAction::RetireSatellite { id: NodeId(77) }]);
+    submit_operation(&mut network, 0, vec![GovernanceAction::RevokePrincipal { id: FleetSpec::AUDITOR }]);
+    network.run_for_hours(60);
+    network.wait_for_finality(24);
+    assert_eq!(network.get_replica(2).get_final_state().registry.governance_sequence, 1);
+    assert_eq!(network.get_highest_view(), create_view(1));
+}
+
+#[test]
+fn close_a_forked_epoch_and_finalize_the_other_centers() {
+    let mut network = Network::start(&create_spec(7, 2, LockRule::Unlock), 96, 5);
+    network.run_for_hours(1);
+    let mut branch = FillerLog::default();
+    branch.append_leaf(TestFleet::create_leaf(
+        MissionTime(1),
+        Entry::Telemetry { satellite: NodeId(2), digest: Hash::default() },
+    ));
+    branch.fill_to_size(network.log_sizes[&TestFleet::LOG]);
+    let anchor = network.forge.fleet.sign_anchor(&branch, TestFleet::LOG, 0, 3..=7);
+    network.submit_item(PEER, &Item::Anchor(anchor.into()));
+    assert_eq!(network.get_replica(1001).list_pending_evidence().count(), 1);
+    network.run_for_hours(36);
+    network.wait_for_finality(24);
+    let replica = network.get_replica(1002);
+    let expected = EpochStatus::Forked { culprits: [3, 4, 5].map(ValidatorId).into() };
+    assert_eq!(replica.get_final_state().chain.logs[&TestFleet::LOG].status, expected);
+    assert_eq!((replica.list_pending_evidence().count(), network.get_highest_view()), (0, create_view(1)));
+}

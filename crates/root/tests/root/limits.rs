@@ -1,0 +1,115 @@
+//! Bounds on memory and work under floods and long outages.
+
+use crate::{forge::*, network::*};
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+use orbital_root::*;
+use rand::{RngExt, SeedableRng};
+
+#[test]
+fn bound_blocks_items_and_disk_over_a_month_without_a_quorum() {
+    let mut network = Network::start(&create_spec(4, 2, LockRule::Unlock), 800, 1);
+    let stopped = [3, 4].map(NodeId);
+    network.stop_nodes(&stopped);
+    network.run_for_hours(720);
+    let status = network.get_replica(2).get_status();
+    assert!(status.block_count <= 256 && status.pending_item_count <= 2 * 256, "{status:?}");
+    assert!(network.disks[&NodeId(2)].encode().len() < 400_000);
+    network.start_nodes(&stopped);
+    network.wait_for_finality(72);
+}
+
+#[test]
+fn refuse_blocks_beyond_the_window() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    let chain = forge.build_chain(&forge.get_genesis_block(), 1, 260);
+    chain.iter().for_each(|block| deliver(&mut replica, forge.sign_block(block, None)));
+    assert_eq!(replica.get_status().tip_height, 256);
+    deliver(&mut replica, forge.certify_view(2, &[2, 3, 4]));
+    deliver(&mut replica, forge.sign_block(&forge.build_child(&chain[255], 2, 0), None));
+    assert_eq!(find_own_vote(&replica, Phase::Prepare).map(|block| block.height), Some(257));
+}
+
+#[test]
+fn evict_branches_of_a_flooding_proposer_and_keep_the_voted_one() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let (mut replica, genesis) = (forge.start_voter(StoredState::Provisioned), forge.get_genesis_block());
+    let build_branch = |size| forge.build_block(&genesis, 1, vec![forge.create_anchor(TestFleet::LOG, 0, size)]);
+    (1..=2000).for_each(|size| deliver(&mut replica, forge.sign_block(&build_branch(size), None)));
+    assert!(replica.get_status().block_count <= 2 * 256 + 64);
+    assert_eq!(find_own_vote(&replica, Phase::Prepare), Some(build_branch(1).get_id()));
+}
+
+#[test]
+fn bound_the_anchors_of_a_flooding_center_and_keep_its_newest() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    (0..1000)
+        .for_each(|size| deliver(&mut replica, Message::Item(forge.create_anchor(TestFleet::LOG, size, size + 1))));
+    assert_eq!(replica.get_status().pending_item_count, 256);
+    assert!(replica.list_pending_certificates(TestFleet::LOG).any(|known| known.statement.checkpoint.size == 1000));
+}
+
+#[test]
+fn drop_complaints_for_distant_views_and_periods() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    for (term, rank, period) in
+        (0..4).flat_map(|term| (0..20).flat_map(move |rank| (0..20).map(move |period| (term, rank, period))))
+    {
+        let complaint = Complaint { committee_epoch: 0, target: View { term, rank }, period };
+        deliver(&mut replica, Message::Complaints(forge.sign_complaints(complaint, &[4])));
+    }
+    // Five ranks and the next term, in the current period and two ahead.
+    assert_eq!(
+        list_messages(&replica).iter().filter(|message| matches!(message, Message::Complaints(_))).count(),
+        6 * 3
+    );
+}
+
+#[test]
+fn ignore_a_peer_that_sends_invalid_signatures_and_no_other() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    let block = forge.build_child(&forge.get_genesis_block(), 1, 0);
+    (0..100).for_each(|_| deliver(&mut replica, forge.sign_block_as(NodeId(2), block.block.clone().unwrap())));
+    assert_eq!(replica.get_status().invalid_message_count, 8);
+    replica.handle_message(MissionTime::ZERO, NodeId(3), forge.sign_block(&block, None));
+    assert_eq!(replica.get_status().tip_height, 1);
+}
+
+#[test]
+fn survive_corrupted_messages_without_false_finality() {
+    let mut network = Network::start(&create_spec(4, 2, LockRule::Reports), 72, 2);
+    let messages = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let recorded = messages.clone();
+    network.filter = Box::new(move |now, _, receiver, message| {
+        recorded.borrow_mut().extend((receiver == NodeId(2)).then(|| (now, codec::encode(message))));
+        true
+    });
+    network.run_for_hours(18);
+    network.stop_nodes(&[NodeId(1)]);
+    network.run_for_hours(54);
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let mut replica = Replica::new(network.forge.create_config(NodeId(1002)), StoredState::Lost, MissionTime::ZERO);
+    for (now, bytes) in messages.borrow().iter() {
+        for attempt in (0..20).rev() {
+            let (mut bytes, peer) = (bytes.clone(), NodeId(rng.random_range(1..1000)));
+            let index = rng.random_range(0..bytes.len());
+            let end = (index + rng.random_range(1..=8)).min(bytes.len());
+            if attempt > 0 {
+                bytes[index..end].fill([0, 255, rng.random()][attempt % 3]);
+            }
+            if let Ok(message) = decode_message(&bytes) {
+                replica.open_session(*now, peer, SessionKind::Pass);
+                replica.handle_message(*now, peer, message);
+                while replica.poll_message(*now, peer).is_some() {}
+                replica.close_session(peer);
+            }
+        }
+        let head = replica.get_snapshot().head.header.compute_id();
+        assert!(head.height == 0 || network.final_hashes[&head.height] == head.hash);
+    }
+    assert!(replica.get_final_height() > 0 && replica.get_status().invalid_message_count > 100);
+}

@@ -1,0 +1,65 @@
+//! Restarts with intact, empty and old disks.
+
+use crate::{forge::*, network::*};
+use orbital_protocol::*;
+use orbital_root::*;
+
+fn start_fleet(seed: u64) -> (Network, FleetSpec) {
+    let spec = create_spec(7, 2, LockRule::Unlock);
+    let mut network = Network::start(&spec, 160, seed);
+    network.run_for_hours(24);
+    (network, spec)
+}
+
+fn wait_for_incarnation(network: &mut Network, satellite: u16) {
+    network.wait_until(48, |network| {
+        let replica = network.get_replica(satellite);
+        replica.is_voting() && replica.get_final_state().get_incarnation(NodeId(satellite)) == 1
+    });
+}
+
+#[test]
+fn resume_after_all_nodes_restart_at_once() {
+    let (mut network, spec) = start_fleet(1);
+    network.stop_nodes(&list_nodes(&spec));
+    network.start_nodes(&list_nodes(&spec));
+    network.run_for_hours(1);
+    network.wait_for_finality(36);
+    assert!(network.get_replica(1001).get_final_state().chain.rejoins.is_empty());
+    assert_eq!(network.get_highest_view(), create_view(1));
+}
+
+#[test]
+fn count_a_rejoined_satellite_toward_the_quorum() {
+    let (mut network, _) = start_fleet(2);
+    network.start_node(NodeId(3), StoredState::Lost);
+    assert_eq!(network.get_replica(3).get_status().standing, Standing::Rejoining);
+    wait_for_incarnation(&mut network, 3);
+    network.stop_nodes(&[6, 7].map(NodeId));
+    network.wait_for_finality(48);
+}
+
+#[test]
+fn rejoin_after_a_restart_from_an_old_disk() {
+    let (mut network, _) = start_fleet(3);
+    let old_disk = network.disks[&NodeId(3)].clone();
+    network.run_for_hours(12);
+    network.start_node(NodeId(3), StoredState::Restored(old_disk));
+    wait_for_incarnation(&mut network, 3);
+}
+
+#[test]
+fn replace_a_proposer_that_lost_its_disk() {
+    let (mut network, _) = start_fleet(4);
+    network.start_node(NodeId(1), StoredState::Lost);
+    network.run_for_hours(1);
+    network.wait_for_finality(72);
+    wait_for_incarnation(&mut network, 1);
+}
+
+#[test]
+fn treat_the_disk_of_another_node_as_lost() {
+    let (mut network, _) = start_fleet(5);
+    network.start_node(NodeId(3), StoredState::Restored(network.disks[&NodeId(4)].clone()));
+    assert_eq!(network.get_replica(3).get_status().standing, Standing::Rejoining);
+}
