@@ -5,6 +5,8 @@ mod bench;
 mod client_session;
 mod command;
 mod command_history;
+mod byzantine;
+mod demo;
 mod emulator;
 mod gateway;
 mod get;
@@ -24,6 +26,9 @@ pub enum Command {
     Bench(bench::Arguments),
     #[command(name = "command")]
     Spacecraft(command::Arguments),
+    #[command(hide = true)]
+    Byzantine(byzantine::Arguments),
+    Demo(demo::Arguments),
     Emulator(emulator::Arguments),
     Gateway(gateway::Arguments),
     Get(get::Arguments),
@@ -44,6 +49,8 @@ impl Command {
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Bench(arguments) => bench::run_command(arguments),
             Self::Spacecraft(arguments) => command::run_command(arguments),
+            Self::Byzantine(arguments) => byzantine::run_command(arguments),
+            Self::Demo(arguments) => demo::run_command(arguments),
             Self::Emulator(arguments) => emulator::run_command(arguments),
             Self::Gateway(arguments) => gateway::run_command(arguments),
             Self::Get(arguments) => get::run_command(arguments),

@@ -42,6 +42,9 @@ struct RunArguments {
     /// A workload that repeats for the whole run, in cluster mode.
     #[arg(long)]
     workload: Option<PathBuf>,
+    /// Keeps the cluster's data and logs in this new directory, in cluster mode.
+    #[arg(long)]
+    directory: Option<PathBuf>,
     /// Replaces the scenario's seed.
     #[arg(long)]
     seed: Option<u64>,
@@ -110,8 +113,15 @@ fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn run_on_cluster(_scenario: &Scenario, arguments: &RunArguments) -> anyhow::Result<Report> {
-    anyhow::bail!("cluster mode at speed {} is not available yet", arguments.speed)
+fn run_on_cluster(scenario: &Scenario, arguments: &RunArguments) -> anyhow::Result<Report> {
+    orbital_config::initialize_logging();
+    let options = orbital_testbed::RunOptions {
+        executable: std::env::current_exe()?,
+        speed: arguments.speed,
+        workload: arguments.workload.as_deref().map(orbital_workload::Workload::read_file).transpose()?,
+        directory: arguments.directory.clone(),
+    };
+    orbital_testbed::run_scenario(scenario, &options)
 }
 
 fn write_generated_scenario(arguments: &GenerateArguments) -> anyhow::Result<()> {

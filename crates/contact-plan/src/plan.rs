@@ -3,10 +3,11 @@
 use crate::file::{MAX_TIME_MS, ParseError, PlanFile, ScheduledContact};
 use crate::{MissionTime, NodeId};
 use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_config::{ConfigError, read_text};
 use orbital_protocol::Hash;
 use orbital_protocol::codec::{self, DecodeError};
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -33,10 +34,6 @@ pub struct ContactPlan {
 pub enum PlanError {
     #[error(transparent)]
     Parse(#[from] ParseError),
-    #[error("cannot read contact plan {}", path.display())]
-    Read { path: PathBuf, source: std::io::Error },
-    #[error("invalid contact plan {}", path.display())]
-    File { path: PathBuf, source: Box<PlanError> },
     #[error("the plan has absolute times but no epoch; write times as +SECONDS from the mission start")]
     MissingEpoch,
     #[error("node number {0} is greater than the maximum {max}", max = u16::MAX)]
@@ -88,10 +85,8 @@ impl ContactPlan {
     }
 
     /// Reads a file that [`Self::parse`] accepts.
-    pub fn read(path: &Path) -> Result<Self, PlanError> {
-        let bytes = std::fs::read(path).map_err(|source| PlanError::Read { path: path.into(), source })?;
-        Self::parse(&String::from_utf8_lossy(&bytes))
-            .map_err(|source| PlanError::File { path: path.into(), source: Box::new(source) })
+    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        Self::parse(&read_text(path)?).map_err(|error| ConfigError::from_reason(path, error))
     }
 
     pub fn from_file(file: &PlanFile) -> Result<Self, PlanError> {

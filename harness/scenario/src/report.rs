@@ -23,6 +23,10 @@ pub struct Report {
     pub root_height: u64,
     /// The greatest size of an honest satellite's stored state, if it was measured.
     pub satellite_storage_max_bytes: Option<u64>,
+    /// The greatest resident memory of an honest satellite's process, in cluster mode.
+    pub satellite_max_rss_bytes: Option<u64>,
+    /// The CPU time of a satellite's process divided by its passes, for the honest one with the greatest quotient.
+    pub satellite_cpu_s_per_pass: Option<f64>,
     /// The workload report, if a workload ran.
     pub workload: Option<serde_json::Value>,
 }

@@ -1,1 +1,20 @@
-//! Runs scenarios and the demo on real processes.
+//! Runs scenarios and the demo on real processes, sockets and disks.
+//!
+//! The testbed uses only what a user has: the `orbital` binary, configuration files, the client library, and the
+//! log files of nodes and of the link emulator. `docs/testbed.md` says how each fault is applied.
+
+mod byzantine;
+mod center;
+mod context;
+mod demo;
+mod fork;
+mod processes;
+mod records;
+mod run;
+mod testbed;
+mod wan;
+
+pub use byzantine::{run_byzantine_gateway, run_byzantine_satellite};
+pub use demo::{DemoOptions, run_demo};
+pub use run::run_scenario;
+pub use testbed::{RunOptions, Testbed};

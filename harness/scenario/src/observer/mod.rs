@@ -105,6 +105,7 @@ impl Observer {
             root_height: self.root.height,
             satellite_storage_max_bytes: self.satellite_storage_max_bytes,
             workload: self.workload,
+            ..Report::default()
         }
     }
 }

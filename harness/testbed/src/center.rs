@@ -1,0 +1,227 @@
+//! A client at one center: it submits the scenario's entries and follows each until the root has ruled on it.
+
+use crate::byzantine::send_ground_final_command;
+use crate::context::Context;
+use orbital_client::{Client, ClientError, EntryLocation, ProvenEntry, Submitter};
+use orbital_config::ValidatorAddress;
+use orbital_protocol::{
+    Entry, EntryStatus, FleetSpec, KeyOwner, Leaf, LogId, MissionTime, NodeId, PrincipalId, SignedCommand, Verdict,
+    compute_quorum_size,
+};
+use orbital_scenario::{EntryKey, ScheduledSubmission, Subject, VALIDATOR_COUNT};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A center that has a quorum for this much wall time must give a receipt.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const HEAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct CenterClient {
+    context: Arc<Context>,
+    pub center: NodeId,
+    pub submitter: Submitter,
+    followed_entries: Mutex<Vec<EntryKey>>,
+}
+
+impl CenterClient {
+    /// Must be called inside a tokio runtime.
+    pub fn new(
+        context: &Arc<Context>,
+        center: NodeId,
+        principal: PrincipalId,
+        validators: Vec<ValidatorAddress>,
+    ) -> Arc<Self> {
+        let submitter = context.create_client(principal, validators, Vec::new()).open_submitter(center);
+        Arc::new(Self { context: context.clone(), center, submitter, followed_entries: Mutex::default() })
+    }
+
+    pub fn get_client(&self) -> &Client {
+        self.submitter.get_client()
+    }
+
+    /// Submits one entry of the scenario at its time, and follows it.
+    pub async fn run_submission(self: Arc<Self>, submission: ScheduledSubmission) {
+        self.context.sleep_until(submission.time).await;
+        let (entry, image) = match submission.subject {
+            Subject::Command(index) => self.create_command(index),
+            Subject::Sample { .. } | Subject::Probe => (submission.create_telemetry_entry(), None),
+        };
+        let follow_entry = async {
+            let Subject::Command(index) = submission.subject else {
+                return drop(self.follow_entry(self.submit_entry(submission.subject, entry).await).await);
+            };
+            // A command is never repeated in another epoch; that is its operator's decision.
+            let Ok(key) = self.submit_once(submission.subject, entry).await else {
+                return self.context.observer.lock().observe_refusal(index);
+            };
+            let send_to_byzantine_gateways = async {
+                if let Some(answer) = self.read_entry(key).await {
+                    send_ground_final_command(&self.context, &answer).await;
+                }
+            };
+            tokio::join!(self.follow_entry(key), send_to_byzantine_gateways);
+        };
+        tokio::join!(follow_entry, self.upload_image(image));
+    }
+
+    /// Submits `entry` until the center accepts it, which a forked center does only in its next epoch.
+    pub async fn submit_entry(&self, subject: Subject, entry: Entry) -> EntryKey {
+        loop {
+            match self.submit_once(subject, entry.clone()).await {
+                Ok(key) => return key,
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// Waits for the result of one submission, which the submitter retries through any outage.
+    async fn submit_once(&self, subject: Subject, entry: Entry) -> Result<EntryKey, ClientError> {
+        let mut receipt = std::pin::pin!(self.submitter.submit_entries(vec![entry.clone()]));
+        let result = loop {
+            let start = self.context.clock.get_time();
+            match timeout(STALL_TIMEOUT, &mut receipt).await {
+                Ok(result) => break result,
+                Err(_) => self.check_stall(start),
+            }
+        };
+        let receipt = result.inspect_err(|error| {
+            tracing::debug!(center = %self.center, %error, "submission failed");
+            self.check_stall(self.context.clock.get_time());
+        })?;
+        let leaf = Leaf { time: receipt.time, client: receipt.client, sequence: receipt.sequence, position: 0, entry };
+        let key = (self.context).update_observer(|observer, now| {
+            observer.observe_receipt(now, subject, receipt.log, receipt.first_index, &leaf)
+        });
+        self.followed_entries.lock().push(key);
+        Ok(key)
+    }
+
+    /// Reads the entry now and when the root has ruled on it, and returns the second answer.
+    pub async fn follow_entry(&self, key: EntryKey) -> ProvenEntry {
+        self.read_entry(key).await;
+        loop {
+            let result = self.get_client().wait_until_ruled(get_location(key), Some(key.leaf_hash)).await;
+            if let Some(answer) = self.observe_answer(key, result) {
+                if answer.entry.status == EntryStatus::Orphaned {
+                    *self.context.orphaned_counts.lock().entry(key.log).or_default() += 1;
+                }
+                return answer;
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    pub async fn read_entry(&self, key: EntryKey) -> Option<ProvenEntry> {
+        self.observe_answer(key, self.get_client().get_entry(get_location(key), Some(key.leaf_hash)).await)
+    }
+
+    /// Shows the observer the newest root head that the client holds, for as long as it runs.
+    pub async fn watch_heads(self: Arc<Self>) {
+        loop {
+            let head = self.get_client().get_session().get_head();
+            self.context.update_observer(|observer, now| observer.observe_head(now, self.center, &head));
+            sleep(HEAD_SAMPLE_INTERVAL).await;
+        }
+    }
+
+    /// Reads every followed entry once more, in case a validator has lost or changed it.
+    pub async fn reread_entries(&self) {
+        let keys = self.followed_entries.lock().clone();
+        for key in keys {
+            self.read_entry(key).await;
+        }
+    }
+
+    /// Shows the observer the outcomes in the center's logs.
+    pub async fn collect_outcomes(&self) -> Result<(), ClientError> {
+        let center = self.center;
+        for epoch in 0..=self.get_client().get_session().get_current_log(center)?.epoch {
+            let mut start = EntryLocation { log: LogId { center, epoch }, index: 0 };
+            while let entries @ [.., (last, _)] = &self.get_client().list_control_entries(start).await?[..] {
+                start.index = last.index + 1;
+                for (_, leaf) in entries {
+                    if let Entry::Outcome(signed) = &leaf.entry {
+                        self.context.observer.lock().observe_logged_outcome(leaf.time, &signed.outcome);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Tests whether a quorum of the center's validators has had power at all times since `start`.
+    pub fn has_power_since(&self, start: MissionTime) -> bool {
+        let scenario = &self.context.scenario;
+        let (now, fault_times) = (self.context.clock.get_time(), scenario.get_fault_times());
+        fault_times.into_iter().filter(|time| (start..=now).contains(time)).chain([start]).all(|time| {
+            let conditions = scenario.compute_conditions(time);
+            let numbers = (0..VALIDATOR_COUNT.into()).map(orbital_protocol::ValidatorId::from_index);
+            let online_count = numbers.filter(|&number| conditions.is_validator_online(self.center, number)).count();
+            online_count >= compute_quorum_size(VALIDATOR_COUNT.into())
+        })
+    }
+
+    /// Reports a submission that got no receipt since `start`, unless a fault of the scenario explains it.
+    fn check_stall(&self, start: MissionTime) {
+        if !self.context.scenario.does_center_fork(self.center) && self.has_power_since(start) {
+            self.context.update_observer(|observer, now| observer.observe_stalled_center(now, self.center));
+        }
+    }
+
+    fn observe_answer(&self, key: EntryKey, result: Result<ProvenEntry, ClientError>) -> Option<ProvenEntry> {
+        self.context.update_observer(|observer, now| match &result {
+            Ok(ProvenEntry { proof, .. }) => {
+                observer.observe_read(now, key, proof);
+                if let Verdict::Contested { ground, evidence } = &proof.verdict
+                    && let Ok(culprits) =
+                        evidence.verify(self.get_client().get_session().get_context(), &ground.validators)
+                {
+                    observer.observe_evidence(now, key.log, &culprits);
+                }
+            }
+            Err(ClientError::EntryNotFound(_)) => observer.observe_missing_entry(now, key),
+            Err(error) => tracing::debug!(%key, %error, "read failed"),
+        });
+        result.ok()
+    }
+
+    /// Returns the command with the signatures of both operators, and its image.
+    fn create_command(&self, index: usize) -> (Entry, Option<Vec<u8>>) {
+        let (session, scenario) = (self.get_client().get_session(), &self.context.scenario);
+        let incarnation = session.get_head().state.get_incarnation(scenario.commands[index].satellite);
+        let (order, image) = scenario.create_order(index, incarnation);
+        let mut command = SignedCommand::create_unsigned(order);
+        for operator in [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR] {
+            let signer = self.context.fleet.create_signer(KeyOwner::Principal(operator));
+            command.add_signature(session.get_context(), operator, &*signer);
+        }
+        (Entry::Command(Box::new(command)), image)
+    }
+
+    /// Uploads to the gateways that the center can reach, until an honest one has stored the image.
+    async fn upload_image(&self, image: Option<Vec<u8>>) {
+        let Some(image) = image else { return };
+        loop {
+            let conditions = self.context.scenario.compute_conditions(self.context.clock.get_time());
+            let mut gateways = self.context.profile.gateways.clone();
+            gateways.retain(|gateway| conditions.are_centers_connected(self.center, gateway.center));
+            let client = self.context.create_client(FleetSpec::FIRST_OPERATOR, Vec::new(), gateways);
+            let result = match client.get_session().accept_head((*self.get_client().get_session().get_head()).clone()) {
+                Ok(()) => client.upload_blob(image.clone()).await,
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok((_, centers)) if centers.iter().any(|&center| !conditions.is_node_byzantine(center)) => return,
+                result => tracing::debug!(center = %self.center, ?result, "no honest gateway has stored the image"),
+            }
+            sleep(10 * RETRY_DELAY).await;
+        }
+    }
+}
+
+fn get_location(key: EntryKey) -> EntryLocation {
+    EntryLocation { log: key.log, index: key.index }
+}

@@ -1,0 +1,207 @@
+//! `orbital demo`: one burn from submission to execution, on a full local cluster under telemetry load.
+
+use crate::run::format_clock;
+use crate::{RunOptions, Testbed};
+use anyhow::{Context, bail, ensure};
+use indicatif::{HumanCount, ProgressBar};
+use orbital_client::{Client, CommandReport, CommandStage};
+use orbital_config::{read_genesis, read_text, write_text};
+use orbital_protocol::{
+    CommandId, Entry, EntryProof, EntryStatus, FleetSpec, KeyOwner, MissionTime, NodeId, OutcomeKind, RootVerifier,
+    SignedCommand, StandardScheme,
+};
+use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
+use orbital_scenario::{CommandKind, EntryKey, FleetSize, Scenario, ScenarioCommand, Subject};
+use orbital_workload::Workload;
+use std::cell::Cell;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const FLEET: FleetSize = FleetSize { satellite_count: 31, center_count: 6 };
+/// The burn needs about 10 hours. The rest is for a machine so slow that it misses passes.
+const PLAN_DURATION_S: f64 = 3.0 * 86_400.0;
+const BURN: ScenarioCommand = ScenarioCommand {
+    submit_time: MissionTime::from_seconds(600),
+    center: NodeId::FIRST_CENTER,
+    satellite: NodeId(7),
+    kind: CommandKind::Burn,
+};
+/// Entries per second and center: today's load on a machine with 32 cores, and less in proportion on a smaller one.
+const FULL_RATE: usize = 20_000;
+const FULL_RATE_CORE_COUNT: usize = 32;
+const STATUS_INTERVAL: Duration = Duration::from_secs(10);
+const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct DemoOptions {
+    /// The `orbital` binary.
+    pub executable: PathBuf,
+    /// Mission seconds per wall second.
+    pub speed: f64,
+    /// Entries per second and center. `None`: what the machine's core count allows.
+    pub rate: Option<u32>,
+    /// Receives `genesis.json` and `proof.json`.
+    pub output_directory: Option<PathBuf>,
+}
+
+/// Prints each stage to standard output. Between stages a terminal shows a status line; other outputs get one every
+/// 10 seconds.
+struct Console {
+    status_line: ProgressBar,
+    last_print_time: Cell<Instant>,
+}
+
+impl Console {
+    fn print_line(&self, text: &str) {
+        self.last_print_time.set(Instant::now());
+        self.status_line.suspend(|| println!("{text}"));
+    }
+
+    fn print_stage(&self, time: MissionTime, text: &str) {
+        self.print_line(&format!("{}  {text}", format_clock(time)));
+    }
+
+    fn show_status(&self, testbed: &Testbed, activity: &str) {
+        let status = format!("{}; {activity}", testbed.format_status());
+        if !self.status_line.is_hidden() {
+            self.status_line.set_message(status);
+        } else if self.last_print_time.get().elapsed() >= STATUS_INTERVAL {
+            self.print_line(&status);
+        }
+    }
+}
+
+pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
+    if let Some(directory) = &options.output_directory {
+        std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    }
+    let console = Console { status_line: ProgressBar::new_spinner(), last_print_time: Cell::new(Instant::now()) };
+    let workload = create_workload(options.rate)?;
+    console.print_line(&format!(
+        "Starting 31 satellites, 6 centers of 7 validators and a gateway each, and the link emulator.\n\
+         Each center takes {} telemetry digests per second. Mission time (T+hours:minutes) runs {} times faster.",
+        HumanCount(workload.rate as u64),
+        options.speed
+    ));
+    let (executable, speed) = (options.executable.clone(), options.speed);
+    let run_options = RunOptions { executable, speed, workload: Some(workload), directory: None };
+    let mut testbed = Testbed::start_cluster(&create_scenario(), &run_options)?;
+    console.print_stage(
+        testbed.get_time(),
+        &format!("{} processes are running", testbed.get_cluster().get_process_ids().len()),
+    );
+
+    let (command, key) = submit_burn(&mut testbed, &console)?;
+    let center = testbed.centers[&BURN.center].clone();
+    let follow_entry = async move { center.follow_entry(key).await };
+    let answer =
+        testbed.run_operation(follow_entry, |testbed| console.show_status(testbed, "21 satellites must vote twice"))?;
+    ensure!(answer.entry.status == EntryStatus::RootFinal, "the burn is {}, expected root-final", answer.entry.status);
+    let wait_h = testbed.get_time().get_ms_since(BURN.submit_time) as f64 / 3.6e6;
+    let height = answer.proof.root_record.head.header.height;
+    console.print_stage(testbed.get_time(), &format!("root-final in block {height}, {wait_h:.1} h after submission"));
+
+    let wait_for_outcome = wait_for_outcome(testbed.get_client(BURN.center).clone(), command);
+    let report =
+        testbed.run_operation(wait_for_outcome, |testbed| console.show_status(testbed, "waiting for the satellite"))?;
+    let Some(outcome) = report.outcomes.iter().find(|outcome| outcome.kind == OutcomeKind::Executed) else {
+        bail!("satellite {} did not execute the burn: {:?}", BURN.satellite, report.stage);
+    };
+    console.print_stage(
+        outcome.time,
+        &format!("executed: satellite {} verified the proof and ran the burn", BURN.satellite),
+    );
+    console.print_stage(testbed.get_time(), "logged: the satellite's signed report is in the ground ledger");
+
+    let directory = options.output_directory.as_deref().unwrap_or(testbed.get_cluster().get_directory());
+    write_and_verify_proof(directory, &testbed.context.genesis.to_json(), &answer.proof)?;
+    console
+        .print_line("The proof verifies offline, from genesis alone. Checking every receipt against the stored logs.");
+    let report = testbed.create_report()?;
+    console.status_line.finish_and_clear();
+    if let Some(violation) = report.violations.first() {
+        bail!("the run broke a promise {} times, first {violation}", report.violations.len());
+    }
+    let workload = report.workload.unwrap_or_default();
+    println!(
+        "{} entries were acknowledged (median latency {} ms), and none was lost, repeated or reordered.",
+        HumanCount(workload["acknowledged_count"].as_u64().unwrap_or(0)),
+        workload["latency_ms"]["p50"]
+    );
+    match options.output_directory.as_deref().map(Path::display) {
+        Some(directory) => {
+            println!("Verify it yourself: orbital verify {directory}/proof.json --genesis {directory}/genesis.json")
+        }
+        None => println!("Pass --output-directory to keep the proof."),
+    }
+    Ok(())
+}
+
+fn create_scenario() -> Scenario {
+    let options = GeneratorOptions {
+        shape: PlanShape::Random,
+        fleet: FLEET,
+        duration_s: PLAN_DURATION_S,
+        command_count: 0,
+        has_wan: true,
+        seed: 1,
+    };
+    Scenario { commands: vec![BURN], ..generate_scenario(&options) }
+}
+
+fn create_workload(rate: Option<u32>) -> anyhow::Result<Workload> {
+    let core_count = std::thread::available_parallelism().map_or(1, |count| count.get()).min(FULL_RATE_CORE_COUNT);
+    let rate = rate.map_or(FULL_RATE * core_count / FULL_RATE_CORE_COUNT, |rate| rate as usize);
+    let center_count = FLEET.center_count;
+    Workload::parse_text(&format!(
+        "duration_s = 60\ncenter_count = {center_count}\nrate = {rate}\nclient_count = 4\nsatellite_zipf = 1.0\n\
+         [[entry]]\nkind = \"telemetry\"\nweight = 1.0\npayload_bytes = [32, 32]\nbatch_size = [64, 256]\n"
+    ))
+}
+
+/// Logs the burn as its operator, and again with the approver's signature.
+fn submit_burn(testbed: &mut Testbed, console: &Console) -> anyhow::Result<(CommandId, EntryKey)> {
+    testbed.run_until(|testbed| testbed.get_time() >= BURN.submit_time)?;
+    let (context, center) = (testbed.context.clone(), testbed.centers[&BURN.center].clone());
+    let mut command = SignedCommand::create_unsigned(context.scenario.create_order(0, 0).0);
+    let mut log_command = |operator, subject| {
+        let signer = context.fleet.create_signer(KeyOwner::Principal(operator));
+        command.add_signature(center.get_client().get_session().get_context(), operator, &*signer);
+        let (center, entry) = (center.clone(), Entry::Command(Box::new(command.clone())));
+        let submit_entry = async move {
+            let start = Instant::now();
+            (center.submit_entry(subject, entry).await, start.elapsed())
+        };
+        let result = testbed.run_operation(submit_entry, |testbed| console.show_status(testbed, "submitting"));
+        result.map(|(key, latency)| (key, latency, testbed.get_time()))
+    };
+    let (_, _, time) = log_command(FleetSpec::FIRST_OPERATOR, Subject::Probe)?;
+    console.print_stage(time, &format!("submitted: operator-1 orders a burn of satellite {}", BURN.satellite));
+    let (key, latency, time) = log_command(FleetSpec::SECOND_OPERATOR, Subject::Command(0))?;
+    let text = format!(
+        "ground-final in {latency:.1?}: operator-2 approves it, as entry {} of center {}",
+        key.index, BURN.center
+    );
+    console.print_stage(time, &text);
+    Ok((command.order.compute_id(), key))
+}
+
+async fn wait_for_outcome(client: Client, command: CommandId) -> CommandReport {
+    loop {
+        match client.get_command_report(BURN.center, command).await {
+            Ok(report) if matches!(report.stage, CommandStage::Reported(kind) if kind.is_terminal()) => return report,
+            _ => tokio::time::sleep(OUTCOME_POLL_INTERVAL).await,
+        }
+    }
+}
+
+/// Verifies what it reads back from the two files, and nothing else.
+fn write_and_verify_proof(directory: &Path, genesis_json: &str, proof: &EntryProof) -> anyhow::Result<()> {
+    let (genesis_path, proof_path) = (directory.join("genesis.json"), directory.join("proof.json"));
+    write_text(&genesis_path, genesis_json)?;
+    write_text(&proof_path, &proof.to_json())?;
+    let verifier = RootVerifier::new(&read_genesis(&genesis_path)?, Arc::new(StandardScheme::default()));
+    let status = EntryProof::from_json(&read_text(&proof_path)?)?.verify(&verifier)?.status;
+    ensure!(status == EntryStatus::RootFinal, "the proof shows status {status}, expected root-final");
+    Ok(())
+}

@@ -1,0 +1,78 @@
+//! Shows the observer what the processes of a finished run have written to their log files.
+
+use crate::context::Context;
+use orbital_cluster::ProcessId;
+use orbital_config::NodeFiles;
+use orbital_emulator::read_pass_records;
+use orbital_protocol::{MissionTime, NodeId, OutcomeKind};
+use orbital_relay::NodeEvent;
+use orbital_relay::driver::read_events;
+use orbital_satellite::read_executions;
+use orbital_scenario::Scenario;
+use orbital_workload::measure_allocated_bytes;
+use std::collections::BTreeMap;
+
+/// Observes the bytes of each pass, and returns the number of passes in which each node could transmit.
+pub(crate) fn observe_passes(context: &Context) -> anyhow::Result<BTreeMap<NodeId, u32>> {
+    let (mut observer, mut pass_counts) = (context.observer.lock(), BTreeMap::new());
+    for pass in read_pass_records(&context.cluster.get_data_directory(ProcessId::Emulator))? {
+        observer.observe_pass(MissionTime(pass.start_ms), NodeId(pass.sender), pass.sent_bytes);
+        *pass_counts.entry(NodeId(pass.sender)).or_default() += 1;
+    }
+    Ok(pass_counts)
+}
+
+/// Observes the heads, views, gate decisions and executions of every honest satellite and gateway.
+pub(crate) fn observe_nodes(context: &Context) -> anyhow::Result<()> {
+    let (scenario, mut observer) = (&context.scenario, context.observer.lock());
+    let mut views = Vec::new();
+    for id in context.cluster.get_process_ids() {
+        let (ProcessId::Satellite(node) | ProcessId::Gateway(node)) = id else { continue };
+        let log_directory = context.cluster.get_process_directory(id).join(NodeFiles::get_default_log_directory());
+        // A node that is Byzantine for a part of the run is observed outside that part.
+        let get_honest_time = |node_time| {
+            let time = remove_clock_offset(scenario, node, node_time);
+            (!scenario.compute_conditions(time).is_node_byzantine(node)).then_some(time)
+        };
+        let mut current_epoch = 0;
+        for event in read_events(&log_directory)? {
+            match event {
+                NodeEvent::Head { time, committee_epoch, height, hash, .. } => {
+                    let Some(time) = get_honest_time(time) else { continue };
+                    current_epoch = committee_epoch;
+                    observer.observe_head_hash(time, (committee_epoch, height), hash);
+                }
+                NodeEvent::View { time, view } => views.extend(get_honest_time(time).map(|_| (current_epoch, view))),
+                NodeEvent::Outcome(outcome)
+                    if matches!(outcome.kind, OutcomeKind::Accepted | OutcomeKind::Executed) =>
+                {
+                    let Some(time) = get_honest_time(outcome.time) else { continue };
+                    observer.observe_acceptance(time, node, outcome.command);
+                }
+                NodeEvent::Outcome(_) => {}
+            }
+        }
+        for execution in read_executions(&log_directory)? {
+            let Some(time) = get_honest_time(execution.time) else { continue };
+            observer.observe_execution(time, node, execution.command);
+        }
+        if node.is_satellite() && scenario.is_node_honest(node) {
+            observer.observe_storage(measure_allocated_bytes(&context.cluster.get_data_directory(id)));
+        }
+    }
+    views.sort_unstable();
+    views.into_iter().for_each(|(committee_epoch, view)| observer.observe_view(committee_epoch, view));
+    Ok(())
+}
+
+/// Returns the true time at which the clock of `node` showed `node_time`. A clock that steps back shows a time twice;
+/// the later one is returned, which can only lengthen a reported wait.
+fn remove_clock_offset(scenario: &Scenario, node: NodeId, node_time: MissionTime) -> MissionTime {
+    let get_offset_ms = |time| scenario.compute_conditions(time).get_clock_offset_ms(node);
+    let offsets_ms = scenario.get_fault_times().into_iter().chain([MissionTime::ZERO]).map(get_offset_ms);
+    let candidates: Vec<_> =
+        offsets_ms.map(|offset_ms| (offset_ms, MissionTime(node_time.0.saturating_add_signed(-offset_ms)))).collect();
+    // No offset matches for an event between a fault's time and the restart that applies it.
+    let latest = candidates.into_iter().max_by_key(|&(offset_ms, time)| (get_offset_ms(time) == offset_ms, time));
+    latest.map_or(node_time, |(_, time)| time)
+}

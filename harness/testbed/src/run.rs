@@ -1,0 +1,37 @@
+//! `orbital scenario run --mode cluster`.
+
+use crate::{RunOptions, Testbed};
+use indicatif::{ProgressBar, ProgressStyle};
+use orbital_scenario::{Report, Scenario};
+
+/// Runs the whole scenario on a new local cluster. A terminal on standard error shows the progress.
+pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> anyhow::Result<Report> {
+    let style = ProgressStyle::with_template("{bar:30} {percent:>3}% {msg}")?;
+    let progress = ProgressBar::new(scenario.duration.0).with_style(style).with_message("starting the processes");
+    progress.tick();
+    let mut testbed = Testbed::start_cluster(scenario, options)?;
+    testbed.schedule_submissions();
+    testbed.run_until(|testbed| {
+        progress.set_position(testbed.get_time().0);
+        progress.set_message(testbed.format_status());
+        false
+    })?;
+    progress.set_message("checking the logs");
+    let report = testbed.create_report();
+    progress.finish_and_clear();
+    report
+}
+
+impl Testbed {
+    pub(crate) fn format_status(&self) -> String {
+        let heads = self.centers.values().map(|center| center.get_client().get_session().get_head());
+        let height = heads.map(|head| head.head.header.height).max().unwrap_or(0);
+        let entry_count = indicatif::HumanCount(self.get_acknowledged_count());
+        format!("{}  root height {height}, {entry_count} workload entries", format_clock(self.get_time()))
+    }
+}
+
+/// Formats mission time as hours and minutes.
+pub(crate) fn format_clock(time: orbital_protocol::MissionTime) -> String {
+    format!("T+{:02}:{:02}", time.0 / 3_600_000, time.0 / 60_000 % 60)
+}

@@ -1,0 +1,23 @@
+//! `orbital demo`: the main job on a full local cluster.
+
+use orbital_testbed::{DemoOptions, run_demo};
+use std::path::PathBuf;
+
+/// Start a full local cluster and take a burn from submission to execution, under telemetry load.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where to write genesis.json and the burn's root-final proof.json.
+    #[arg(long)]
+    output_directory: Option<PathBuf>,
+    /// Mission seconds per wall second.
+    #[arg(long, default_value_t = 360.0)]
+    speed: f64,
+    /// Telemetry entries per second and center. Default: 625 per core, up to 20,000.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Option<u32>,
+}
+
+pub fn run_command(Arguments { output_directory, speed, rate }: Arguments) -> anyhow::Result<()> {
+    orbital_config::initialize_logging();
+    run_demo(&DemoOptions { executable: std::env::current_exe()?, speed, rate, output_directory })
+}
