@@ -84,6 +84,15 @@ impl AnchorPool {
         is_new_boundary
     }
 
+    /// Returns the newest anchor on top of the final one, if other anchors lie between them.
+    pub(crate) fn read_merged_anchor(&self, view: &dyn LogView) -> Result<Option<Anchor>, MerkleError> {
+        let newest = self.certificates.last_key_value().filter(|_| self.certificates.len() > 1);
+        let read_anchor = |(size, certificate): (&u64, &AnchorCertificate)| {
+            Ok(Anchor { certificate: certificate.clone(), range: CompactRange::read(view, self.final_size, *size)? })
+        };
+        newest.map(read_anchor).transpose()
+    }
+
     /// Lists the anchors from `first_size` on, each on top of its predecessor.
     pub(crate) fn read_anchors<'a>(
         &'a self,

@@ -279,7 +279,9 @@ impl Finality {
         self.verifier.verify_snapshot(&snapshot)?;
         let registry = snapshot.state.registry.clone();
         let has_new_registry = registry != self.get_snapshot().state.registry;
+        let previous_size = self.prover.log_state.get_size();
         self.set_knowledge(RootKnowledge { snapshot, ..self.prover.knowledge.clone() })?;
+        let has_new_anchor = self.prover.log_state.get_size() > previous_size;
         self.branch_status = BranchStatus::Behind;
         let is_new_boundary = self.anchors.set_final_size(self.prover.log_state.get_size());
         if has_new_registry {
@@ -291,6 +293,11 @@ impl Finality {
         self.compare_with_root(view, now)?;
         if is_new_boundary {
             self.send_anchors(view, 0, 1)?;
+        }
+        // A gateway merges anchors during a long outage, and may have lost the boundary that has just become final.
+        if self.is_anchoring() && has_new_anchor {
+            let merged = self.anchors.read_merged_anchor(view)?;
+            self.effects.extend(merged.map(|anchor| Effect::SendToGateways(ToGateway::Anchor(anchor))));
         }
         if is_new_boundary || has_new_registry || !self.is_anchoring() {
             self.round = None;

@@ -91,3 +91,17 @@ fn ignore_forged_head() {
     assert_eq!(result, Err(CertificateError::InvalidSignature.into()));
     assert_eq!(branch.verify_status(None, 0), EntryStatus::GroundFinal);
 }
+
+#[test]
+fn send_merged_anchor_on_each_new_final_anchor() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    branch.commit_action(601, "first");
+    let snapshot = branch.finalize_anchors(&fleet.genesis.create_snapshot());
+    branch.commit_action(1201, "second");
+    branch.commit_action(1801, "third");
+    branch.gateway_messages.clear();
+    branch.receive_snapshot(&snapshot);
+    let next = branch.finalize_anchors(&snapshot);
+    assert_eq!(next.state.chain.logs[&LOG].get_size(), branch.nodes[0].machine.get_anchored_size());
+}
