@@ -17,6 +17,8 @@ mod scenario;
 mod submit;
 mod telemetry;
 mod validator;
+mod governance;
+mod key;
 mod verify;
 mod workload;
 
@@ -39,6 +41,8 @@ pub enum Command {
     Submit(submit::Arguments),
     Telemetry(telemetry::Arguments),
     Validator(validator::Arguments),
+    Governance(governance::Arguments),
+    Key(key::Arguments),
     Verify(verify::Arguments),
     Workload(workload::Arguments),
 }
@@ -61,6 +65,8 @@ impl Command {
             Self::Submit(arguments) => submit::run_command(arguments),
             Self::Telemetry(arguments) => telemetry::run_command(arguments),
             Self::Validator(arguments) => validator::run_command(arguments),
+            Self::Governance(arguments) => governance::run_command(arguments),
+            Self::Key(arguments) => key::run_command(arguments),
             Self::Verify(arguments) => verify::run_command(arguments),
             Self::Workload(arguments) => workload::run_command(arguments),
         }

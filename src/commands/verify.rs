@@ -23,14 +23,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let text = orbital_config::read_text(&arguments.proof)?;
     let verify = || EntryProof::from_json(&text)?.verify(&verifier);
     let entry = verify().with_context(|| format!("{} is not a valid proof", arguments.proof.display()))?;
-    if arguments.json {
-        println!("{}", serde_json::to_string_pretty(&entry)?);
-        return Ok(());
-    }
-    println!("{}", entry.status);
-    println!("  entry      {}, index {}", entry.log, entry.index);
-    println!("  submitted  by client {} at {}", entry.leaf.client, entry.leaf.time);
-    println!("  content    {}", serde_json::to_string(&entry.leaf.entry)?);
-    println!("  root head  height {}, hash {}", entry.head.height, entry.head.hash);
+    println!(
+        "{}",
+        if arguments.json { serde_json::to_string_pretty(&entry)? } else { super::get::format_entry(&entry)? }
+    );
     Ok(())
 }

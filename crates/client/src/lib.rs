@@ -43,6 +43,7 @@ mod monitor;
 mod proof;
 mod query;
 mod read;
+mod relay;
 mod session;
 mod state_file;
 mod submit;

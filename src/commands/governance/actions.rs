@@ -1,0 +1,131 @@
+//! The command-line form of each governance action.
+
+use crate::commands::{client_session::ClientSession, key::read_public_keys};
+use anyhow::Context;
+use orbital_contact_plan::ContactPlan;
+use orbital_protocol::*;
+use std::path::PathBuf;
+
+/// Key arguments are public key files from `orbital key generate`.
+#[derive(clap::Subcommand)]
+pub enum ActionArguments {
+    /// Add a principal, or replace its key and roles.
+    SetPrincipal {
+        id: PrincipalId,
+        key: PathBuf,
+        #[arg(long)]
+        name: String,
+        /// Of submitter, operator, approver, auditor and relay.
+        #[arg(long, required = true, value_delimiter = ',', value_parser = parse_role)]
+        roles: Vec<Role>,
+    },
+    /// Revoke a principal. Commands that it signed and that have not run lose its signature.
+    RevokePrincipal { id: PrincipalId },
+    /// Add a satellite, or replace its key.
+    SetSatellite { id: NodeId, key: PathBuf },
+    /// Remove a satellite from the committee.
+    RetireSatellite { id: NodeId },
+    /// Replace the key of a center's gateway.
+    SetGateway { id: NodeId, key: PathBuf },
+    /// Add a center.
+    AddCenter {
+        id: NodeId,
+        gateway_key: PathBuf,
+        #[arg(required = true)]
+        validator_keys: Vec<PathBuf>,
+    },
+    /// Open a center's next epoch under the given validators, in order of their numbers.
+    ReplaceValidators {
+        id: NodeId,
+        #[arg(required = true)]
+        validator_keys: Vec<PathBuf>,
+    },
+    /// Close an epoch at its last anchor without its validators. Its later entries are orphaned.
+    CloseEpoch { id: NodeId, epoch: u32 },
+    /// Replace the hazard table with a TOML file of [[routine]] rules.
+    SetHazardTable { file: PathBuf },
+    /// Upload a contact plan to the gateways, and make it the fleet's.
+    SetContactPlan { file: PathBuf },
+    /// Replace the governance keys.
+    SetGovernanceKeys {
+        #[arg(long)]
+        threshold: u8,
+        #[arg(required = true)]
+        keys: Vec<PathBuf>,
+    },
+    /// Replace the parameters with a TOML file that has every field of `parameters` in the registry.
+    SetParameters { file: PathBuf },
+}
+
+impl ActionArguments {
+    /// `registry` includes the earlier actions of the operation.
+    pub async fn create_action(
+        &self,
+        session: &ClientSession,
+        registry: &Registry,
+    ) -> anyhow::Result<GovernanceAction> {
+        let read_validators = |paths: &[PathBuf]| {
+            anyhow::Ok(ValidatorSet {
+                members: paths.iter().map(|path| read_public_keys(path)).collect::<Result<_, _>>()?,
+            })
+        };
+        Ok(match *self {
+            Self::SetPrincipal { id, ref key, ref name, ref roles } => {
+                let principal =
+                    Principal { name: name.clone(), key: read_public_keys(key)?.ed25519, roles: roles.clone() };
+                GovernanceAction::SetPrincipal { id, principal }
+            }
+            Self::RevokePrincipal { id } => GovernanceAction::RevokePrincipal { id },
+            Self::SetSatellite { id, ref key } => GovernanceAction::SetSatellite { id, keys: read_public_keys(key)? },
+            Self::RetireSatellite { id } => GovernanceAction::RetireSatellite { id },
+            Self::SetGateway { id, ref key } => {
+                GovernanceAction::SetGateway { center: id, keys: read_public_keys(key)? }
+            }
+            Self::AddCenter { id, ref gateway_key, ref validator_keys } => GovernanceAction::AddCenter {
+                center: id,
+                gateway: read_public_keys(gateway_key)?,
+                validators: read_validators(validator_keys)?,
+            },
+            Self::ReplaceValidators { id, ref validator_keys } => {
+                GovernanceAction::ReplaceValidators { center: id, validators: read_validators(validator_keys)? }
+            }
+            Self::CloseEpoch { id, epoch } => GovernanceAction::CloseEpoch { log: LogId { center: id, epoch } },
+            Self::SetHazardTable { ref file } => {
+                GovernanceAction::SetHazardTable { table: orbital_config::read_toml(file)? }
+            }
+            Self::SetContactPlan { ref file } => upload_plan(session, registry, &ContactPlan::read(file)?).await?,
+            Self::SetGovernanceKeys { threshold, ref keys } => {
+                let keys = read_validators(keys)?.members.iter().map(|keys| keys.ed25519).collect();
+                GovernanceAction::SetGovernanceKeys { keys: GovernanceKeys { threshold, keys } }
+            }
+            Self::SetParameters { ref file } => {
+                GovernanceAction::SetParameters { parameters: orbital_config::read_toml(file)? }
+            }
+        })
+    }
+}
+
+async fn upload_plan(
+    session: &ClientSession,
+    registry: &Registry,
+    plan: &ContactPlan,
+) -> anyhow::Result<GovernanceAction> {
+    if let Some(node) = plan.collect_nodes().into_iter().find(|&node| registry.get_node_keys(node).is_none()) {
+        anyhow::bail!("the contact plan names node {node}, which is not in the fleet; add the node first");
+    }
+    let (blob, _) = session.client.upload_blob(plan.encode()).await.context("cannot upload the contact plan")?;
+    let satellites: Vec<_> = registry.committee.members.iter().map(|member| member.id).collect();
+    let centers: Vec<_> = registry.centers.keys().copied().collect();
+    let proposers = orbital_root::order_proposers(
+        plan,
+        &satellites,
+        &centers,
+        registry.parameters.has_wan,
+        registry.governance_sequence,
+    );
+    Ok(GovernanceAction::SetContactPlan { plan: blob, proposers })
+}
+
+fn parse_role(text: &str) -> Result<Role, serde_json::Error> {
+    serde_json::from_value(text.into())
+}
