@@ -126,7 +126,7 @@ impl Relay {
             courier::SessionKind::TwoWayPass | courier::SessionKind::OneWayPass => orbital_root::SessionKind::Pass,
         };
         self.protocols.replica.open_session(now, peer, root_kind);
-        self.protocols.courier.open_session(peer, kind);
+        self.protocols.courier.open_session(now, peer, kind);
         self.protocols.sessions.insert(peer, Traffic::default());
     }
 

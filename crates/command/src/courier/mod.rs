@@ -4,6 +4,7 @@
 //! pushes what the other lacks, most urgent first. Without an inventory, as in a one-way pass, it pushes blind.
 //! An outcome retires its bundle, so a command stops travelling soon after its target has it.
 
+mod backoff;
 mod blobs;
 mod bundles;
 mod message;
@@ -16,6 +17,7 @@ pub use message::{IncludedLeaf, Message, Tag};
 pub use session::{SessionKind, Urgency};
 
 use crate::{Blob, EXPIRY_GRACE_MS, HOUR_MS};
+use backoff::PassHistory;
 use blobs::BlobStore;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bundles::{BundleStore, DeferredBundles, HeldBundle, MAX_BUNDLE_BYTES, Priority};
@@ -122,6 +124,7 @@ pub struct Courier {
     blobs: BlobStore,
     router: Router,
     sessions: BTreeMap<NodeId, Session>,
+    pass_histories: BTreeMap<NodeId, PassHistory>,
     /// Per peer and blob, the number of chunks left in the current cycle of one-way passes.
     blind_cursors: BTreeMap<(NodeId, BlobId), u32>,
     failure_counts: BTreeMap<NodeId, u32>,
@@ -153,6 +156,7 @@ impl Courier {
             blobs: BlobStore::new(limits.blob_bytes, blobs, stored.uploads),
             router: Router::new(config.plan.clone()),
             sessions: BTreeMap::new(),
+            pass_histories: BTreeMap::new(),
             blind_cursors: BTreeMap::new(),
             failure_counts: BTreeMap::new(),
             invalid_count: 0,
@@ -280,6 +284,7 @@ impl Courier {
                         Ok(tag)
                     }) {
                         Ok(tag) => self.mark_known(peer, tag),
+                        Err(BundleError::QuotaExceeded) => {}
                         Err(error) => self.record_failure(peer, &error),
                     }
                 }

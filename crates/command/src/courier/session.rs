@@ -81,7 +81,8 @@ impl Session {
 }
 
 impl Courier {
-    pub fn open_session(&mut self, peer: NodeId, kind: SessionKind) {
+    pub fn open_session(&mut self, now: MissionTime, peer: NodeId, kind: SessionKind) {
+        self.pass_histories.entry(peer).or_default().record_pass(now);
         let session = Session {
             kind,
             is_inventory_due: kind != SessionKind::OneWayPass,
@@ -211,6 +212,7 @@ impl Courier {
         let is_uplink_blocked = self.is_paused && peer.is_satellite();
         let mut candidates: Vec<_> = (self.bundles.get_bundles().iter())
             .filter(|(command, _)| !is_uplink_blocked && !session.known.contains(&Tag::from_command(**command)))
+            .filter(|(_, held)| self.is_repetition_due(peer, session, held.received_at))
             .map(|(command, held)| (*command, held.clone()))
             .collect();
         candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
@@ -227,7 +229,9 @@ impl Courier {
         for held in self.outcomes.list_outcomes().filter(|held| !session.known.contains(&held.tag)) {
             let is_own = held.signed.outcome.satellite == node;
             let is_unconfirmed = is_own && peer.is_center() && !held.confirmed_by.contains(&peer);
-            if is_unconfirmed || is_circulating(now, &held.signed.outcome) {
+            if (is_unconfirmed || is_circulating(now, &held.signed.outcome))
+                && self.is_repetition_due(peer, session, held.received_at)
+            {
                 queue.push((if is_own { Rank::OwnOutcome } else { Rank::CarriedOutcome }, Item::Outcome(held.clone())));
             }
         }
@@ -236,6 +240,12 @@ impl Courier {
         if session.kind == SessionKind::OneWayPass {
             self.guess_blob_requests(peer, session);
         }
+    }
+
+    /// An inventory shows what the peer lacks. Without one, repetitions become rarer.
+    fn is_repetition_due(&self, peer: NodeId, session: &Session, received_at: MissionTime) -> bool {
+        session.kind != SessionKind::OneWayPass
+            || self.pass_histories.get(&peer).is_none_or(|history| history.is_repetition_due(received_at))
     }
 
     fn is_worth_sending(
@@ -277,9 +287,11 @@ impl Courier {
     fn guess_blob_requests(&self, peer: NodeId, session: &mut Session) {
         let loads = self.bundles.get_bundles().values().filter(|held| held.get_order().satellite == peer);
         let plan = Some(self.root.registry.contact_plan).filter(|plan| *plan != self.config.plan_id);
-        for id in loads.filter_map(HeldBundle::get_image).chain(plan) {
+        let images = loads.filter_map(|held| Some((held.get_image()?, held.received_at)));
+        for (id, received_at) in images.chain(plan.map(|plan| (plan, MissionTime::ZERO))) {
             if session.blob_requests.iter().all(|request| request.0 != id) {
-                let cursor = self.blind_cursors.get(&(peer, id)).copied().filter(|count| *count > 0);
+                let cursor = self.blind_cursors.get(&(peer, id)).copied();
+                let cursor = cursor.filter(|count| *count > 0 || !self.is_repetition_due(peer, session, received_at));
                 session.blob_requests.push((id, cursor.unwrap_or(Blob::count_chunks(id))));
             }
         }

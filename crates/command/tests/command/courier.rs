@@ -24,7 +24,7 @@ fn create_courier(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> Courier {
 /// Returns what `courier` sends in a pass with a peer that holds nothing.
 fn run_pass(courier: &mut Courier, now: MissionTime, peer: NodeId) -> Vec<Message> {
     courier.handle_timeout(now);
-    courier.open_session(peer, SessionKind::TwoWayPass);
+    courier.open_session(now, peer, SessionKind::TwoWayPass);
     courier.handle_message(now, peer, Message::Inventory { tags: Vec::new(), is_starting: false }, true);
     let messages = std::iter::from_fn(|| courier.poll_message(now, peer, Urgency::Normal)).collect();
     courier.close_session(peer);
@@ -158,6 +158,20 @@ fn give_copy_only_to_satellite_that_can_help_until_overdue() {
         let messages = run_pass(&mut gateway, from_hours(hour), NodeId(peer));
         assert_eq!(list_sent_indexes(&messages).len(), expected_count, "hour {hour}, satellite {peer}");
     }
+}
+
+#[test]
+fn repeat_command_to_silent_target_with_backoff() {
+    let mut ledger = Ledger::new();
+    let bundle = ledger.finalize_order(&create_burn(1));
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    gateway.insert_bundle(START, Source::Local, bundle).unwrap();
+    let is_sent = |pass_number: &u64| {
+        let now = MissionTime(*pass_number);
+        gateway.open_session(now, TARGET, SessionKind::OneWayPass);
+        gateway.poll_message(now, TARGET, Urgency::Normal).is_some()
+    };
+    assert_eq!((1..=50).filter(is_sent).collect::<Vec<_>>(), [1, 2, 4, 8, 16, 32, 48]);
 }
 
 #[test]

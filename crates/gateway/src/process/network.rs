@@ -148,7 +148,10 @@ impl Network {
             }),
             Service::GatewayClient => {
                 registry.principals.values().find(|principal| principal.key == *key).map(|principal| {
-                    let may_upload = principal.roles.iter().any(|role| matches!(role, Role::Operator | Role::Approver));
+                    let may_upload = principal
+                        .roles
+                        .iter()
+                        .any(|role| matches!(role, Role::Operator | Role::Approver | Role::Relay));
                     Peer::Client { may_upload }
                 })
             }

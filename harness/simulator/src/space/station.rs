@@ -2,6 +2,7 @@
 
 use super::disk::RecordDisk;
 use crate::context::{Context, Timer};
+use orbital_byzantine::{ByzantineSatellite, ByzantineStation};
 use orbital_gateway::{GatewayMachine, GatewayNode};
 use orbital_protocol::NodeId;
 use orbital_relay::{NodeSetup, RadioNode, Relay};
@@ -50,8 +51,10 @@ impl Station {
     pub fn start_process(&mut self, context: &Context, software: Software, setup: NodeSetup) {
         let (now, records) = (context.get_local_time(setup.node), self.disk.read_records());
         let machine = match (setup.node.is_satellite(), software) {
-            (true, Software::Hostile) => return,
-            (false, Software::Hostile) => return,
+            (true, Software::Hostile) => {
+                Machine::HostileSatellite(Box::new(ByzantineSatellite::new(now, setup, records)))
+            }
+            (false, Software::Hostile) => Machine::HostileGateway(Box::new(ByzantineStation::new(now, setup, records))),
             (true, _) => Machine::Satellite(Box::new(SatelliteNode::new(now, setup, records))),
             (false, _) => Machine::Gateway(Box::new(GatewayNode::new(now, setup, records))),
         };
