@@ -11,6 +11,7 @@ use std::sync::Arc;
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum WanMessage {
     Relay(orbital_relay::Message),
+    Sequencer(orbital_sequencer::Message),
 }
 
 #[derive(Debug, Clone)]
@@ -67,6 +68,9 @@ pub trait GatewayMachine: RadioNode {
 
     /// Returns the newest final head.
     fn get_snapshot(&self) -> Arc<RootSnapshot>;
+
+    /// Returns the encoding of the contact plan that the final head names, if all of it has arrived.
+    fn read_plan(&self) -> Option<Vec<u8>>;
 
     fn get_status(&self, now: MissionTime) -> GatewayStatus;
 }

@@ -8,6 +8,7 @@ use orbital_net::gateway::GatewayStatus;
 use orbital_protocol::*;
 use orbital_relay::{NodeSetup, Radio, RadioNode, RecordName, Records, Relay, Write};
 use orbital_root::Item;
+use orbital_sequencer::{Sequencer, SequencerConfig};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ const WAN_BACKLOG_DELAY_MS: u64 = 1000;
 
 pub struct GatewayNode {
     relay: Relay,
+    sequencer: Sequencer,
     outbox: Outbox,
     feed: ValidatorFeed,
     forked_logs: BTreeSet<LogId>,
@@ -32,6 +34,9 @@ impl GatewayNode {
     /// `records` may be empty: a gateway needs no provisioning.
     pub fn new(now: MissionTime, setup: NodeSetup, mut records: Records) -> Self {
         let votes = records.take_record(RecordName::Votes).unwrap_or_default();
+        let sequencer_config =
+            SequencerConfig { node: setup.node, entropy: setup.entropy, clock_speed: setup.clock_speed };
+        let sequencer = Sequencer::new(sequencer_config, records.take_record(RecordName::Sequencer));
         let relay = Relay::new(now, setup, votes, &mut records);
         let outbox = records.take_record(RecordName::Outbox);
         let is_outbox_lost = outbox.is_none();
@@ -41,6 +46,7 @@ impl GatewayNode {
             forked_logs: list_forked_logs(relay.get_root_state()).collect(),
             wan_deadline: None,
             relay,
+            sequencer,
         };
         if is_outbox_lost {
             node.queue_held_outcomes(now, |_| true);
@@ -146,7 +152,8 @@ impl RadioNode for GatewayNode {
     }
 
     fn get_deadline(&self) -> Option<MissionTime> {
-        let deadlines = [self.outbox.get_deadline(), self.feed.get_deadline(), self.wan_deadline];
+        let deadlines =
+            [self.outbox.get_deadline(), self.feed.get_deadline(), self.wan_deadline, self.sequencer.get_deadline()];
         Some(deadlines.into_iter().flatten().fold(self.relay.get_deadline(), MissionTime::min))
     }
 }
@@ -155,8 +162,11 @@ impl GatewayMachine for GatewayNode {
     fn poll_effects(&mut self, now: MissionTime) -> GatewayEffects {
         self.relay.get_courier_mut().set_paused(self.outbox.is_full());
         self.relay.process_input(now);
+        let sequencer_messages = self.sequencer.poll_messages(now, self.relay.get_replica_mut());
+        let mut wan_messages: Vec<_> =
+            sequencer_messages.into_iter().map(|(peer, message)| (peer, WanMessage::Sequencer(message))).collect();
         let transmits = self.relay.poll_transmits(now);
-        let wan_messages = self.poll_wan_messages(now);
+        wan_messages.extend(self.poll_wan_messages(now));
         self.queue_courier_events(now);
         let events = self.relay.take_events();
         if !events.is_empty() {
@@ -166,6 +176,7 @@ impl GatewayMachine for GatewayNode {
         // The outbox comes first: an outcome that the courier has stored is not received, and so not queued, again.
         let mut writes = Vec::from_iter(self.outbox.take_write());
         writes.extend(self.relay.take_vote_state().map(|votes| Write::new(RecordName::Votes, votes)));
+        writes.extend(self.sequencer.take_durable_state().map(|state| Write::new(RecordName::Sequencer, state)));
         writes.extend(self.relay.take_courier_writes(now));
         let validator_messages = self.feed.poll_messages(now, self.relay.get_replica());
         GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events }
@@ -173,15 +184,18 @@ impl GatewayMachine for GatewayNode {
 
     fn open_wan_session(&mut self, now: MissionTime, peer: NodeId) {
         self.relay.open_session(now, peer, SessionKind::Wan);
+        self.sequencer.set_peer_connected(peer, true);
     }
 
     fn close_wan_session(&mut self, peer: NodeId) {
         self.relay.close_session(peer);
+        self.sequencer.set_peer_connected(peer, false);
     }
 
     fn handle_wan_message(&mut self, now: MissionTime, peer: NodeId, message: WanMessage) {
         match message {
             WanMessage::Relay(message) => self.relay.handle_message(now, peer, message, true),
+            WanMessage::Sequencer(message) => self.sequencer.handle_message(peer, message),
         }
         self.feed.schedule_scan(now);
     }
@@ -218,6 +232,14 @@ impl GatewayMachine for GatewayNode {
         self.relay.get_replica().get_snapshot().clone()
     }
 
+    fn read_plan(&self) -> Option<Vec<u8>> {
+        let (setup, plan) = (self.relay.get_setup(), self.relay.get_root_state().registry.contact_plan);
+        match plan == setup.genesis.registry.contact_plan {
+            true => Some(setup.plan.encode()),
+            false => self.relay.get_courier().read_blob(plan),
+        }
+    }
+
     fn get_status(&self, now: MissionTime) -> GatewayStatus {
         let (connected_gateways, satellites_in_contact) = self.relay.list_peers().partition(|peer| peer.is_center());
         let replica = self.relay.get_replica();
@@ -230,6 +252,7 @@ impl GatewayMachine for GatewayNode {
             pending_command_count: self.relay.get_courier().get_status().bundle_count as u32,
             unlogged_entry_count: self.outbox.get_entry_count() as u32,
             connected_gateways,
+            sequencer_leader: self.sequencer.get_status().and_then(|status| status.leader),
         }
     }
 }

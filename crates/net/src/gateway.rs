@@ -15,9 +15,11 @@ pub enum GatewayRequest {
     GetStatus,
     /// Answered by [`GatewayResponse::Head`]. `known_position` is `BlockHeader::get_position` of the client's head.
     GetHead { known_position: (u32, u64), known_registry_hash: Hash },
-    /// Stores a blob durably under its SHA-256 digest. Needs the operator or approver role. Idempotent. Answered by
+    /// Stores a blob durably under its SHA-256 digest. Needs the operator, approver or relay role. Idempotent. Answered by
     /// [`GatewayResponse::BlobStored`].
     UploadBlob(Vec<u8>),
+    /// Answered by [`GatewayResponse::Plan`].
+    GetPlan,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,6 +29,8 @@ pub enum GatewayResponse {
     Head(Option<Box<RootUpdate>>),
     BlobStored(BlobId),
     Refused(String),
+    /// The encoding of the contact plan that the gateway's head names. Check it against the registry.
+    Plan(Vec<u8>),
 }
 
 /// A gateway's own account of its state. Nothing in it is proven.
@@ -45,4 +49,6 @@ pub struct GatewayStatus {
     pub unlogged_entry_count: u32,
     /// The other gateways that it is connected to.
     pub connected_gateways: Vec<NodeId>,
+    /// Absent in a fleet without a sequencer.
+    pub sequencer_leader: Option<NodeId>,
 }

@@ -20,6 +20,8 @@ pub struct NodeSetup {
     pub plan: Arc<ContactPlan>,
     /// Random and new at every start: replay protection depends on it.
     pub entropy: [u8; 32],
+    /// Mission time per wall time: 1 in flight and in a simulation.
+    pub clock_speed: f64,
     pub tuning: orbital_root::Tuning,
     pub routing: Routing,
 }
@@ -35,7 +37,7 @@ impl NodeSetup {
         entropy: [u8; 32],
     ) -> Self {
         let (tuning, routing) = Default::default();
-        Self { node, genesis, scheme, signers: vec![signer], plan, entropy, tuning, routing }
+        Self { node, genesis, scheme, signers: vec![signer], plan, entropy, clock_speed: 1.0, tuning, routing }
     }
 
     pub fn create_replica_config(&self) -> ReplicaConfig {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 /// The station attacks validators and each WAN peer this often.
 const GROUND_ATTACK_INTERVAL_MS: u64 = 3_600_000;
+const SEQUENCER_REPLAY_COUNT: usize = 16;
 
 /// It uplinks every hazardous command that it is given with a receipt instead of a root-final proof. Honest validators
 /// never send one, so the harness does, as a [`ToGateway::Command`].
@@ -19,6 +20,7 @@ pub struct ByzantineStation {
     center: NodeId,
     adversary: Adversary,
     heads: Archive<Arc<RootSnapshot>>,
+    sequencer_messages: Archive<WanMessage>,
     next_ground_attack: MissionTime,
 }
 
@@ -26,7 +28,13 @@ impl ByzantineStation {
     /// Takes the arguments of [`orbital_gateway::GatewayNode::new`].
     pub fn new(now: MissionTime, setup: NodeSetup, _records: Records) -> Self {
         let adversary = Adversary::new(now, &setup);
-        Self { center: setup.node, adversary, heads: Archive::default(), next_ground_attack: now }
+        Self {
+            center: setup.node,
+            adversary,
+            heads: Archive::default(),
+            sequencer_messages: Archive::default(),
+            next_ground_attack: now,
+        }
     }
 
     /// Returns a head that claims a block which was never certified.
@@ -34,6 +42,16 @@ impl ByzantineStation {
         let mut update = self.get_snapshot().create_update(None);
         update.head.header.height += 1;
         FromGateway::Head(Box::new(update))
+    }
+
+    /// The station takes no other part in the sequencer, not even as its leader.
+    fn replay_sequencer_messages(&mut self) -> Vec<(NodeId, WanMessage)> {
+        let attacker = &mut self.adversary.attacker;
+        let peers = attacker.list_peers().into_iter().filter(|peer| peer.is_center());
+        let peers = peers.flat_map(|peer| std::iter::repeat_n(peer, SEQUENCER_REPLAY_COUNT));
+        peers
+            .filter_map(|peer| Some((peer, self.sequencer_messages.choose_any(&mut attacker.random)?.clone())))
+            .collect()
     }
 
     fn attack_ground(&mut self, now: MissionTime) -> Vec<ValidatorMessage> {
@@ -65,6 +83,7 @@ impl GatewayMachine for ByzantineStation {
         let mut effects = GatewayEffects { transmits: self.adversary.poll_transmits(now), ..Default::default() };
         if now >= self.next_ground_attack {
             effects.validator_messages = self.attack_ground(now);
+            effects.wan_messages = self.replay_sequencer_messages();
         }
         let attacker = &mut self.adversary.attacker;
         for peer in attacker.list_peers().into_iter().filter(|peer| peer.is_center()) {
@@ -86,6 +105,9 @@ impl GatewayMachine for ByzantineStation {
     fn handle_wan_message(&mut self, now: MissionTime, peer: NodeId, message: WanMessage) {
         match message {
             WanMessage::Relay(message) => self.adversary.attacker.handle_message(now, peer, message),
+            WanMessage::Sequencer(_) => {
+                self.sequencer_messages.record_value(&mut self.adversary.attacker.random, now, message)
+            }
         }
     }
 
@@ -112,6 +134,10 @@ impl GatewayMachine for ByzantineStation {
         self.adversary.attacker.replica.get_snapshot().clone()
     }
 
+    fn read_plan(&self) -> Option<Vec<u8>> {
+        Some(vec![0; 64])
+    }
+
     fn get_status(&self, now: MissionTime) -> GatewayStatus {
         GatewayStatus {
             center: self.center,
@@ -122,6 +148,7 @@ impl GatewayMachine for ByzantineStation {
             pending_command_count: 0,
             unlogged_entry_count: 0,
             connected_gateways: Vec::new(),
+            sequencer_leader: None,
         }
     }
 }

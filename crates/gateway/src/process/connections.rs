@@ -114,7 +114,7 @@ pub async fn serve_client(network: &Network, connection: Connection, may_upload:
     loop {
         let response = match timeout(CLIENT_TIMEOUT, reader.read_message()).await?? {
             GatewayRequest::UploadBlob(_) if !may_upload => {
-                GatewayResponse::Refused("an upload needs the operator or approver role".into())
+                GatewayResponse::Refused("an upload needs the operator, approver or relay role".into())
             }
             request => {
                 let (reply, response) = oneshot::channel();

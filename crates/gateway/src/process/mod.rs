@@ -173,6 +173,10 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                 let is_newer = snapshot.head.header.get_position() > known_position;
                 GatewayResponse::Head(is_newer.then(|| Box::new(snapshot.create_update(Some(known_registry_hash)))))
             }
+            GatewayRequest::GetPlan => match self.node.read_plan() {
+                Some(bytes) => GatewayResponse::Plan(bytes),
+                None => GatewayResponse::Refused("the contact plan has not reached this gateway yet".into()),
+            },
             GatewayRequest::UploadBlob(bytes) => match self.node.upload_blob(now, &bytes) {
                 Ok(blob) => GatewayResponse::BlobStored(blob),
                 Err(error) => GatewayResponse::Refused(error.to_string()),

@@ -47,6 +47,7 @@ pub fn read_setup(node: NodeId, files: &NodeFiles, plan_path: &Path) -> anyhow::
     getrandom::fill(&mut entropy).context("cannot read random bytes")?;
     let signer = Arc::new(files.read_secret_keys()?);
     let mut setup = NodeSetup::new(node, genesis, Arc::new(StandardScheme::default()), signer, Arc::new(plan), entropy);
+    setup.clock_speed = files.read_clock()?.get_speed();
     if let Some(path) = &files.next_key {
         setup.signers.push(Arc::new(orbital_config::read_secret_keys(path)?) as Arc<dyn Signer>);
     }
