@@ -4,6 +4,7 @@
 //! [`StateStore`] with three checksummed copies.
 
 use crate::{RecordName, RecordValue, Records, Write};
+use orbital_storage::disk::{Disk, SystemDisk};
 use orbital_storage::{Directory, StateStore, StorageError, StoredState};
 use std::collections::BTreeMap;
 use std::fs;
@@ -117,7 +118,9 @@ impl RecordDirectory {
 
 /// Also deletes what an interrupted write left behind.
 fn read_blobs(blob_directory: &Path, records: &mut Records) -> io::Result<()> {
-    fs::create_dir_all(blob_directory)?;
+    if !blob_directory.exists() {
+        return Ok(());
+    }
     for entry in fs::read_dir(blob_directory)? {
         let path = entry?.path();
         match path.file_name().and_then(|name| name.to_str()?.parse().ok()) {
@@ -132,11 +135,11 @@ fn write_blob(blob_directory: &Path, path: &Path, bytes: Option<Vec<u8>>) -> io:
     let Some(bytes) = bytes else {
         return fs::remove_file(path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) });
     };
-    fs::create_dir_all(blob_directory)?;
+    SystemDisk.create_directory(blob_directory)?;
     let temporary_path = path.with_extension("new");
     let result = fs::File::create(&temporary_path).and_then(|mut file| file.write_all(&bytes).and(file.sync_data()));
     // A partial file must not take the space that the critical records need.
     result.inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
     fs::rename(&temporary_path, path)?;
-    fs::File::open(blob_directory)?.sync_all()
+    SystemDisk.sync_directory(blob_directory)
 }

@@ -1,0 +1,160 @@
+//! Real gateways with real validators and satellites, which are always in contact.
+
+use orbital_client::{Client, ClientError, CommandStage, EntryLocation, OrderOptions};
+use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster};
+use orbital_config::{ClientProfile, ConfigFile, GatewayConfig, SatelliteConfig};
+use orbital_contact_plan::{Contact, ContactPlan};
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+use std::sync::Arc;
+use std::time::Duration;
+
+const TARGET: NodeId = NodeId(1);
+const CENTERS: [NodeId; 2] = [NodeId(1001), NodeId(1002)];
+const TIMEOUT: Duration = Duration::from_secs(180);
+const WINDOW: OrderOptions = OrderOptions {
+    not_before: MissionTime::ZERO,
+    not_after: MissionTime::from_seconds(86_400),
+    execute_at: None,
+    predecessor: None,
+};
+
+struct Rig {
+    supervisor: Supervisor,
+    cluster: Cluster,
+    options: ClusterOptions,
+    _directory: TemporaryDirectory,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let pairs = (1..=4).flat_map(|number| CENTERS.map(|center| (NodeId(number), center)));
+        let contacts = pairs.flat_map(|(satellite, center)| [(satellite, center), (center, satellite)]).map(
+            |(sender, receiver)| Contact {
+                start: MissionTime::ZERO,
+                end: WINDOW.not_after,
+                sender,
+                receiver,
+                bytes_per_s: 2000,
+            },
+        );
+        let mut options = ClusterOptions { speed: 50.0, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
+        options.spec.validator_count = 4;
+        let directory = TemporaryDirectory::create_directory().unwrap();
+        let cluster = create_cluster(directory.get_path(), &options).unwrap();
+        let supervisor = Supervisor::new(&cluster, env!("CARGO_BIN_EXE_orbital").as_ref());
+        Self { supervisor, cluster, options, _directory: directory }
+    }
+
+    fn start_processes(&mut self, is_selected: impl Fn(ProcessId) -> bool) {
+        self.supervisor.start_processes(is_selected).unwrap();
+        self.supervisor.wait_until_listening(TIMEOUT).unwrap();
+    }
+
+    fn create_client(&self, name: &str) -> Client {
+        Client::from_profile(&ClientProfile::read_file(&self.cluster.get_profile_path(name)).unwrap()).unwrap()
+    }
+
+    fn count_executions(&self) -> usize {
+        let config = SatelliteConfig::read_file(&self.cluster.get_config_path(ProcessId::Satellite(TARGET))).unwrap();
+        orbital_satellite::read_executions(&config.node.log_directory).unwrap().len()
+    }
+}
+
+async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let poll_condition = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll_condition).await.unwrap_or_else(|_| panic!("timeout: {description}"));
+}
+
+fn is_validator(id: ProcessId) -> bool {
+    matches!(id, ProcessId::Validator { .. })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn log_uplink_and_outcome_at_other_center_after_gateway_kill() {
+    let (mut rig, gateway) = (Rig::new(), ProcessId::Gateway(CENTERS[0]));
+    rig.start_processes(|id| id == gateway || (is_validator(id) && id.get_center() == Some(CENTERS[0])));
+    let operator = rig.create_client("operator-1");
+    let action = CommandAction::Packet { bytes: create_telecommand_packet(HOUSEKEEPING_APID, &[1]).unwrap() };
+    let order = operator.create_order(TARGET, action, WINDOW);
+    operator.open_submitter(CENTERS[0]).issue_command(order.clone()).await.unwrap();
+    let count_commands =
+        async || operator.get_gateway_status(CENTERS[0]).await.ok().map(|status| status.pending_command_count);
+    wait_until("the gateway holds the command", async || count_commands().await == Some(1)).await;
+
+    // No ledger is up while the command runs, and the satellite never returns.
+    rig.cluster
+        .get_process_ids()
+        .into_iter()
+        .filter(|id| is_validator(*id))
+        .for_each(|id| rig.supervisor.kill_process(id));
+    rig.start_processes(|id| [ProcessId::Emulator, ProcessId::Satellite(TARGET)].contains(&id));
+    wait_until("the gateway holds the outcome", async || count_commands().await == Some(0)).await;
+    [ProcessId::Satellite(TARGET), gateway].into_iter().for_each(|id| rig.supervisor.kill_process(id));
+    rig.start_processes(|id| id == gateway || (is_validator(id) && id.get_center() == Some(CENTERS[1])));
+
+    let mut subscription =
+        operator.subscribe_entries(EntryLocation { log: LogId { center: CENTERS[1], epoch: 0 }, index: 0 });
+    let (mut has_uplink, mut has_outcome) = (false, false);
+    wait_until("the other center has both entries", async || {
+        for leaf in subscription.receive_batch().await.map(|batch| batch.leaves).unwrap_or_default() {
+            has_uplink |= matches!(&leaf.entry, Entry::Delivery(delivery) if delivery.command == order.compute_id());
+            has_outcome |=
+                matches!(&leaf.entry, Entry::Outcome(signed) if signed.outcome.kind == OutcomeKind::Executed);
+        }
+        has_uplink && has_outcome
+    })
+    .await;
+    assert_eq!(rig.count_executions(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rotate_gateway_key_then_upload_and_load_image() {
+    let (mut rig, next_seed) = (Rig::new(), [9; 32]);
+    let config_path = rig.cluster.get_config_path(ProcessId::Gateway(CENTERS[0]));
+    orbital_config::write_key_file(&config_path.with_file_name("next.key"), &next_seed).unwrap();
+    GatewayConfig::update_file(&config_path, |config| config.node.next_key = Some("next.key".into())).unwrap();
+    rig.start_processes(|id| !is_validator(id) || id.get_center() == Some(CENTERS[0]));
+    let [operator, approver, auditor] = ["operator-1", "operator-2", "auditor"].map(|name| rig.create_client(name));
+    let submitter = operator.open_submitter(CENTERS[0]);
+
+    let genesis = rig.cluster.read_genesis().unwrap();
+    let context = genesis.create_context(Arc::new(StandardScheme::default()));
+    let keys = TestFleet { fleet: rig.options.create_fleet(), genesis, context };
+    let action =
+        GovernanceAction::SetGateway { center: CENTERS[0], keys: SecretKeys::from_seed(next_seed).get_node_keys() };
+    submitter.submit_entries(vec![Entry::Governance(Box::new(keys.sign_governance(0, vec![action])))]).await.unwrap();
+    wait_until("the gateways are connected under the new key", async || {
+        operator.get_session().get_head().state.registry.governance_sequence == 1
+            && operator
+                .get_gateway_status(CENTERS[0])
+                .await
+                .is_ok_and(|status| status.connected_gateways == [CENTERS[1]])
+    })
+    .await;
+
+    let bytes = vec![3; 30_000];
+    let refusal = auditor.upload_blob(bytes.clone()).await.unwrap_err();
+    assert!(matches!(&refusal, ClientError::GatewaysFailed(reason) if reason.contains("role")), "{refusal}");
+    // Only one gateway gets the image, and it is killed right after its acknowledgement.
+    rig.supervisor.kill_process(ProcessId::Gateway(CENTERS[1]));
+    let (image, centers) = operator.upload_blob(bytes).await.unwrap();
+    assert_eq!(centers, [CENTERS[0]]);
+    rig.supervisor.kill_process(ProcessId::Gateway(CENTERS[0]));
+    rig.start_processes(|id| matches!(id, ProcessId::Gateway(_)));
+
+    let order = operator.create_order(TARGET, CommandAction::SoftwareLoad { image }, WINDOW);
+    submitter.issue_command(order.clone()).await.unwrap();
+    let signed = keys.sign_command(order.clone(), &[FleetSpec::FIRST_OPERATOR]);
+    approver.open_submitter(CENTERS[0]).approve_command(signed).await.unwrap();
+    wait_until("the load is logged as executed", async || {
+        let report = operator.get_command_report(CENTERS[0], order.compute_id()).await;
+        report.is_ok_and(|report| report.stage == CommandStage::Reported(OutcomeKind::Executed))
+    })
+    .await;
+    assert_eq!(rig.count_executions(), 1);
+}

@@ -1,0 +1,215 @@
+//! The satellite's process driver on a disk that fails. The test plays the modem and a gateway.
+
+use orbital_cluster::{Cluster, ClusterOptions, ProcessId, create_cluster};
+use orbital_config::{ConfigFile, SatelliteConfig};
+use orbital_contact_plan::ContactPlan;
+use orbital_faulty_disk::FaultyDisk;
+use orbital_fixtures::{FillerLog, TestFleet};
+use orbital_gateway::{GatewayMachine, GatewayNode};
+use orbital_link::modem::{Carrier, FromModem, MAX_PACKET_SIZE, ModemPacket, ToModem};
+use orbital_protocol::*;
+use orbital_relay::driver::RecordDirectory;
+use orbital_relay::{NodeSetup, RadioNode, Records};
+use orbital_satellite::*;
+use orbital_storage::{Directory, DirectoryLock, StorageError};
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+const SATELLITE: NodeId = NodeId(1);
+const GATEWAY: NodeId = NodeId::FIRST_CENTER;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Rig {
+    directory: tempfile::TempDir,
+    cluster: Cluster,
+    keys: TestFleet,
+    bundle: CommandBundle,
+    disk: FaultyDisk,
+}
+
+/// What the gateway saw of one run of the satellite's process.
+#[derive(Debug, Default)]
+struct Run {
+    outcome: Option<OutcomeKind>,
+    error: Option<String>,
+    datagram_count: usize,
+}
+
+impl Rig {
+    fn new(seed: u64) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let options = ClusterOptions { speed: 20.0, ..ClusterOptions::new(4, 1, ContactPlan::default(), true) };
+        let cluster = create_cluster(directory.path(), &options).unwrap();
+        let genesis = cluster.read_genesis().unwrap();
+        let context = genesis.create_context(Arc::new(StandardScheme::default()));
+        let keys = TestFleet { fleet: options.create_fleet(), genesis, context };
+
+        let order = TestFleet::create_order(SATELLITE, HOUSEKEEPING_APID, 1);
+        let entry = Entry::Command(Box::new(keys.sign_command(order, &[FleetSpec::FIRST_OPERATOR])));
+        let mut log = FillerLog::default();
+        log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, entry));
+        let receipt = keys.sign_receipt(Checkpoint::read(&log, TestFleet::LOG, 1).unwrap(), 1..=5);
+        let bundle = TestFleet::create_bundle(&log, 0, CommandFinality::GroundFinal(receipt));
+        let mut rig = Self { directory, cluster, keys, bundle, disk: FaultyDisk::new(seed) };
+        rig.reset_satellite(seed);
+        rig
+    }
+
+    fn reset_satellite(&mut self, seed: u64) {
+        self.disk = FaultyDisk::new(seed);
+        let (mut records, _) = RecordDirectory::open(self.open_directory().unwrap()).unwrap();
+        records.queue_writes([create_provisioning_write()]);
+        records.flush_critical_records().unwrap();
+        let _ = std::fs::remove_dir_all(self.read_config().node.log_directory);
+    }
+
+    fn read_config(&self) -> SatelliteConfig {
+        SatelliteConfig::read_file(&self.cluster.get_config_path(ProcessId::Satellite(SATELLITE))).unwrap()
+    }
+
+    fn open_directory(&self) -> Result<Directory, StorageError> {
+        Directory::open_on_disk(Arc::new(self.disk.clone()), self.read_config().node.data_directory)
+    }
+
+    fn count_executions(&self) -> usize {
+        read_executions(&self.read_config().node.log_directory).unwrap().len()
+    }
+
+    /// Runs the satellite in a pass with a new gateway that uplinks the command, until the gateway has an outcome,
+    /// the process fails, or `should_stop` holds.
+    fn run_pass(&self, mut should_stop: impl FnMut(&Run) -> bool) -> Run {
+        let modem = UdpSocket::bind("127.0.0.1:0").unwrap();
+        modem.set_read_timeout(Some(Duration::from_millis(2))).unwrap();
+        let mut config = self.read_config();
+        (config.radio.listen, config.radio.modem) = ("127.0.0.1:0".parse().unwrap(), modem.local_addr().unwrap());
+        let clock = config.node.read_clock().unwrap();
+        let mut gateway = self.create_gateway(clock.get_time());
+        let (directory, is_stopped) = (self.open_directory(), Arc::new(AtomicBool::new(false)));
+        let process = std::thread::spawn({
+            let is_stopped = is_stopped.clone();
+            move || {
+                let flight_software = ExecutionLog::open(&config.node.log_directory)?;
+                let mut process = SatelliteProcess::open(&config, directory?, SatelliteNode::new, flight_software)?;
+                while !is_stopped.load(Ordering::Relaxed) {
+                    process.run_iteration()?;
+                }
+                anyhow::Ok(())
+            }
+        });
+
+        let status = FromModem::Status { carriers: vec![Carrier { peer: GATEWAY, bytes_per_s: 100_000 }] };
+        let (mut run, start, mut buffer) = (Run::default(), Instant::now(), vec![0; MAX_PACKET_SIZE]);
+        while !process.is_finished() {
+            assert!(start.elapsed() < TIMEOUT, "the pass does not end: {run:?}");
+            is_stopped.fetch_or(run.outcome.is_some() || should_stop(&run), Ordering::Relaxed);
+            if let Ok((size, address)) = modem.recv_from(&mut buffer) {
+                modem.connect(address).unwrap();
+                gateway.handle_carrier(SATELLITE, Some(100_000));
+                if let ToModem::Datagram { datagram, .. } = ToModem::decode_packet(&buffer[..size]).unwrap() {
+                    run.datagram_count += 1;
+                    gateway.handle_datagram(clock.get_time(), SATELLITE, &datagram);
+                }
+            }
+            let _ = modem.send(&status.encode_packet());
+            let effects = gateway.poll_effects(clock.get_time());
+            for transmit in effects.transmits {
+                let _ = modem.send(&FromModem::Datagram { peer: GATEWAY, datagram: transmit.datagram }.encode_packet());
+            }
+            for request in effects.log_requests {
+                if let Entry::Outcome(signed) = request.entry {
+                    run.outcome = Some(signed.outcome.kind);
+                }
+            }
+        }
+        Run { error: process.join().unwrap().err().map(|error| format!("{error:#}")), ..run }
+    }
+
+    fn create_gateway(&self, now: MissionTime) -> GatewayNode {
+        let (genesis, scheme) = (Arc::new(self.keys.genesis.clone()), self.keys.context.scheme.clone());
+        let signer = self.keys.create_signer(KeyOwner::Gateway(GATEWAY));
+        let entropy = Hash::compute(&now.0.to_le_bytes()).0;
+        let setup = NodeSetup::new(GATEWAY, genesis, scheme, signer, Arc::default(), entropy);
+        let mut gateway = GatewayNode::new(now, setup, Records::default());
+        let message = ToGateway::Command(Box::new(self.bundle.clone()));
+        gateway.handle_validator_message(now, TestFleet::LOG, ValidatorId(1), message);
+        gateway
+    }
+
+    /// Injects a fault at each successive step until a pass completes. After each, the satellite loses power.
+    fn check_every_fault_step(&mut self, schedule_fault: impl Fn(&FaultyDisk, u64), expected_error: &str) {
+        let mut outcomes = Vec::new();
+        for step in 0.. {
+            self.reset_satellite(step);
+            schedule_fault(&self.disk, step);
+            let first_run = self.run_pass(|_| false);
+            let Some(error) = first_run.error else { break };
+            assert!(error.contains(expected_error), "step {step}: {error}");
+            self.disk.cycle_power();
+            let outcome = self.run_pass(|_| false).outcome.unwrap();
+            assert!(first_run.outcome.is_none_or(|kind| kind == outcome), "step {step}: the outcome changed");
+            assert_eq!(self.count_executions(), usize::from(outcome == OutcomeKind::Executed), "step {step}");
+            outcomes.push(outcome);
+        }
+        assert!(outcomes.len() > 6 && outcomes.contains(&OutcomeKind::Executed), "{outcomes:?}");
+    }
+}
+
+#[test]
+fn execute_at_most_once_with_power_loss_at_every_disk_operation() {
+    Rig::new(0).check_every_fault_step(FaultyDisk::schedule_power_loss, "failed");
+}
+
+#[test]
+fn stop_at_failed_fsync_and_execute_at_most_once() {
+    Rig::new(0).check_every_fault_step(FaultyDisk::schedule_sync_failure, "fsync");
+}
+
+#[test]
+fn execute_nothing_while_disk_is_full_and_resume_afterwards() {
+    let rig = Rig::new(0);
+    rig.disk.set_free_bytes(Some(0));
+    let (start, mut is_full) = (Instant::now(), true);
+    let run = rig.run_pass(|run| {
+        if is_full && run.datagram_count > 0 && start.elapsed() > Duration::from_secs(2) {
+            assert_eq!(rig.count_executions(), 0);
+            rig.disk.set_free_bytes(None);
+            is_full = false;
+        }
+        false
+    });
+    assert_eq!((is_full, run.error, run.outcome), (false, None, Some(OutcomeKind::Executed)));
+    assert_eq!(rig.count_executions(), 1);
+}
+
+#[test]
+fn repair_flipped_bits_and_run_nothing_from_corrupt_disk() {
+    // The same bit flipped in every copy defeats the majority; different bits do not.
+    for (bit_step, expected_outcome) in [(9, Some(OutcomeKind::Executed)), (0, None)] {
+        let rig = Rig::new(0);
+        assert_eq!(rig.run_pass(|_| false).outcome, Some(OutcomeKind::Executed));
+        for copy_index in 0..3 {
+            let path = rig.read_config().node.data_directory.join(format!("votes.{copy_index}"));
+            rig.disk.flip_bit(&path, 200 + copy_index * bit_step);
+        }
+        for path in rig.disk.read_files().keys().filter(|path| path.to_string_lossy().contains("courier")) {
+            rig.disk.replace_file(path, &[]);
+        }
+        let start = Instant::now();
+        let has_waited = |run: &Run| run.datagram_count > 2 && start.elapsed() > Duration::from_secs(2);
+        let run = rig.run_pass(|run| expected_outcome.is_none() && has_waited(run));
+        assert_eq!((run.error, run.outcome, rig.count_executions()), (None, expected_outcome, 1));
+    }
+}
+
+#[test]
+fn refuse_second_process_and_second_provisioning() {
+    let rig = Rig::new(0);
+    let config = rig.read_config();
+    let message = provision_directory(&config.node.data_directory).unwrap_err().to_string();
+    assert!(message.contains("not empty"), "{message}");
+    let _lock = DirectoryLock::acquire(&config.node.data_directory).unwrap();
+    let message = run_satellite(&config, ExecutionLog::open(rig.directory.path()).unwrap()).unwrap_err().to_string();
+    assert!(message.contains("locked by another process"), "{message}");
+}
