@@ -36,7 +36,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             };
             let mut batch = match result {
                 Err(ClientError::EntryNotFound(_)) => break,
-                Err(error @ (ClientError::Timeout { .. } | ClientError::Orphaned(_))) if arguments.follow => {
+                Err(error)
+                    if arguments.follow
+                        && (error.is_retryable() || matches!(error, ClientError::SubscriptionRewound(_))) =>
+                {
                     eprintln!("warning: {error}");
                     continue;
                 }

@@ -7,7 +7,7 @@ use crate::{ClientError, Session, SessionOptions, Timeouts};
 use orbital_config::{ClientProfile, ValidatorAddress};
 use orbital_net::ledger::Request;
 use orbital_net::{Connection, Endpoint, PeerKey, Service};
-use orbital_protocol::{LogId, NodeId, PrincipalId, SecretKeys, Signer};
+use orbital_protocol::{NodeId, PrincipalId, RootSnapshot, SecretKeys, Signer};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -78,16 +78,14 @@ impl Client {
     /// Returns the session's connection to a validator, dialing if there is none.
     pub(crate) async fn get_channel(&self, slot: &ValidatorSlot) -> Result<Arc<Channel>, ClientError> {
         let mut pooled = slot.channel.lock().await;
-        let is_usable =
-            |channel: &&Arc<Channel>| channel.is_usable() && self.is_validator_key(slot.address.center, &channel.key);
-        if let Some(channel) = pooled.as_ref().filter(is_usable) {
+        if let Some(channel) = pooled.as_ref().filter(|channel| channel.is_usable()) {
             return Ok(channel.clone());
         }
         *pooled = None;
         Ok(pooled.insert(Arc::new(Channel::new(self.dial_validator(slot.address).await?))).clone())
     }
 
-    /// Opens a new connection to a validator of an epoch that is current or still active.
+    /// Opens a new connection to a validator of any epoch. A replaced one can still serve what carries a proof.
     pub(crate) async fn dial_validator(&self, validator: ValidatorAddress) -> Result<Connection, ClientError> {
         let connection = self.0.endpoint.connect_address(validator.address, None, Service::Ledger).await?;
         let key = connection.peer_key;
@@ -104,12 +102,9 @@ impl Client {
     }
 
     fn is_validator_key(&self, center: NodeId, key: &PeerKey) -> bool {
-        let state = &self.get_session().get_head().state;
-        let Some(current_log) = state.registry.get_current_log(center) else { return false };
-        let logs = (0..=current_log.epoch).rev().map(|epoch| LogId { center, epoch });
-        logs.filter(|log| *log == current_log || state.get_active_validators(*log).is_some())
-            .filter_map(|log| state.registry.get_validators(log))
-            .any(|validators| validators.find_validator(key).is_some())
+        let head = self.get_session().get_head();
+        let mut epochs = head.state.registry.centers.get(&center).into_iter().flat_map(|center| &center.epochs);
+        epochs.any(|validators| validators.find_validator(key).is_some())
     }
 
     /// Takes the validator's root head if it is newer than the session's.
@@ -130,7 +125,7 @@ impl Client {
     pub(crate) async fn fetch_head_unless(
         &self,
         channel: &Channel,
-        is_known: impl Fn(&orbital_protocol::RootSnapshot) -> bool,
+        is_known: impl Fn(&RootSnapshot) -> bool,
     ) -> Result<(), ClientError> {
         if is_known(&self.get_session().get_head()) {
             return Ok(());

@@ -94,12 +94,12 @@ impl Client {
     /// Collects the entries about a command from a quorum of the validators of `center`, and verifies each.
     pub async fn get_command_report(&self, center: NodeId, id: CommandId) -> Result<CommandReport, ClientError> {
         let is_expected = |_: &EntryLocation, leaf: &Leaf| get_command_id(leaf) == Some(id);
-        let log = LogId { center, epoch: u32::MAX };
+        let log = self.get_session().get_current_log(center)?;
         let entries = self.collect_entries(log, Request::FindCommand { command: id }, is_expected).await?;
         self.summarize_command(id, entries).ok_or(ClientError::CommandNotFound { center, command: id })
     }
 
-    /// Returns a report for every command that `center` has logged, in log order, and the earlier logs that its
+    /// Returns a report for every command that `center` has logged, oldest first, and the earlier logs that its
     /// validators do not hold, whose commands are missing from the result.
     pub async fn list_command_reports(&self, center: NodeId) -> Result<(Vec<CommandReport>, Vec<LogId>), ClientError> {
         let (mut entries, mut missing_logs) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
@@ -123,7 +123,7 @@ impl Client {
         }
         let mut reports: Vec<_> =
             entries.into_iter().filter_map(|(id, entries)| self.summarize_command(id, entries)).collect();
-        reports.sort_by_key(|report| report.location);
+        reports.sort_by_key(|report| (report.issued_at, report.location));
         Ok((reports, missing_logs))
     }
 

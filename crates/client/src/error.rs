@@ -32,6 +32,8 @@ pub enum ClientError {
     Orphaned(EntryLocation),
     #[error("{log} has no entry at index {index}", log = .0.log, index = .0.index)]
     EntryNotFound(EntryLocation),
+    #[error("entries of {log} from index {index} on may have lost a fork; the subscription continues from there", log = .0.log, index = .0.index)]
+    SubscriptionRewound(EntryLocation),
     #[error("center {center} has not logged command {command}")]
     CommandNotFound { center: NodeId, command: CommandId },
     #[error("too late: the satellite has already reported command {command} as {kind:?}")]
@@ -73,6 +75,11 @@ impl ClientError {
     /// Returns whether the same call may succeed later, and has had no effect.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Overloaded { .. } | Self::Timeout { .. } | Self::Unreachable { .. } | Self::Connection(_))
+    }
+
+    /// Returns whether the error is a verified fact about an entry, and not a failure of the validator that answered.
+    pub(crate) fn is_ruling(&self) -> bool {
+        matches!(self, Self::Orphaned(_) | Self::Forked(_))
     }
 
     pub(crate) fn from_invalid_answer(reason: impl ToString) -> Self {

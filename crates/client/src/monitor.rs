@@ -53,8 +53,7 @@ impl Client {
 
     /// Takes the newest root head that an honest validator of `center` has.
     pub(crate) async fn refresh_head_from(&self, center: NodeId) -> Result<(), ClientError> {
-        // An epoch that never exists selects the center's newest validators, whichever head arrives meanwhile.
-        let query = Query::new(LogId { center, epoch: u32::MAX }, Agreement::OneHonest);
+        let query = Query { center, log: None, agreement: Agreement::OneHonest, server_wait: Duration::ZERO };
         self.query_validators(query, |channel| async move { self.fetch_head(&channel).await }).await.map(drop)
     }
 

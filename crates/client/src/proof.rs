@@ -1,7 +1,7 @@
 //! Reads one entry with a proof of its status under the session's newest head.
 
 use crate::channel::{Channel, expect_response};
-use crate::tree::{fetch_prefix_proof, get_anchor_size};
+use crate::tree::fetch_prefix_proof;
 use crate::trust::check_same_block;
 use crate::{Client, ClientError};
 use orbital_merkle::{CompactRange, NodeSource, SourceError, hash_leaf, prove_inclusion};
@@ -36,8 +36,8 @@ impl Client {
     ) -> Result<ProvenEntry, ClientError> {
         match self.query_any(location.log, |channel| self.fetch_entry(channel, location, leaf_hash)).await {
             Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => {
-                let anchor_size = get_anchor_size(&self.get_session().get_head(), location.log);
-                let is_anchored = leaf_hash.is_none() && anchor_size.is_some_and(|size| location.index < size);
+                self.refresh_head_from(location.log.center).await?;
+                let is_anchored = leaf_hash.is_none() && self.is_anchored(location);
                 Err(if is_anchored { Refusal::Unavailable.into() } else { ClientError::EntryNotFound(location) })
             }
             result => result,

@@ -19,7 +19,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Whom to ask, and how many answers are needed.
 #[derive(Clone, Copy)]
 pub(crate) struct Query {
-    pub log: LogId,
+    pub center: NodeId,
+    /// `None` for the root head, which concerns no one log.
+    pub log: Option<LogId>,
     pub agreement: Agreement,
     /// How long a validator may hold the request on purpose.
     pub server_wait: Duration,
@@ -47,7 +49,7 @@ impl Agreement {
 
 impl Query {
     pub fn new(log: LogId, agreement: Agreement) -> Self {
-        Self { log, agreement, server_wait: Duration::ZERO }
+        Self { center: log.center, log: Some(log), agreement, server_wait: Duration::ZERO }
     }
 }
 
@@ -101,12 +103,15 @@ fn count_voters<'a>(voters: &ValidatorSet, keys: impl Iterator<Item = &'a PeerKe
 }
 
 impl Client {
-    /// Returns the validators whose unproven answers about `log` count: its own while it is active, and afterwards
-    /// those of the center's newest epoch.
-    pub(crate) fn get_voters(&self, log: LogId) -> Result<Hashed<ValidatorSet>, ClientError> {
+    /// Returns the validator sets within which unproven answers about `log` count: the center's newest, and the log's
+    /// own while it is active. Without `log`, every set counts.
+    fn list_voters(&self, center: NodeId, log: Option<LogId>) -> Vec<Hashed<ValidatorSet>> {
         let state = &self.get_session().get_head().state;
-        let get_current = || state.registry.get_validators(state.registry.get_current_log(log.center)?);
-        state.get_active_validators(log).or_else(get_current).cloned().ok_or(ClientError::UnknownCenter(log.center))
+        let epochs = state.registry.centers.get(&center).map_or(&[][..], |center| &center.epochs);
+        match log {
+            Some(log) => epochs.last().into_iter().chain(state.get_active_validators(log)).cloned().collect(),
+            None => epochs.to_vec(),
+        }
     }
 
     /// Returns the index of the validator at which this client starts. Clients spread evenly by key.
@@ -140,7 +145,7 @@ impl Client {
     where
         Attempt: Future<Output = Result<T, ClientError>>,
     {
-        let center = query.log.center;
+        let center = query.center;
         let slots = self.get_session().get_slots(center)?;
         let timeouts = self.get_timeouts();
         let deadline = Instant::now() + timeouts.request + query.server_wait;
@@ -163,7 +168,8 @@ impl Client {
         let first_index = self.get_preferred_validator(center);
         let mut unasked = (0..slots.len()).map(|offset| (first_index + offset) % slots.len());
         // An unknown center may be known after the first connection has brought a newer head.
-        let initial_count = self.get_voters(query.log).map_or(1, |voters| query.agreement.get_answer_count(&voters));
+        let initial_count =
+            self.list_voters(center, query.log).first().map_or(1, |voters| query.agreement.get_answer_count(voters));
         let mut attempts: FuturesUnordered<_> =
             unasked.by_ref().take(initial_count).map(|index| run_attempt(index, Duration::ZERO)).collect();
         let mut tally = Tally { answers: BTreeMap::new(), failures: BTreeMap::new() };
@@ -195,7 +201,7 @@ impl Client {
                 }
                 None => {}
             }
-            if let Ok(voters) = self.get_voters(query.log) {
+            for voters in self.list_voters(center, query.log) {
                 if tally.count_answers(&voters) >= query.agreement.get_answer_count(&voters) {
                     return Ok(tally.answers.into_values().map(|(_, answer)| answer).collect());
                 }

@@ -50,16 +50,14 @@ impl Client {
         let fetch_entries = |channel| async move {
             // A ruling of the root is the same at every validator, so it ends the query.
             match self.fetch_entries(channel, start, max_count, wait).await {
-                Err(error @ (ClientError::Orphaned(_) | ClientError::Forked(_))) if !self.is_anchored(start) => {
-                    Ok(Err(error))
-                }
+                Err(error) if error.is_ruling() && !self.is_anchored(start) => Ok(Err(error)),
                 result => result.map(Ok),
             }
         };
         self.query_validators(query, fetch_entries).await?.swap_remove(0)
     }
 
-    fn is_anchored(&self, location: EntryLocation) -> bool {
+    pub(crate) fn is_anchored(&self, location: EntryLocation) -> bool {
         crate::tree::get_anchor_size(&self.get_session().get_head(), location.log)
             .is_some_and(|size| location.index < size)
     }
@@ -125,7 +123,22 @@ impl Client {
         client: PrincipalId,
         sequence: Option<u64>,
     ) -> Result<Option<(EntryLocation, Leaf)>, ClientError> {
+        self.search_submission(log, client, sequence, false).await
+    }
+
+    /// With `needs_closing`, only validators that hold the log up to its closing entry count, so absence is for good.
+    pub(crate) async fn search_submission(
+        &self,
+        log: LogId,
+        client: PrincipalId,
+        sequence: Option<u64>,
+        needs_closing: bool,
+    ) -> Result<Option<(EntryLocation, Leaf)>, ClientError> {
         let fetch_location = |channel: Arc<Channel>| async move {
+            if needs_closing {
+                let request = Request::FindSubmission { log, client: PrincipalId::LEDGER, sequence: Some(0) };
+                expect_response!(channel, request, Location).ok_or(Refusal::Pending)?;
+            }
             let Some(location) = expect_response!(channel, Request::FindSubmission { log, client, sequence }, Location)
             else {
                 return Ok(None);
@@ -141,8 +154,18 @@ impl Client {
             }
             Ok(Some((start, leaf)))
         };
-        let answers = self.query_validators(Query::new(log, Agreement::Quorum), fetch_location).await?;
-        Ok(answers.into_iter().flatten().max_by_key(|(location, _)| location.index))
+        let fetch_answer = |channel| async move {
+            match fetch_location(channel).await {
+                Err(error) if error.is_ruling() => Ok(Err(error)),
+                result => result.map(Ok),
+            }
+        };
+        let answers = self.query_validators(Query::new(log, Agreement::Quorum), fetch_answer).await?;
+        let newest = answers.iter().flatten().flatten().max_by_key(|(location, _)| location.index).cloned();
+        match answers.into_iter().find_map(Result::err) {
+            Some(error) if newest.is_none() || sequence.is_none() => Err(error),
+            _ => Ok(newest),
+        }
     }
 
     /// Returns up to `MAX_LOCATION_COUNT` command, delivery, outcome and governance entries from `start`, in log order.

@@ -18,11 +18,13 @@ pub struct Subscription {
     position: EntryLocation,
     /// The tree of the entries before `position`, once a batch has shown it.
     frontier: Option<CompactRange>,
+    /// The returned entries below this index are root-final.
+    root_final_index: u64,
 }
 
 impl Client {
     pub fn subscribe_entries(&self, start: EntryLocation) -> Subscription {
-        Subscription { client: self.clone(), position: start, frontier: None }
+        Subscription { client: self.clone(), position: start, frontier: None, root_final_index: start.index }
     }
 }
 
@@ -34,8 +36,8 @@ impl Subscription {
 
     /// Waits for the next entries. Cancellation safe, and may be called again after an error.
     ///
-    /// [`ClientError::Orphaned`] names the first index from which entries that were already returned have lost a fork;
-    /// the subscription then continues in the next epoch.
+    /// After [`ClientError::SubscriptionRewound`], discard the entries from that location on: the next call returns what
+    /// the winning branch has there, or the next epoch. [`ClientError::Forked`] repeats until the root has ruled.
     pub async fn receive_batch(&mut self) -> Result<VerifiedBatch, ClientError> {
         loop {
             self.leave_closed_epoch()?;
@@ -50,10 +52,11 @@ impl Subscription {
             };
             let [before, after] = &batch.frontiers;
             if self.frontier.as_ref().is_some_and(|frontier| frontier != before) {
-                return Err(ClientError::Forked(self.position.log));
+                return Err(self.rewind_position(self.root_final_index));
             }
             self.position.index += batch.leaves.len() as u64;
             self.frontier = Some(after.clone());
+            self.root_final_index = batch.root_final_size.clamp(self.root_final_index, self.position.index);
             if batch.leaves.last().is_some_and(|leaf| leaf.entry == Entry::Closing) {
                 self.enter_next_epoch();
             }
@@ -68,15 +71,20 @@ impl Subscription {
         if state.status.is_active() || index < state.get_size() {
             return Ok(());
         }
-        self.enter_next_epoch();
-        if index > state.get_size() {
-            return Err(ClientError::Orphaned(EntryLocation { log, index: state.get_size() }));
+        if index > state.get_size() || self.frontier.as_ref().is_some_and(|frontier| *frontier != state.frontier) {
+            return Err(self.rewind_position(self.root_final_index.min(state.get_size())));
         }
+        self.enter_next_epoch();
         self.leave_closed_epoch()
+    }
+
+    fn rewind_position(&mut self, index: u64) -> ClientError {
+        (self.position.index, self.frontier, self.root_final_index) = (index, None, index);
+        ClientError::SubscriptionRewound(self.position)
     }
 
     fn enter_next_epoch(&mut self) {
         let log = LogId { epoch: self.position.log.epoch + 1, ..self.position.log };
-        (self.position, self.frontier) = (EntryLocation { log, index: 0 }, None);
+        (self.position, self.frontier, self.root_final_index) = (EntryLocation { log, index: 0 }, None, 0);
     }
 }

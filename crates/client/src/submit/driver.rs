@@ -154,11 +154,12 @@ impl Driver<'_> {
         if matches!(refusal, Refusal::EpochClosed { .. }) {
             return Ok(());
         }
-        let voters = client.get_voters(log)?;
+        let head = client.get_session().get_head();
+        let voters = head.state.registry.get_validators(log).ok_or(ClientError::UnknownCenter(log.center))?;
         self.refusals.take_if(|(refused, _)| *refused != (log, sequence));
         let (_, keys) = self.refusals.get_or_insert_with(|| ((log, sequence), HashSet::new()));
         keys.extend(voters.find_validator(&key).map(|_| key));
-        if keys.len() < Agreement::OneHonest.get_answer_count(&voters) {
+        if keys.len() < Agreement::OneHonest.get_answer_count(voters) {
             return Ok(());
         }
         self.refusals = None;
@@ -182,7 +183,7 @@ impl Driver<'_> {
             {
                 sleep(client.get_timeouts().failover).await;
             }
-            self.resolve_submissions(true).await
+            self.resolve_submissions(!self.has_forked(log)).await
         };
         let result = limit_request(log.center, client.get_timeouts().request, resolve_submissions).await;
         self.shared.fail_signed(&result.err().unwrap_or(ClientError::Forked(log)));
@@ -190,18 +191,18 @@ impl Driver<'_> {
 
     /// Looks the signed submissions up in the log, oldest first. Those that are there are acknowledged. Those whose
     /// sequence number another submission has taken are signed again, and so are absent ones after a planned end.
-    async fn resolve_submissions(&self, has_epoch_ended: bool) -> Result<(), ClientError> {
+    async fn resolve_submissions(&self, is_closed_as_planned: bool) -> Result<(), ClientError> {
         let submissions = self.shared.pipeline.lock().list_signed(..);
         let mut unlogged_sequences = Vec::new();
         for (index, (submission, _)) in submissions.iter().enumerate() {
-            match self.look_up_submission(submission).await? {
+            match self.look_up_submission(submission, is_closed_as_planned).await? {
                 Lookup::Logged(acknowledgement) => {
                     self.shared.complete_submission(submission.sequence, Ok(acknowledgement))
                 }
                 Lookup::Taken => unlogged_sequences.push(submission.sequence),
                 Lookup::Absent => {
                     // After a fork, an absent submission may be on the losing branch, and is never replayed.
-                    if has_epoch_ended && !self.has_forked(submission.log) {
+                    if is_closed_as_planned {
                         unlogged_sequences.extend(submissions[index..].iter().map(|(later, _)| later.sequence));
                     }
                     break;
@@ -223,10 +224,16 @@ impl Driver<'_> {
         !is_planned || session.get_evidence(log).is_some()
     }
 
-    async fn look_up_submission(&self, submission: &Submission) -> Result<Lookup, ClientError> {
+    async fn look_up_submission(
+        &self,
+        submission: &Submission,
+        is_closed_as_planned: bool,
+    ) -> Result<Lookup, ClientError> {
         let Submission { log, client: principal, sequence, ref entries } = *submission;
         let client = &self.shared.client;
-        let Some((start, first_leaf)) = client.find_submission(log, principal, Some(sequence)).await? else {
+        let Some((start, first_leaf)) =
+            client.search_submission(log, principal, Some(sequence), is_closed_as_planned).await?
+        else {
             return Ok(Lookup::Absent);
         };
         let mut position = 0;

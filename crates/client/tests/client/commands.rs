@@ -1,0 +1,89 @@
+//! Approval, outcomes and cancellation.
+
+use crate::mock::*;
+use orbital_client::{Client, ClientError, CommandStage};
+use orbital_fixtures::TestFleet;
+use orbital_net::ledger::Response;
+use orbital_protocol::*;
+
+const SATELLITE: NodeId = NodeId(3);
+
+fn log_outcome(fleet: &MockFleet, command: CommandId, kind: OutcomeKind, named: NodeId, signer: NodeId) {
+    let outcome = Outcome { command, center: CENTER, satellite: named, kind, time: MissionTime(5) };
+    let signature = FLEET.context.sign_ed25519(&create_keys(KeyOwner::Satellite(signer)), &outcome);
+    fleet.append_entries(LOG, 0, vec![Entry::Outcome(Box::new(SignedOutcome { outcome, signature }))]);
+}
+
+async fn issue_command(client: &Client, apid: u16) -> CommandId {
+    let order = TestFleet::create_order(SATELLITE, apid, apid.into());
+    client.open_submitter(CENTER).issue_command(order.clone()).await.unwrap();
+    order.compute_id()
+}
+
+async fn get_stage(client: &Client, id: CommandId) -> CommandStage {
+    client.get_command_report(CENTER, id).await.unwrap().stage
+}
+
+#[tokio::test]
+async fn hold_hazardous_command_for_a_second_operator_and_the_root() {
+    let fleet = MockFleet::start_fleet();
+    let (operator, approver) = (fleet.create_client(OPERATOR), fleet.create_client(FleetSpec::SECOND_OPERATOR));
+    let (burn, routine) =
+        (issue_command(&operator, BURN_APID).await, issue_command(&operator, HOUSEKEEPING_APID).await);
+    assert_eq!(get_stage(&operator, routine).await, CommandStage::AwaitingUplink);
+    let report = approver.get_command_report(CENTER, burn).await.unwrap();
+    assert_eq!(report.stage, CommandStage::AwaitingApproval);
+
+    let own_approval = operator.open_submitter(CENTER).approve_command(report.command.clone()).await;
+    assert!(matches!(own_approval, Err(ClientError::InvalidCommand(CommandError::MissingApprover))));
+    approver.open_submitter(CENTER).approve_command(report.command).await.unwrap();
+    assert_eq!(get_stage(&operator, burn).await, CommandStage::AwaitingRoot);
+    fleet.set_head(CENTER, &fleet.finalize_branch(0));
+    assert_eq!(get_stage(&operator, burn).await, CommandStage::AwaitingUplink);
+
+    let (history, missing_logs) = operator.list_command_reports(CENTER).await.unwrap();
+    assert_eq!((history.iter().map(|report| report.id).collect(), missing_logs), (vec![burn, routine], Vec::new()));
+    assert!(matches!(
+        operator.get_command_report(CENTER, Hash::default()).await,
+        Err(ClientError::CommandNotFound { .. })
+    ));
+}
+
+#[tokio::test]
+async fn show_an_outcome_only_with_the_signature_of_the_target() {
+    let fleet = MockFleet::start_fleet();
+    let client = fleet.create_client(OPERATOR);
+    let id = issue_command(&client, HOUSEKEEPING_APID).await;
+    log_outcome(&fleet, id, OutcomeKind::Executed, SATELLITE, NodeId(1));
+    log_outcome(&fleet, id, OutcomeKind::Executed, NodeId(1), NodeId(1));
+    assert_eq!(get_stage(&client, id).await, CommandStage::AwaitingUplink);
+
+    log_outcome(&fleet, id, OutcomeKind::Executed, SATELLITE, SATELLITE);
+    log_outcome(&fleet, id, OutcomeKind::Accepted, SATELLITE, SATELLITE);
+    fleet.set_behavior(
+        HOME..=5,
+        change_results(|result| {
+            if let Ok(Response::Locations(locations)) = result {
+                *locations = vec![create_location(0), create_location(1_000)];
+            }
+        }),
+    );
+    assert_eq!(get_stage(&client, id).await, CommandStage::Reported(OutcomeKind::Executed));
+}
+
+#[tokio::test]
+async fn say_when_a_cancellation_is_too_late() {
+    let fleet = MockFleet::start_fleet();
+    let client = fleet.create_client(OPERATOR);
+    let id = issue_command(&client, HOUSEKEEPING_APID).await;
+    let (submitter, report) = (client.open_submitter(CENTER), client.get_command_report(CENTER, id).await.unwrap());
+    assert!(matches!(submitter.cancel_command(&report, MissionTime::MAX).await, Err(ClientError::CommandExpired(_))));
+
+    let (cancellation, _) = submitter.cancel_command(&report, MissionTime(1)).await.unwrap();
+    assert_eq!(get_stage(&client, id).await, CommandStage::AwaitingUplink, "a logged cancellation cancels nothing yet");
+    log_outcome(&fleet, id, OutcomeKind::Executed, SATELLITE, SATELLITE);
+    log_outcome(&fleet, cancellation, OutcomeKind::CancelledTooLate, SATELLITE, SATELLITE);
+    assert_eq!(get_stage(&client, cancellation).await, CommandStage::Reported(OutcomeKind::CancelledTooLate));
+    let result = submitter.cancel_command(&client.get_command_report(CENTER, id).await.unwrap(), MissionTime(9)).await;
+    assert!(matches!(result, Err(ClientError::CommandFinished { kind: OutcomeKind::Executed, .. })));
+}

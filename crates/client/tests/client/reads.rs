@@ -1,0 +1,164 @@
+//! Lying validators, subscriptions, genesis and the saved state.
+
+use crate::mock::*;
+use orbital_client::{ClientError, EntryLocation, Refusal, Session, SessionOptions, Timeouts};
+use orbital_fixtures::TestFleet;
+use orbital_net::ledger::{ClientMessage, Request, Response};
+use orbital_protocol::*;
+use std::sync::Arc;
+use std::time::Duration;
+
+#[tokio::test]
+async fn read_the_true_entry_despite_two_lying_validators() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries(0..5));
+    let other_proof = fleet.create_client(OPERATOR).get_entry(create_location(1), None).await.unwrap().proof;
+    let change_proof = |change: fn(&mut EntryProof)| {
+        change_results(move |result| {
+            if let Ok(Response::Entry(proof)) = result {
+                change(proof);
+            }
+        })
+    };
+    for behavior in [
+        change_results(move |result| *result = Ok(Response::Entry(Box::new(other_proof.clone())))),
+        change_proof(|proof| *proof.leaf_bytes.last_mut().unwrap() ^= 1),
+        change_proof(|proof| proof.verdict = Verdict::RootFinal {}),
+        change_proof(|proof| proof.genesis_hash.0[0] ^= 1),
+        change_results(|result| *result = Ok(Response::Done)),
+        change_results(|result| *result = Err(Refusal::NotFound)),
+        change_results(|result| *result = Err(Refusal::Unavailable)),
+        change_results(|result| *result = Err(Refusal::Invalid("lie".into()))),
+        Arc::new(|_, _| Vec::new()),
+    ] {
+        fleet.set_behavior([HOME, 3], behavior);
+        let entry = fleet.create_client(OPERATOR).get_entry(create_location(3), None).await.unwrap().entry;
+        assert_eq!((entry.status, vec![entry.leaf.entry]), (EntryStatus::GroundFinal, create_entries([3])));
+    }
+}
+
+#[tokio::test]
+async fn report_absence_only_from_a_quorum() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries(0..5));
+    fleet.set_behavior(HOME..=5, change_results(|result| *result = Err(Refusal::NotFound)));
+    let client = fleet.create_client(OPERATOR);
+    assert_eq!(client.get_entry(create_location(4), None).await.unwrap().entry.index, 4);
+    assert!(matches!(client.get_entry(create_location(5), None).await, Err(ClientError::EntryNotFound(_))));
+}
+
+#[tokio::test]
+async fn report_anchored_entry_without_data_as_unavailable() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 1, create_entries(0..5));
+    fleet.set_head(CENTER, &fleet.finalize_branch(1));
+    let result = fleet.create_client(OPERATOR).get_entry(create_location(2), None).await;
+    assert!(matches!(result, Err(ClientError::Refused(Refusal::Unavailable))), "{result:?}");
+}
+
+#[tokio::test]
+async fn resume_slow_subscription_without_gap_across_liars_and_epochs() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries(0..10));
+    let mut subscription = fleet.create_client(OPERATOR).subscribe_entries(create_location(0));
+    let mut leaves = subscription.receive_batch().await.unwrap().leaves;
+
+    // While the subscriber is away, the log grows and its epoch ends.
+    fleet.append_entries(LOG, 0, [create_entries(10..20), vec![Entry::Closing]].concat());
+    fleet.append_entries(NEXT_LOG, 0, create_entries(20..25));
+    fleet.set_head(CENTER, &finalize_governance(&FLEET.genesis.create_snapshot(), vec![create_replacement()]));
+    fleet.set_behavior(
+        [HOME],
+        change_results(|result| {
+            if let Ok(Response::Entries(batch)) = result {
+                batch.leaves.remove(0);
+            }
+        }),
+    );
+    fleet.set_behavior(
+        [3],
+        Arc::new(|message, answer_honestly| match message {
+            ClientMessage::Request { request: Request::ReadEntries { .. }, .. } => Vec::new(),
+            _ => answer_honestly(),
+        }),
+    );
+    let mut subscription = fleet.create_client(OPERATOR).subscribe_entries(subscription.get_position());
+    while subscription.get_position() != (EntryLocation { log: NEXT_LOG, index: 5 }) {
+        leaves.extend(subscription.receive_batch().await.unwrap().leaves);
+    }
+    let entries: Vec<_> = leaves.into_iter().map(|leaf| leaf.entry).collect();
+    assert_eq!(entries, [fleet.list_entries(LOG), fleet.list_entries(NEXT_LOG)].concat());
+}
+
+#[tokio::test]
+async fn rewind_subscription_after_its_entries_have_lost() {
+    // The winning branch is shorter than, as long as, and longer than what the subscriber has received.
+    for winning_tags in [&[0][..], &[0, 7, 8], &[0, 7, 8, 9]] {
+        let fleet = MockFleet::start_fleet();
+        fleet.append_entries(LOG, 0, create_entries([0]));
+        fleet.set_head(CENTER, &fleet.finalize_branch(0));
+        fleet.append_entries(LOG, 0, create_entries([1, 2]));
+        let mut subscription = fleet.create_client(OPERATOR).subscribe_entries(create_location(0));
+        assert_eq!(subscription.receive_batch().await.unwrap().leaves.len(), 3);
+
+        fleet.append_entries(LOG, 1, create_entries(winning_tags.iter().copied()));
+        fleet.append_entries(NEXT_LOG, 1, create_entries([20]));
+        let actions = vec![GovernanceAction::CloseEpoch { log: LOG }, create_replacement()];
+        fleet.set_head(CENTER, &finalize_governance(&fleet.finalize_branch(1), actions));
+        fleet.update_validators(CENTER, 1..=7, |validator| validator.branch = 1);
+        let result = subscription.receive_batch().await;
+        assert!(
+            matches!(result, Err(ClientError::SubscriptionRewound(location)) if location == create_location(1)),
+            "{result:?}"
+        );
+        let mut entries = Vec::new();
+        while subscription.get_position().log == LOG {
+            entries.extend(subscription.receive_batch().await.unwrap().leaves.into_iter().map(|leaf| leaf.entry));
+        }
+        assert_eq!(entries, create_entries(winning_tags[1..].iter().copied().chain([20])));
+    }
+}
+
+#[tokio::test]
+async fn never_accept_another_genesis() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries([0]));
+    let directory = tempfile::tempdir().unwrap();
+    fleet.create_client(OPERATOR).get_session().save_state(directory.path()).unwrap();
+
+    // The same keys under another genesis.
+    let other_fleet = TestFleet::create_standard(&FleetSpec { mission_start_unix_ms: 1, ..FleetSpec::new(4, 2) });
+    let timeouts = Timeouts { request: Duration::from_secs(3), ..Timeouts::default() };
+    let session = Session::new(
+        &other_fleet.genesis,
+        SessionOptions { timeouts, ..SessionOptions::new(fleet.addresses.clone(), Vec::new()) },
+    );
+    assert!(matches!(session.load_state(directory.path()), Err(ClientError::GenesisChanged { .. })));
+    assert!(matches!(session.accept_head(fleet.finalize_branch(0)), Err(ClientError::InvalidAnswer(_))));
+    let error = session
+        .create_client(create_keys(KeyOwner::Principal(OPERATOR)))
+        .get_entry(create_location(0), None)
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("genesis hash"), "{error}");
+}
+
+#[tokio::test]
+async fn keep_the_newest_head_across_runs() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries([0]));
+    let directory = tempfile::tempdir().unwrap();
+    let [informed, stale, restarted] = [(); 3].map(|()| fleet.create_client(OPERATOR));
+    informed.get_session().accept_head(fleet.finalize_branch(0)).unwrap();
+    informed.get_session().save_state(directory.path()).unwrap();
+    stale.get_session().save_state(directory.path()).unwrap();
+    restarted.get_session().load_state(directory.path()).unwrap();
+    assert_eq!(restarted.get_entry(create_location(0), None).await.unwrap().entry.status, EntryStatus::RootFinal);
+
+    let path = directory.path().join("client-state");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    let error = fleet.create_client(OPERATOR).get_session().load_state(directory.path()).unwrap_err();
+    assert!(error.to_string().contains("damaged"), "{error}");
+}
