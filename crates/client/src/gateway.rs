@@ -2,8 +2,10 @@
 
 use crate::read::limit_request;
 use crate::{Client, ClientError};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use orbital_config::GatewayAddress;
+use orbital_contact_plan::ContactPlan;
 use orbital_net::gateway::{GatewayRequest, GatewayResponse, GatewayStatus, MAX_BLOB_BYTES};
 use orbital_net::ledger::Refusal;
 use orbital_net::{Frame, RemotePeer, Service};
@@ -15,19 +17,47 @@ impl Client {
     pub async fn upload_blob(&self, bytes: Vec<u8>) -> Result<(BlobId, Vec<NodeId>), ClientError> {
         let blob = BlobId::from_bytes(&bytes).filter(|_| (1..=MAX_BLOB_BYTES).contains(&bytes.len()));
         let blob = blob.ok_or(ClientError::InvalidBlobSize { size: bytes.len(), max_size: MAX_BLOB_BYTES })?;
-        let request = Frame::encode_message(&GatewayRequest::UploadBlob(bytes));
-        let gateways = &self.get_session().0.gateways;
-        let responses = join_all(gateways.iter().map(|gateway| self.send_gateway_request(gateway, &request))).await;
-        let (mut centers, mut failures) = (Vec::new(), Vec::new());
-        for (GatewayAddress { center, .. }, response) in gateways.iter().zip(responses) {
-            match response {
-                Ok(GatewayResponse::BlobStored(stored)) if stored == blob => centers.push(*center),
-                Ok(_) => failures.push(format!("gateway {center}: unexpected answer")),
+        let is_stored = |response| (response == GatewayResponse::BlobStored(blob)).then_some(());
+        let answers = self.query_gateways(GatewayRequest::UploadBlob(bytes), usize::MAX, is_stored).await?;
+        Ok((blob, answers.into_iter().map(|(center, ())| center).collect()))
+    }
+
+    /// Returns the contact plan that the session's head names, from the first gateway that has it.
+    pub async fn get_contact_plan(&self) -> Result<ContactPlan, ClientError> {
+        let expected = self.get_session().get_head().state.registry.contact_plan;
+        let decode_plan = |response| match response {
+            GatewayResponse::Plan(bytes) if BlobId::from_bytes(&bytes) == Some(expected) => {
+                ContactPlan::decode(&bytes).ok()
+            }
+            _ => None,
+        };
+        Ok(self.query_gateways(GatewayRequest::GetPlan, 1, decode_plan).await?.swap_remove(0).1)
+    }
+
+    /// Sends `request` to every gateway, and returns from 1 to `max_count` answers that `accept_response` accepts.
+    async fn query_gateways<T>(
+        &self,
+        request: GatewayRequest,
+        max_count: usize,
+        accept_response: impl Fn(GatewayResponse) -> Option<T>,
+    ) -> Result<Vec<(NodeId, T)>, ClientError> {
+        let request = &Frame::encode_message(&request);
+        let mut responses = FuturesUnordered::new();
+        for gateway in &self.get_session().0.gateways {
+            responses.push(async move { (gateway.center, self.send_gateway_request(gateway, request).await) });
+        }
+        let (mut answers, mut failures) = (Vec::new(), Vec::new());
+        while answers.len() < max_count
+            && let Some((center, response)) = responses.next().await
+        {
+            match response.map(&accept_response) {
+                Ok(Some(answer)) => answers.push((center, answer)),
+                Ok(None) => failures.push(format!("gateway {center}: the answer is not the expected one")),
                 Err(error) => failures.push(format!("gateway {center}: {error}")),
             }
         }
-        match (centers.is_empty(), failures.is_empty()) {
-            (false, _) => Ok((blob, centers)),
+        match (answers.is_empty(), failures.is_empty()) {
+            (false, _) => Ok(answers),
             (true, false) => Err(ClientError::GatewaysFailed(failures.join("; "))),
             (true, true) => Err(ClientError::GatewaysFailed("the client has no gateway address".into())),
         }

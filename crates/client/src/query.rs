@@ -103,6 +103,17 @@ fn count_voters<'a>(voters: &ValidatorSet, keys: impl Iterator<Item = &'a PeerKe
 }
 
 impl Client {
+    /// Returns the validators that can commit a submission to `log`, and so can judge one.
+    pub(crate) fn get_voters(&self, log: LogId) -> Result<Hashed<ValidatorSet>, ClientError> {
+        self.get_session()
+            .get_head()
+            .state
+            .registry
+            .get_validators(log)
+            .cloned()
+            .ok_or(ClientError::UnknownCenter(log.center))
+    }
+
     /// Returns the validator sets within which unproven answers about `log` count: the center's newest, and the log's
     /// own while it is active. Without `log`, every set counts.
     fn list_voters(&self, center: NodeId, log: Option<LogId>) -> Vec<Hashed<ValidatorSet>> {

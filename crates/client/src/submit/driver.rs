@@ -154,12 +154,11 @@ impl Driver<'_> {
         if matches!(refusal, Refusal::EpochClosed { .. }) {
             return Ok(());
         }
-        let head = client.get_session().get_head();
-        let voters = head.state.registry.get_validators(log).ok_or(ClientError::UnknownCenter(log.center))?;
+        let voters = client.get_voters(log)?;
         self.refusals.take_if(|(refused, _)| *refused != (log, sequence));
         let (_, keys) = self.refusals.get_or_insert_with(|| ((log, sequence), HashSet::new()));
         keys.extend(voters.find_validator(&key).map(|_| key));
-        if keys.len() < Agreement::OneHonest.get_answer_count(voters) {
+        if keys.len() < Agreement::OneHonest.get_answer_count(&voters) {
             return Ok(());
         }
         self.refusals = None;
