@@ -27,9 +27,13 @@ impl VoteTable {
         }
     }
 
+    pub fn list_votes(&self) -> impl Iterator<Item = &Vote> {
+        self.0.values()
+    }
+
     /// Lists the votes that can still raise a certificate at `certified`.
     pub fn list_votes_above(&self, certified: Position) -> impl Iterator<Item = &Vote> {
-        self.0.values().filter(move |vote| get_vote_position(vote) > certified)
+        self.list_votes().filter(move |vote| get_vote_position(vote) > certified)
     }
 
     /// Returns the certificate for the highest block above `certified` that has a quorum, if there is one.

@@ -276,6 +276,11 @@ impl Replica {
         self.pool.find_oldest_arrival()
     }
 
+    /// Lists each satellite's newest known vote in `phase`.
+    pub fn list_newest_votes(&self, phase: Phase) -> impl Iterator<Item = &Vote> {
+        self.get_votes(phase).list_votes()
+    }
+
     pub fn is_voting(&self) -> bool {
         self.get_standing() == Standing::Voting
     }

@@ -99,9 +99,11 @@ fn keep_the_sequencer_when_a_minority_of_gateways_is_cut_off() {
     let mut network = Network::start(&create_sequencer_spec(LockRule::Unlock), 72, 6);
     let is_cut_off = |node: NodeId| node.0 >= 1005;
     network.filter = Box::new(move |_, sender, receiver, message| {
-        !(sender.is_center() && receiver.is_center() && is_cut_off(sender) != is_cut_off(receiver))
-            && !(is_cut_off(sender)
-                && matches!(message, Message::Heartbeat(signed) if signed.heartbeat.source == Proposer::Sequencer))
+        let crosses_partition =
+            sender.is_center() && receiver.is_center() && is_cut_off(sender) != is_cut_off(receiver);
+        let is_heartbeat =
+            matches!(message, Message::Heartbeat(signed) if signed.heartbeat.source == Proposer::Sequencer);
+        !(crosses_partition || (is_cut_off(sender) && is_heartbeat))
     });
     network.run_for_hours(48);
     network.wait_for_finality(24);
