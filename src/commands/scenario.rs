@@ -4,7 +4,8 @@ use anyhow::ensure;
 use orbital_protocol::MAX_CENTER_COUNT;
 use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
 use orbital_scenario::{FleetSize, Report, Scenario};
-use orbital_simulator::SimulationOptions;
+use orbital_simulator::{RandomRun, SimulationOptions};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 /// Run or generate a scenario: days of passes, faults and hazardous commands.
@@ -20,6 +21,8 @@ enum Action {
     Run(RunArguments),
     /// Write a scenario with a generated contact plan and commands.
     Generate(GenerateArguments),
+    /// Simulate small random scenarios with faults on both tiers. A single seed is described in full.
+    Random(RandomArguments),
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -77,17 +80,31 @@ struct GenerateArguments {
     output_directory: PathBuf,
 }
 
+#[derive(clap::Args)]
+struct RandomArguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u32,
+    #[arg(long, default_value_t = 1)]
+    seed_count: u32,
+    /// The number of threads [default: one per core].
+    #[arg(long)]
+    job_count: Option<NonZeroUsize>,
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    // Simulated nodes log into this process, and hundreds of them would bury the report.
+    if std::env::var_os("ORBITAL_LOG").is_some() {
+        orbital_config::initialize_logging();
+    }
     match arguments.action {
+        Action::Random(arguments) => run_random_seeds(&arguments),
         Action::Run(arguments) => run_scenario(&arguments),
         Action::Generate(arguments) => write_generated_scenario(&arguments),
     }
 }
 
 fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
-    if std::env::var_os("ORBITAL_LOG").is_some() {
-        orbital_config::initialize_logging();
-    }
     let mut scenario = Scenario::read_file(&arguments.file)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     let report = match arguments.mode {
@@ -134,5 +151,26 @@ fn write_generated_scenario(arguments: &GenerateArguments) -> anyhow::Result<()>
         seed: arguments.seed.into(),
     });
     println!("{}", scenario.write_directory(&arguments.output_directory)?.display());
+    Ok(())
+}
+
+fn run_random_seeds(arguments: &RandomArguments) -> anyhow::Result<()> {
+    let first_seed = u64::from(arguments.seed);
+    if arguments.seed_count == 1 {
+        let run = RandomRun::generate(first_seed);
+        println!("{run}");
+        let report = run.simulate_run()?;
+        println!("{report}");
+        return run.check_report(&report);
+    }
+    let job_count = arguments.job_count.map_or_else(std::thread::available_parallelism, Ok)?;
+    let seeds = first_seed..first_seed + u64::from(arguments.seed_count);
+    let failure_count = RandomRun::check_seeds(seeds, job_count, |seed, error| println!("seed {seed}: {error:#}"));
+    ensure!(
+        failure_count == 0,
+        "{failure_count} of {} seeds failed; replay one with --seed SEED",
+        arguments.seed_count
+    );
+    println!("{} seeds passed.", arguments.seed_count);
     Ok(())
 }

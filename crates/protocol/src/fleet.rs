@@ -39,9 +39,10 @@ impl FleetSpec {
     pub const FIRST_OPERATOR: PrincipalId = PrincipalId(1);
     pub const SECOND_OPERATOR: PrincipalId = PrincipalId(2);
     pub const AUDITOR: PrincipalId = PrincipalId(3);
+    pub const RELAY: PrincipalId = PrincipalId(4);
 
     /// Returns a fleet with 7 validators per center, two operators who can approve each other's commands, an auditor,
-    /// 2-of-3 governance, an empty contact plan and the satellites as proposers.
+    /// a relay for submissions that others signed, 2-of-3 governance, an empty contact plan and the satellites as proposers.
     pub fn new(satellite_count: u16, center_count: u16) -> Self {
         let operator_roles = vec![Role::Operator, Role::Approver];
         Self {
@@ -52,6 +53,7 @@ impl FleetSpec {
                 ("operator-1".into(), operator_roles.clone()),
                 ("operator-2".into(), operator_roles),
                 ("auditor".into(), vec![Role::Auditor]),
+                ("relay".into(), vec![Role::Relay]),
             ],
             governance_key_count: 3,
             governance_threshold: 2,

@@ -8,11 +8,13 @@
 mod context;
 mod ground;
 mod options;
+mod random;
 mod simulation;
 mod space;
 
 pub use ground::{Branch, ForkOptions};
 pub use options::{ByzantineBehavior, DiskState, FleetConfigurator, SimulationOptions};
+pub use random::RandomRun;
 pub use simulation::Simulation;
 
 use orbital_scenario::{Report, Scenario};

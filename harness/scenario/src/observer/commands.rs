@@ -47,6 +47,7 @@ impl Observer {
     pub fn observe_logged_outcome(&mut self, now: MissionTime, outcome: &Outcome) {
         let Some(&index) = self.command_indexes.get(&outcome.command) else { return };
         match outcome.kind {
+            _ if outcome.satellite != self.scenario.commands[index].satellite => {}
             OutcomeKind::Accepted => {}
             OutcomeKind::Executed => drop(self.commands[index].outcome_logged_time.get_or_insert(now)),
             _ => self.commands[index].is_refused = true,

@@ -4,10 +4,12 @@ use super::validator::{Input, InstanceId, Validator};
 use super::{Branch, Ground, GroundEvent};
 use crate::context::Context;
 use crate::space::SpaceEvent;
+use orbital_fixtures::TestFleet;
 use orbital_ledger::{LedgerLog, Outcome, Rejection, Reply, SharedSubmission};
 use orbital_protocol::*;
 use orbital_scenario::{Promise, ScheduledSubmission, Subject};
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 const RETRY_TIMEOUT_MS: u64 = 2_000;
 /// A center with a quorum that acknowledges nothing for this many attempts has stalled.
@@ -179,7 +181,12 @@ impl Ground {
             .filter(|validator| validator.branch == id.branch && validator.get_finality().is_some())
             .collect();
         let serving: Vec<&Validator> = running.iter().copied().filter(|validator| validator.is_serving()).collect();
-        let quorum_size = self.get_validator_set(id.log).get_quorum_size();
+        // Twins that lack a quorum get their entries too, so that they can propose them.
+        let quorum_size = if id.branch == Branch::First || self.is_split(id.log) {
+            self.get_validator_set(id.log).get_quorum_size()
+        } else {
+            1
+        };
         let is_reachable =
             id.client.get_gateway().is_none_or(|gateway| context.are_centers_linked(gateway, id.log.center));
         if session.items.is_empty() {
@@ -253,6 +260,7 @@ impl Ground {
         let items: Vec<Item> = session.items.drain(..submission.get_entry_count() as usize).collect();
         for (item, position) in items.into_iter().zip(0..) {
             let leaf = submission.submission.create_leaf(time, position).expect("each item has an entry");
+            self.leak_command(context, validator, first_index + u64::from(position), &leaf, &receipt);
             self.complete_item(context, validator, item, first_index + u64::from(position), &leaf);
         }
         self.record_fork_receipt(validator, &receipt);
@@ -274,6 +282,18 @@ impl Ground {
         receipt.verify(&context.keys.context, self.get_validator_set(validator.log))?;
         let inclusion = orbital_merkle::prove_inclusion(log, index, receipt.checkpoint.size)?;
         Ok(receipt.checkpoint.verify_inclusion(log.read_leaf(index)?.compute_hash(), index, &inclusion)?)
+    }
+
+    /// Gives every Byzantine gateway a command that is only ground-final, for it to uplink.
+    fn leak_command(&self, context: &mut Context, id: InstanceId, index: u64, leaf: &Leaf, receipt: &Receipt) {
+        for gateway in context.list_linked_centers(id.log.center) {
+            if matches!(leaf.entry, Entry::Command(_)) && context.conditions.is_node_byzantine(gateway) {
+                let validator = &self.validators[&id];
+                let bundle =
+                    TestFleet::create_bundle(validator.get_log(), index, CommandFinality::GroundFinal(receipt.clone()));
+                self.send_to_gateway(context, validator, gateway, &Arc::new(ToGateway::Command(Box::new(bundle))));
+            }
+        }
     }
 
     fn complete_item(&self, context: &mut Context, validator: InstanceId, item: Item, index: u64, leaf: &Leaf) {

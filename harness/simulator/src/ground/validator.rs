@@ -13,6 +13,12 @@ use std::time::Duration;
 
 /// A longer write-ahead log is replaced by a snapshot.
 const MAX_WAL_RECORD_COUNT: usize = 256;
+/// A validator syncs its entry log at this interval. Until then, new entries are durable in the write-ahead log only.
+const LOG_SYNC_INTERVAL_MS: u64 = 2_000;
+/// A ledger without a quorum retries every few seconds for hours. After this many timeouts without a submission, a
+/// commit or a change of connections, each further one fires a second later than the last, up to `MAX_TIMER_SLACK_MS`.
+const PUNCTUAL_TIMEOUT_COUNT: u64 = 100;
+const MAX_TIMER_SLACK_MS: u64 = 600_000;
 /// A busy log reaches each anchor's cut with a commit, so the finality machine's own timeout is only the fallback.
 const FINALITY_GRACE_MS: u64 = 1_000;
 
@@ -71,6 +77,7 @@ pub(crate) enum Output {
 pub(crate) struct Disk {
     log: MemoryLog,
     synced_size: u64,
+    last_log_sync: MissionTime,
     wal: Vec<WalRecord>,
     /// Both count from the first record ever written.
     appended_record_count: u64,
@@ -84,6 +91,7 @@ impl Disk {
         Self {
             log: MemoryLog::with_filler_rate(filler_rate),
             synced_size: 0,
+            last_log_sync: MissionTime::ZERO,
             wal: Vec::new(),
             appended_record_count: 0,
             synced_record_count: 0,
@@ -108,6 +116,7 @@ struct Process {
     ledger: Option<Ledger<MemoryLog, super::client::SessionId>>,
     finality: Finality,
     announced_deadline: Option<MissionTime>,
+    fruitless_timeout_count: u64,
 }
 
 pub(crate) struct Validator {
@@ -160,7 +169,14 @@ impl Validator {
         Disk { synced_size: log.get_size(), log, synced_record_count, ..self.disk.clone() }
     }
 
+    fn sync_log_if_due(&mut self, now: MissionTime) {
+        if now.0 / LOG_SYNC_INTERVAL_MS > self.disk.last_log_sync.0 / LOG_SYNC_INTERVAL_MS {
+            (self.disk.synced_size, self.disk.last_log_sync) = (self.get_log().get_size(), now);
+        }
+    }
+
     pub fn cut_power(&mut self, context: &mut Context) {
+        self.sync_log_if_due(context.now);
         let Some(process) = self.process.take() else { return };
         if let Some(ledger) = process.ledger {
             self.disk.log = ledger.into_log();
@@ -187,7 +203,12 @@ impl Validator {
             finality.handle_receipt(&log, local_time, receipt)?;
         }
         let ledger = Ledger::new(get_wall_time(context), config, log, self.disk.wal.clone(), context.random.random())?;
-        let process = self.process.insert(Process { ledger: Some(ledger), finality, announced_deadline: None });
+        let process = self.process.insert(Process {
+            ledger: Some(ledger),
+            finality,
+            announced_deadline: None,
+            fruitless_timeout_count: 0,
+        });
         process.follow_root();
         self.start_count += 1;
         Ok(())
@@ -197,8 +218,10 @@ impl Validator {
     pub fn get_deadline(&self, context: &Context) -> Option<MissionTime> {
         let process = self.process.as_ref()?;
         let ledger_deadline = process.ledger.as_ref().and_then(Ledger::get_deadline);
+        let slack_ms = process.fruitless_timeout_count.saturating_sub(PUNCTUAL_TIMEOUT_COUNT) * 1_000;
+        let earliest = context.now.add_ms(slack_ms.min(MAX_TIMER_SLACK_MS));
         let ledger_deadline =
-            ledger_deadline.map(|deadline| MissionTime(deadline.as_nanos().div_ceil(1_000_000) as u64));
+            ledger_deadline.map(|deadline| earliest.max(MissionTime(deadline.as_nanos().div_ceil(1_000_000) as u64)));
         let finality_deadline = process.finality.get_deadline().map(|deadline| {
             let grace_ms = if process.announced_deadline == Some(deadline) { FINALITY_GRACE_MS } else { 0 };
             context.convert_local_time(self.id.log.center, deadline.add_ms(grace_ms))
@@ -208,11 +231,17 @@ impl Validator {
 
     /// Fails only on an error that no input may cause.
     pub fn handle_input(&mut self, context: &Context, input: Input) -> anyhow::Result<Vec<Output>> {
+        self.sync_log_if_due(context.now);
         let Some(process) = &mut self.process else { return Ok(Vec::new()) };
         let local_time = context.get_local_time(self.id.log.center);
         let mut outputs = Vec::new();
         if let Some(ledger) = &mut process.ledger {
             ledger.set_time(get_wall_time(context), local_time);
+        }
+        match input {
+            Input::Timeout => process.fruitless_timeout_count += 1,
+            Input::Submission(..) | Input::PeerConnection(..) => process.fruitless_timeout_count = 0,
+            _ => {}
         }
         let is_evidence = matches!(
             input,
@@ -343,6 +372,7 @@ impl Process {
                     outputs.extend(chunk.map(|chunk| Output::Send(Some(recipient), Message::Ledger(chunk))));
                 }
                 Effect::Appended(batch) => {
+                    self.fruitless_timeout_count = 0;
                     self.finality.handle_commit(log, now, batch.size, batch.time, &batch.control_leaves)?
                 }
                 Effect::Certified(receipt) => {
