@@ -26,6 +26,9 @@ struct Arguments {
     blocks_per_s: u64,
     #[arg(long, default_value_t = 1000)]
     sync_interval_ms: u64,
+    /// Between writes of the entry log without a sync.
+    #[arg(long, default_value_t = 10)]
+    write_interval_ms: u64,
     #[arg(long, default_value_t = 8)]
     duration_s: u64,
     /// Use the page cache instead of direct I/O.
@@ -70,7 +73,10 @@ fn run_validator(arguments: &Arguments, directory: &Directory, start: Instant) -
     thread::scope(|scope| {
         scope.spawn(|| {
             while Instant::now() < end {
-                thread::sleep(Duration::from_millis(arguments.sync_interval_ms));
+                for _ in 0..arguments.sync_interval_ms.div_ceil(arguments.write_interval_ms) {
+                    thread::sleep(Duration::from_millis(arguments.write_interval_ms));
+                    syncer.write_records().expect("the write succeeds");
+                }
                 durable_size.store(syncer.sync_log().expect("the sync succeeds").size, Ordering::Relaxed);
             }
         });

@@ -1,12 +1,15 @@
 //! Makes appended records durable, on a thread other than the appender's.
 
 use super::branch::Branch;
+use super::format::StreamKind;
 use super::manifest::Manifest;
 use crate::error::PoisonFlag;
 use crate::{Directory, StateStore, StorageError};
 use orbital_protocol::codec;
 use parking_lot::Mutex;
 use std::sync::Arc;
+
+const MIN_WRITE_BYTES: u64 = 128 << 10;
 
 /// The state that a restart would find.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +37,16 @@ pub(super) struct DurableLog {
 }
 
 impl LogSyncer {
+    /// Writes buffered records without a sync, once there are enough for an efficient write. Call it every few
+    /// milliseconds: a sync that has a second's worth to write stalls the write-ahead logs on the same disk.
+    pub fn write_records(&self) -> Result<(), StorageError> {
+        let branch = self.0.durable.lock().active_branch.clone();
+        let records = branch.get_stream(StreamKind::Records);
+        self.0.guard_write(
+            || if records.get_unwritten_bytes() >= MIN_WRITE_BYTES { records.write_tail() } else { Ok(()) },
+        )
+    }
+
     /// Makes everything appended so far durable. Performs no I/O if nothing was appended since the last sync.
     ///
     /// After a [retryable](StorageError::is_retryable) error the records stay in memory. After any other error the log
