@@ -4,7 +4,7 @@ use super::LogOptions;
 use super::encoder::{Increment, LogFormat, LogState, Position};
 use super::format::{LOCATION_ITEM_BYTES, Location, LogRecord, StreamKind, decode_item, decode_records};
 use super::manifest::Manifest;
-use super::reader::GroupCache;
+use super::page::PageCache;
 use super::stream::{Extent, Stream, StreamLayout};
 use super::tip::Tip;
 use crate::disk::Caching;
@@ -19,7 +19,7 @@ const MAX_SUSPECT_COUNT: usize = 64;
 pub(super) struct Branch {
     pub format: LogFormat,
     pub tip: RwLock<Tip>,
-    pub groups: GroupCache,
+    pub pages: PageCache,
     /// Where reads found corruption. The scrubber visits these first.
     pub suspects: Mutex<BTreeSet<(StreamKind, u64)>>,
     streams: Vec<Stream>,
@@ -51,7 +51,7 @@ impl Branch {
         Ok(Self {
             format,
             tip: RwLock::new(Tip::new(&record.state, record.marker.clone(), options.recent_leaf_count)),
-            groups: GroupCache::default(),
+            pages: PageCache::default(),
             suspects: Mutex::default(),
             streams: StreamKind::ALL.into_iter().map(open_stream).collect::<Result<_, _>>()?,
         })
@@ -97,6 +97,25 @@ impl Branch {
     ) -> Result<T, StorageError> {
         let bytes = self.get_stream(kind).read_bytes(offset..offset + length)?;
         decode_item(&bytes, offset).ok_or_else(|| self.report_corruption(kind, offset))
+    }
+
+    /// Returns the numbers of the fixed-size items after those that satisfy `predicate`, which must form a prefix.
+    pub fn search_items<T: BorshDeserialize>(
+        &self,
+        kind: StreamKind,
+        item_bytes: u64,
+        predicate: impl Fn(&T) -> bool,
+    ) -> Result<Range<u64>, StorageError> {
+        let item_count = self.tip.read().position.get_length(kind) / item_bytes;
+        let mut candidates = 0..item_count;
+        while !candidates.is_empty() {
+            let middle = candidates.start.midpoint(candidates.end);
+            match predicate(&self.read_item(kind, middle * item_bytes, item_bytes)?) {
+                true => candidates.start = middle + 1,
+                false => candidates.end = middle,
+            }
+        }
+        Ok(candidates.start..item_count)
     }
 
     /// Reads the [`Location`] at `offset` of the stream `kind`, which points into the stream `target`.

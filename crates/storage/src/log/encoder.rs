@@ -4,7 +4,7 @@
 //! *snapshot* of the state, which is stored at the end of each *span* of about a megabyte of records.
 
 use super::format::{GROUP_LEAF_COUNT, GROUP_LEVEL, LOCATION_ITEM_BYTES, Location, STREAM_COUNT};
-use super::format::{LogRecord, StreamKind, encode_item};
+use super::format::{LogRecord, Mark, StreamKind, encode_item};
 use crate::RecordError;
 use crate::checksum::CHECKSUM_BYTES;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,6 +23,7 @@ const MAX_RECORD_OVERHEAD_BYTES: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct LogFormat {
     pub log: LogId,
+    pub mark_bytes: u64,
     pub span_bytes: u64,
     pub segment_bytes: u64,
 }
@@ -35,6 +36,8 @@ pub(super) struct Position {
     pub stream_lengths: [u64; STREAM_COUNT],
     /// Offset of the record that holds the first leaf of the incomplete group.
     pub group_start_offset: u64,
+    /// Like `group_start_offset`, or the offset of the group's last mark.
+    pub page_start_offset: u64,
     pub span_start_offset: u64,
 }
 
@@ -104,7 +107,13 @@ impl LogState {
         let mut increment = Increment::default();
         for (time, signed) in submissions {
             self.encode_submission(time, signed, &mut increment);
-            let span_bytes = self.position.get_length(StreamKind::Records) - self.position.span_start_offset;
+            let end_offset = self.position.get_length(StreamKind::Records);
+            let Position { frontier, stream_lengths, page_start_offset, .. } = &mut self.position;
+            if end_offset - *page_start_offset >= format.mark_bytes && frontier.get_end() % GROUP_LEAF_COUNT != 0 {
+                increment.add_item(stream_lengths, StreamKind::Marks, &Mark::new(frontier, end_offset));
+                *page_start_offset = end_offset;
+            }
+            let span_bytes = end_offset - self.position.span_start_offset;
             if span_bytes >= format.span_bytes.max(self.next_sequences.len() as u64 * SPAN_BYTES_PER_CLIENT) {
                 self.encode_snapshot(&mut increment);
             }
@@ -154,7 +163,8 @@ impl LogState {
 
     fn encode_submission(&mut self, time: MissionTime, signed: &SignedSubmission, increment: &mut Increment) {
         let submission = &signed.submission;
-        let Position { frontier, last_time, stream_lengths: lengths, group_start_offset, .. } = &mut self.position;
+        let Position { frontier, last_time, stream_lengths: lengths, group_start_offset, page_start_offset, .. } =
+            &mut self.position;
         let record = (frontier.get_end(), time, signed);
         let record_offset = lengths[StreamKind::Records as usize];
         increment.add_item(lengths, StreamKind::Records, &(get_encoded_size(&record) as u32, record));
@@ -170,7 +180,7 @@ impl LogState {
         while !remaining.is_empty() {
             let free_count = GROUP_LEAF_COUNT - frontier.get_end() % GROUP_LEAF_COUNT;
             if free_count == GROUP_LEAF_COUNT {
-                *group_start_offset = record_offset;
+                (*group_start_offset, *page_start_offset) = (record_offset, record_offset);
             }
             if remaining.len() as u64 >= free_count {
                 let location = Location::from_range(*group_start_offset..lengths[StreamKind::Records as usize]);

@@ -2,6 +2,7 @@
 
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_merkle::{CompactRange, Hash};
 use orbital_protocol::{Leaf, MissionTime, SignedSubmission};
 use std::ops::Range;
 
@@ -12,6 +13,7 @@ pub(super) const GROUP_LEAF_COUNT: u64 = 1 << GROUP_LEVEL;
 const LENGTH_PREFIX_BYTES: usize = 4;
 pub(super) const NODE_ITEM_BYTES: u64 = 32 + CHECKSUM_BYTES as u64;
 pub(super) const LOCATION_ITEM_BYTES: u64 = 12 + CHECKSUM_BYTES as u64;
+pub(super) const MARK_ITEM_BYTES: u64 = 16 + 32 * GROUP_LEVEL as u64 + CHECKSUM_BYTES as u64;
 pub(super) const CONTROL_ITEM_BYTES: u64 = 8 + CHECKSUM_BYTES as u64;
 
 /// The streams of a log. All others are functions of `Records`.
@@ -21,6 +23,8 @@ pub(super) enum StreamKind {
     Records,
     /// Per complete group: the [`Location`] of its records, then the nodes that its last leaf completes.
     Tree,
+    /// [`Mark`]s, which divide groups of large records.
+    Marks,
     /// The index of each control entry.
     Control,
     /// The appender's state at each span boundary.
@@ -32,10 +36,10 @@ pub(super) enum StreamKind {
 pub(super) const STREAM_COUNT: usize = StreamKind::ALL.len();
 
 impl StreamKind {
-    pub const ALL: [Self; 5] = [Self::Records, Self::Tree, Self::Control, Self::Snapshots, Self::Spans];
+    pub const ALL: [Self; 6] = [Self::Records, Self::Tree, Self::Marks, Self::Control, Self::Snapshots, Self::Spans];
 
     pub fn get_name(self) -> &'static str {
-        ["records", "tree", "control", "snapshots", "spans"][self as usize]
+        ["records", "tree", "marks", "control", "snapshots", "spans"][self as usize]
     }
 }
 
@@ -54,6 +58,34 @@ impl Location {
 
     pub fn get_range(self) -> Range<u64> {
         self.offset..self.offset + u64::from(self.length)
+    }
+}
+
+/// A record boundary inside a group, from which the rest of the group can be hashed.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Mark {
+    pub index: u64,
+    pub record_offset: u64,
+    /// The subtrees that cover the group's leaves before `index`, padded with zeros.
+    hashes: [Hash; GROUP_LEVEL as usize],
+}
+
+impl Mark {
+    pub fn new(frontier: &CompactRange, record_offset: u64) -> Self {
+        let mut hashes = frontier.list_subtrees().filter(|(level, ..)| *level < GROUP_LEVEL).map(|(.., hash)| hash);
+        Self {
+            index: frontier.get_end(),
+            record_offset,
+            hashes: std::array::from_fn(|_| hashes.next().unwrap_or_default()),
+        }
+    }
+
+    /// `index` must be a valid log index.
+    pub fn get_range(&self) -> CompactRange {
+        let leaf_count = self.index % GROUP_LEAF_COUNT;
+        let hashes = self.hashes[..leaf_count.count_ones() as usize].to_vec();
+        CompactRange::from_hashes(self.index - leaf_count, self.index, hashes)
+            .expect("one subtree per bit of leaf_count")
     }
 }
 

@@ -13,6 +13,7 @@ mod branch;
 mod encoder;
 mod format;
 mod manifest;
+mod page;
 mod reader;
 mod scrubber;
 mod stream;
@@ -49,6 +50,8 @@ pub struct LogOptions {
     pub recent_record_bytes: u64,
     /// If the syncer lags by more than this, the appender writes to the files itself.
     pub max_unwritten_bytes: u64,
+    /// Record bytes after which a group is divided: the unit of a random read. An existing log keeps its value.
+    pub mark_bytes: u64,
     /// Record bytes between snapshots: the unit of scrubbing and repair. An existing log keeps its value.
     pub span_bytes: u64,
     /// Size of each segment file. An existing log keeps its value.
@@ -61,6 +64,7 @@ impl Default for LogOptions {
             recent_leaf_count: 1 << 18,
             recent_record_bytes: 16 << 20,
             max_unwritten_bytes: 64 << 20,
+            mark_bytes: 32 << 10,
             span_bytes: 1 << 20,
             segment_bytes: 1 << 30,
         }
@@ -101,7 +105,8 @@ impl EntryLog {
         let (store, stored) = StateStore::open(directory, MANIFEST_NAME)?;
         let manifest = decode_manifest(directory, stored)?.unwrap_or_else(|| {
             let segment_bytes = options.segment_bytes.max(1).next_multiple_of(PAGE_BYTES as u64);
-            let format = LogFormat { log, span_bytes: options.span_bytes, segment_bytes };
+            let format =
+                LogFormat { log, mark_bytes: options.mark_bytes, span_bytes: options.span_bytes, segment_bytes };
             Manifest { format, branches: vec![BranchRecord::default()] }
         });
         if manifest.format.log != log {

@@ -1,30 +1,14 @@
 //! Reads and proofs.
 
 use super::branch::Branch;
-use super::format::{CONTROL_ITEM_BYTES, GROUP_LEAF_COUNT, GROUP_LEVEL, NODE_ITEM_BYTES};
-use super::format::{LogRecord, StreamKind, get_group_offset, get_node_offset};
+use super::format::{CONTROL_ITEM_BYTES, GROUP_LEVEL, LogRecord, StreamKind};
 use crate::StorageError;
-use orbital_merkle::{Hash, MemoryTree, NodeSource, SourceError};
-use orbital_protocol::{Checkpoint, Leaf, LogId, LogView, PrincipalId};
-use parking_lot::Mutex;
-use std::collections::VecDeque;
-use std::ops::Range;
+use orbital_merkle::{Hash, NodeSource, SourceError};
+use orbital_protocol::{Checkpoint, Leaf, LogId, LogView, MissionTime, PrincipalId};
 use std::sync::Arc;
 
-const CACHED_GROUP_COUNT: usize = 32;
-const MAX_CACHED_GROUP_BYTES: u64 = 512 << 10;
 /// Bytes per read when a lookup scans a span.
 const SCAN_BYTES: usize = 256 << 10;
-
-/// The records that overlap one group, and the tree over the group's leaves.
-pub(super) struct Group {
-    index: u64,
-    records: Vec<LogRecord>,
-    tree: MemoryTree,
-}
-
-/// Newest first. One proof needs up to eight nodes of one group.
-pub(super) type GroupCache = Mutex<VecDeque<Arc<Group>>>;
 
 /// Read access to one branch of a log, from any thread. It sees every append, also before the append is durable.
 ///
@@ -51,7 +35,7 @@ impl LogReader {
 
     /// Returns the record that holds the entry at `index`.
     pub fn read_record(&self, index: u64) -> Result<LogRecord, StorageError> {
-        self.map_record(index, LogRecord::clone)
+        Ok(self.branch.load_page(index)?.get_record(index).clone())
     }
 
     /// Returns consecutive records, the first of which holds the entry at `from_index`. They occupy about `max_bytes`,
@@ -60,8 +44,8 @@ impl LogReader {
         if from_index >= self.get_size() {
             return Ok(Vec::new());
         }
-        let group_range = self.locate_group(from_index >> GROUP_LEVEL)?.0;
-        let records = self.branch.read_record_range(group_range, max_bytes as u64)?;
+        let records =
+            self.branch.read_record_range(self.branch.locate_page(from_index)?.record_range, max_bytes as u64)?;
         let mut total_bytes = 0;
         let has_room = |record: &LogRecord| {
             total_bytes += orbital_protocol::codec::get_encoded_size(record);
@@ -93,16 +77,13 @@ impl LogReader {
     /// Returns the first `max_count` [control entries](orbital_protocol::Entry::is_control) at or after `from_index`,
     /// with their indexes. The cost does not depend on the number of other entries.
     pub fn read_control_leaves(&self, from_index: u64, max_count: usize) -> Result<Vec<(u64, Leaf)>, StorageError> {
-        let item_count = self.branch.tip.read().position.get_length(StreamKind::Control) / CONTROL_ITEM_BYTES;
-        let read_index =
-            |number| self.branch.read_item(StreamKind::Control, number * CONTROL_ITEM_BYTES, CONTROL_ITEM_BYTES);
-        let mut candidates = 0..item_count;
-        while !candidates.is_empty() {
-            let middle = candidates.start.midpoint(candidates.end);
-            if read_index(middle)? < from_index { candidates.start = middle + 1 } else { candidates.end = middle }
-        }
-        let read_leaf = |number| read_index(number).and_then(|index| Ok((index, self.load_leaf(index)?)));
-        (candidates.start..item_count).take(max_count).map(read_leaf).collect()
+        let numbers =
+            self.branch.search_items(StreamKind::Control, CONTROL_ITEM_BYTES, |index: &u64| *index < from_index)?;
+        let read_leaf = |number| {
+            let index = self.branch.read_item(StreamKind::Control, number * CONTROL_ITEM_BYTES, CONTROL_ITEM_BYTES)?;
+            Ok((index, self.load_leaf(index)?))
+        };
+        numbers.take(max_count).map(read_leaf).collect()
     }
 
     fn search_submission(&self, client: PrincipalId, sequence: u64) -> Result<u64, StorageError> {
@@ -125,59 +106,7 @@ impl LogReader {
     }
 
     fn load_leaf(&self, index: u64) -> Result<Leaf, StorageError> {
-        self.map_record(index, |record| record.create_leaf(index).expect("the record holds index"))
-    }
-
-    fn map_record<T>(&self, index: u64, map: impl FnOnce(&LogRecord) -> T) -> Result<T, StorageError> {
-        let group = self.load_group(index)?;
-        Ok(map(&group.records[group.records.partition_point(|record| record.get_indexes().end <= index)]))
-    }
-
-    /// Returns the byte range of the records of a group, and the group's current leaf count.
-    fn locate_group(&self, group_index: u64) -> Result<(Range<u64>, u64), StorageError> {
-        {
-            let position = &self.branch.tip.read().position;
-            if group_index == position.get_size() >> GROUP_LEVEL {
-                let range = position.group_start_offset..position.get_length(StreamKind::Records);
-                return Ok((range, position.get_size() % GROUP_LEAF_COUNT));
-            }
-        }
-        let range = self.branch.read_location(StreamKind::Tree, get_group_offset(group_index), StreamKind::Records)?;
-        Ok((range, GROUP_LEAF_COUNT))
-    }
-
-    /// Returns the group that holds the leaf at `index`. A complete group is checked against its stored node.
-    fn load_group(&self, index: u64) -> Result<Arc<Group>, StorageError> {
-        let size = self.get_size();
-        if index >= size {
-            return Err(StorageError::IndexOutOfRange { index, size });
-        }
-        let group_index = index >> GROUP_LEVEL;
-        let holds_leaf =
-            |group: &&Arc<Group>| group.index == group_index && index % GROUP_LEAF_COUNT < group.tree.get_size();
-        if let Some(group) = self.branch.groups.lock().iter().find(holds_leaf) {
-            return Ok(group.clone());
-        }
-        let (range, leaf_count) = self.locate_group(group_index)?;
-        let records = self.branch.read_record_range(range.clone(), 0)?;
-        let first_index = group_index << GROUP_LEVEL;
-        let skipped_count = records.first().map_or(0, |record| first_index.saturating_sub(record.first_index));
-        let leaf_hashes = records.iter().flat_map(|record| record.signed.submission.hash_leaves(record.time));
-        let tree: MemoryTree = leaf_hashes.skip(skipped_count as usize).take(leaf_count as usize).collect();
-        let is_intact = records.first().is_some_and(|record| record.first_index <= first_index)
-            && records.is_sorted_by(|previous, next| previous.get_indexes().end == next.first_index)
-            && tree.get_size() == leaf_count
-            && (leaf_count < GROUP_LEAF_COUNT || tree.compute_root() == self.load_node(GROUP_LEVEL, group_index)?);
-        if !is_intact {
-            return Err(self.branch.report_corruption(StreamKind::Records, range.start));
-        }
-        let group = Arc::new(Group { index: group_index, records, tree });
-        if range.end - range.start <= MAX_CACHED_GROUP_BYTES {
-            let mut cache = self.branch.groups.lock();
-            cache.truncate(CACHED_GROUP_COUNT - 1);
-            cache.push_front(group.clone());
-        }
-        Ok(group)
+        Ok(self.branch.load_page(index)?.get_record(index).create_leaf(index).expect("the record holds index"))
     }
 
     fn load_node(&self, level: u32, index: u64) -> Result<Hash, StorageError> {
@@ -193,13 +122,9 @@ impl LogReader {
             }
         }
         if level >= GROUP_LEVEL {
-            return self.branch.read_item(StreamKind::Tree, get_node_offset(level, index), NODE_ITEM_BYTES);
+            return self.branch.read_stored_node(level, index);
         }
-        let group = self.load_group(((index + 1) << level) - 1)?;
-        Ok(group
-            .tree
-            .get_subtree_hash(level, index % (GROUP_LEAF_COUNT >> level))
-            .expect("the group holds the last leaf"))
+        Ok(self.branch.load_page(((index + 1) << level) - 1)?.get_node(level, index))
     }
 }
 
@@ -216,5 +141,9 @@ impl LogView for LogReader {
 
     fn read_leaf(&self, index: u64) -> Result<Leaf, SourceError> {
         Ok(self.load_leaf(index)?)
+    }
+
+    fn read_time(&self, index: u64) -> Result<MissionTime, SourceError> {
+        Ok(self.branch.load_page(index)?.get_record(index).time)
     }
 }

@@ -2,7 +2,7 @@ use crate::model::*;
 use orbital_faulty_disk::FaultyDisk;
 use orbital_merkle::{RangeProof, prove_inclusion, verify_inclusion};
 use orbital_protocol::*;
-use orbital_storage::{Directory, EntryLog, LogOptions, LogReader, RecordError, StorageError};
+use orbital_storage::{Directory, EntryLog, LogOptions, LogReader, LogRecord, RecordError, StorageError};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 fn create_submission(client: u32, sequence: u64, entry_count: usize) -> SignedSubmission {
@@ -60,7 +60,7 @@ fn keep_known_disk_format() {
     log.append_batch(MissionTime(5), &batch, b"marker").unwrap();
     log.get_syncer().sync_log().unwrap();
     let digest = Hash::compute(&Vec::from_iter(disk.read_files().into_values().flatten()));
-    assert_eq!(digest.to_string(), "85955ed8bb47fbf6c1907a414d4ae552bc3e6643c0ac0a6a22e538899764b07d");
+    assert_eq!(digest.to_string(), "82b9d1995496488e67b3a0178a5175d3ea0519c4eabb039ab2f5ee59cf42c796");
 }
 
 #[test]
@@ -109,6 +109,23 @@ fn bound_disk_usage_and_io_of_restart_and_recent_proofs() {
     assert_eq!(disk.get_transferred_bytes(), transferred_bytes);
     assert_eq!(open_default_log().get_size(), 256_000);
     assert!(disk.get_transferred_bytes() - transferred_bytes < 32 << 10);
+}
+
+#[test]
+fn bound_io_of_reads_among_large_entries() {
+    let (disk, mut model) = (FaultyDisk::new(0), Model::new(0));
+    for sequence in 0..300 {
+        let mut signed = create_submission(1, sequence, 0);
+        signed.submission.entries = vec![Entry::OperatorAction { bytes: vec![sequence as u8; 20_000] }];
+        model.records.push(LogRecord { first_index: sequence, time: MissionTime::ZERO, signed });
+    }
+    create_log(&disk, &model);
+    let (reader, transferred_bytes) = (open_log(&disk).get_reader(), disk.get_transferred_bytes());
+    assert_eq!(reader.read_records(100, 50_000).unwrap(), model.records[100..102]);
+    reader.read_leaf(200).unwrap();
+    prove_inclusion(&reader, 200, 299).unwrap();
+    assert!(disk.get_transferred_bytes() - transferred_bytes < 500_000);
+    model.assert_matches(&reader);
 }
 
 #[test]

@@ -115,7 +115,7 @@ fn detect_altered_entry_with_valid_checksums() {
 fn rebuild_lost_derived_streams_without_peers() {
     let (disk, model) = (FaultyDisk::new(0), Model::create_with_size(2, 3000));
     create_log(&disk, &model);
-    for name in ["tree", "control", "snapshots", "spans"] {
+    for name in ["tree", "marks", "control", "snapshots", "spans"] {
         disk.replace_file(Path::new(&format!("/log/{name}-0-000000")), b"");
     }
     let log = open_log(&disk);

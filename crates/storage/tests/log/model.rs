@@ -17,6 +17,7 @@ pub const OPTIONS: LogOptions = LogOptions {
     recent_leaf_count: 64,
     recent_record_bytes: 0,
     max_unwritten_bytes: 40_000,
+    mark_bytes: 9_500,
     span_bytes: 12_000,
     segment_bytes: 32 << 10,
 };
