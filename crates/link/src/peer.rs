@@ -182,6 +182,7 @@ impl Peer {
                 (transmitter.mode, transmitter.timeout_count),
                 (Mode::Handshake, HANDSHAKE_TIMEOUT_COUNT) | (Mode::TwoWay, SILENCE_TIMEOUT_COUNT)
             ) {
+                tracing::debug!(peer = %self.id, %now, "the peer does not answer; sending without acknowledgements");
                 transmitter.enter_mode(Mode::OneWay, self.id, events);
             }
         }

@@ -2,14 +2,15 @@
 
 use crate::byzantine::send_ground_final_command;
 use crate::context::Context;
-use orbital_client::{Client, ClientError, EntryLocation, ProvenEntry, Submitter};
+use orbital_client::{Client, ClientError, CommandReport, EntryLocation, ProvenEntry, Submitter};
 use orbital_config::ValidatorAddress;
 use orbital_protocol::{
-    Entry, EntryStatus, FleetSpec, KeyOwner, Leaf, LogId, MissionTime, NodeId, PrincipalId, SignedCommand, Verdict,
-    compute_quorum_size,
+    CommandId, Entry, EntryStatus, FleetSpec, KeyOwner, Leaf, LogId, MissionTime, NodeId, PrincipalId, SignedCommand,
+    Verdict, compute_quorum_size,
 };
 use orbital_scenario::{EntryKey, ScheduledSubmission, Subject, VALIDATOR_COUNT};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A center that has a quorum for this much wall time must give a receipt.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const HEAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct CenterClient {
@@ -24,6 +26,8 @@ pub(crate) struct CenterClient {
     pub center: NodeId,
     pub submitter: Submitter,
     followed_entries: Mutex<Vec<EntryKey>>,
+    /// The indexes of the commands that have a terminal outcome.
+    finished_commands: Mutex<BTreeSet<usize>>,
 }
 
 impl CenterClient {
@@ -35,7 +39,8 @@ impl CenterClient {
         validators: Vec<ValidatorAddress>,
     ) -> Arc<Self> {
         let submitter = context.create_client(principal, validators, Vec::new()).open_submitter(center);
-        Arc::new(Self { context: context.clone(), center, submitter, followed_entries: Mutex::default() })
+        let (followed_entries, finished_commands) = Default::default();
+        Arc::new(Self { context: context.clone(), center, submitter, followed_entries, finished_commands })
     }
 
     pub fn get_client(&self) -> &Client {
@@ -62,7 +67,11 @@ impl CenterClient {
                     send_ground_final_command(&self.context, &answer).await;
                 }
             };
-            tokio::join!(self.follow_entry(key), send_to_byzantine_gateways);
+            let (answer, ()) = tokio::join!(self.follow_entry(key), send_to_byzantine_gateways);
+            if let (Entry::Command(command), EntryStatus::RootFinal) = (&answer.entry.leaf.entry, answer.entry.status) {
+                self.wait_for_outcome(command.order.compute_id()).await;
+                self.finished_commands.lock().insert(index);
+            }
         };
         tokio::join!(follow_entry, self.upload_image(image));
     }
@@ -116,6 +125,20 @@ impl CenterClient {
 
     pub async fn read_entry(&self, key: EntryKey) -> Option<ProvenEntry> {
         self.observe_answer(key, self.get_client().get_entry(get_location(key), Some(key.leaf_hash)).await)
+    }
+
+    /// Waits until the center has logged a terminal outcome of the command.
+    pub async fn wait_for_outcome(&self, command: CommandId) -> CommandReport {
+        loop {
+            match self.get_client().get_command_report(self.center, command).await {
+                Ok(report) if report.get_terminal_outcome().is_some() => return report,
+                _ => sleep(OUTCOME_POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    pub fn is_command_finished(&self, index: usize) -> bool {
+        self.finished_commands.lock().contains(&index)
     }
 
     /// Shows the observer the newest root head that the client holds, for as long as it runs.

@@ -4,7 +4,6 @@ use crate::run::format_clock;
 use crate::{RunOptions, Testbed};
 use anyhow::{Context, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
-use orbital_client::{Client, CommandReport, CommandStage};
 use orbital_config::{read_genesis, read_text, write_text};
 use orbital_protocol::{
     CommandId, Entry, EntryProof, EntryStatus, FleetSpec, KeyOwner, MissionTime, NodeId, OutcomeKind, RootVerifier,
@@ -31,7 +30,6 @@ const BURN: ScenarioCommand = ScenarioCommand {
 const FULL_RATE: usize = 20_000;
 const FULL_RATE_CORE_COUNT: usize = 32;
 const STATUS_INTERVAL: Duration = Duration::from_secs(10);
-const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct DemoOptions {
     /// The `orbital` binary.
@@ -101,7 +99,8 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     let height = answer.proof.root_record.head.header.height;
     console.print_stage(testbed.get_time(), &format!("root-final in block {height}, {wait_h:.1} h after submission"));
 
-    let wait_for_outcome = wait_for_outcome(testbed.get_client(BURN.center).clone(), command);
+    let center = testbed.centers[&BURN.center].clone();
+    let wait_for_outcome = async move { center.wait_for_outcome(command).await };
     let report =
         testbed.run_operation(wait_for_outcome, |testbed| console.show_status(testbed, "waiting for the satellite"))?;
     let Some(outcome) = report.outcomes.iter().find(|outcome| outcome.kind == OutcomeKind::Executed) else {
@@ -184,15 +183,6 @@ fn submit_burn(testbed: &mut Testbed, console: &Console) -> anyhow::Result<(Comm
     );
     console.print_stage(time, &text);
     Ok((command.order.compute_id(), key))
-}
-
-async fn wait_for_outcome(client: Client, command: CommandId) -> CommandReport {
-    loop {
-        match client.get_command_report(BURN.center, command).await {
-            Ok(report) if matches!(report.stage, CommandStage::Reported(kind) if kind.is_terminal()) => return report,
-            _ => tokio::time::sleep(OUTCOME_POLL_INTERVAL).await,
-        }
-    }
 }
 
 /// Verifies what it reads back from the two files, and nothing else.

@@ -138,6 +138,11 @@ impl Testbed {
         self.generator.as_ref().map_or(0, |generator| generator.get_progress().acknowledged_count)
     }
 
+    /// Tests whether the command's center has logged a terminal outcome that the target signed.
+    pub fn is_command_finished(&self, index: usize) -> bool {
+        self.centers[&self.context.scenario.commands[index].center].is_command_finished(index)
+    }
+
     /// Schedules the scenario's commands and telemetry samples.
     pub fn schedule_submissions(&mut self) {
         for submission in self.context.scenario.list_submissions() {

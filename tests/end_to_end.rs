@@ -1,0 +1,231 @@
+//! The whole system on real processes, with a fleet that is small enough for 2 cores.
+//!
+//! Each test runs until its condition holds, within a plan that is many times longer than necessary. A slow machine
+//! misses passes and takes longer, but gets the same result.
+
+use orbital_cluster::{ProcessId, wait_until};
+use orbital_contact_plan::{Contact, ContactPlan};
+use orbital_protocol::{EpochStatus, GovernanceAction, LogId, MissionTime, NodeId, RootSnapshot, ValidatorId};
+use orbital_scenario::{CommandKind, CommandStatus, FleetSize, GroundNetwork, Report, Scenario, ScenarioCommand};
+use orbital_testbed::{RunOptions, Testbed};
+use orbital_workload::Workload;
+use std::path::Path;
+use std::process::Command;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+const SPEED: f64 = 200.0;
+const PLAN_DURATION_S: u64 = 60_000;
+const CENTERS: [NodeId; 2] = [NodeId(1001), NodeId(1002)];
+const WORKLOAD: &str = r#"
+    duration_s = 10
+    center_count = 2
+    rate = 100
+    client_count = 2
+    read_rate = 5
+    entry = [{ kind = "telemetry", weight = 1.0, payload_bytes = [32, 32], batch_size = [1, 32] }]
+"#;
+
+/// Runs one cluster at a time.
+fn lock_machine() -> MutexGuard<'static, ()> {
+    static MACHINE: Mutex<()> = Mutex::new(());
+    MACHINE.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+/// Every 200 s, each of 4 satellites has a pass of 150 s, over the two centers in turn. `commands` are (time in
+/// seconds, center, satellite), and `faults` is TOML.
+fn create_scenario(commands: &[(u64, u16, u16)], faults: &str) -> Scenario {
+    let passes = (0..PLAN_DURATION_S / 200).flat_map(|round| (1..=4).map(move |satellite| (round, satellite)));
+    let plan = ContactPlan::new(passes.flat_map(|(round, satellite): (u64, u16)| {
+        let start = MissionTime::from_seconds(round * 200 + u64::from(satellite) * 50);
+        let nodes = [NodeId(satellite), CENTERS[(round as usize + usize::from(satellite)) % 2]];
+        [(nodes[0], nodes[1]), (nodes[1], nodes[0])].map(|(sender, receiver)| Contact {
+            start,
+            end: start.add_ms(150_000),
+            sender,
+            receiver,
+            bytes_per_s: 2_000,
+        })
+    }));
+    let commands =
+        commands.iter().zip(CommandKind::ALL.into_iter().cycle()).map(|(&(time_s, center, satellite), kind)| {
+            let submit_time = MissionTime::from_seconds(time_s);
+            ScenarioCommand { submit_time, center: NodeId(center), satellite: NodeId(satellite), kind }
+        });
+    Scenario {
+        fleet: FleetSize { satellite_count: 4, center_count: 2 },
+        duration: MissionTime::from_seconds(PLAN_DURATION_S),
+        seed: 1,
+        actual: plan.clone(),
+        plan,
+        commands: commands.collect(),
+        link: orbital_config::LinkConditions { delay_ms: 20, loss: 0.05, bit_error_rate: 1e-6 },
+        ground: GroundNetwork::default(),
+        faults: toml::from_str::<toml::Table>(&format!("faults = [{faults}]")).unwrap()["faults"]
+            .clone()
+            .try_into()
+            .unwrap(),
+    }
+}
+
+fn start_testbed(scenario: &Scenario) -> Testbed {
+    orbital_config::initialize_logging();
+    let options = RunOptions {
+        executable: env!("CARGO_BIN_EXE_orbital").into(),
+        speed: SPEED,
+        workload: Some(Workload::parse_text(WORKLOAD).unwrap()),
+        directory: std::env::var_os("ORBITAL_KEEP_DIRECTORY").map(Into::into),
+    };
+    let mut testbed = Testbed::start_cluster(scenario, &options).unwrap();
+    testbed.schedule_submissions();
+    testbed
+}
+
+fn get_head(testbed: &Testbed, center: NodeId) -> Arc<RootSnapshot> {
+    testbed.get_client(center).get_session().get_head()
+}
+
+/// Runs until the outcomes of the commands with `indexes` are logged, and checks that nothing broke a promise.
+fn finish_run(mut testbed: Testbed, indexes: &[usize]) -> Report {
+    testbed.run_until(|testbed| indexes.iter().all(|&index| testbed.is_command_finished(index))).unwrap();
+    let report = testbed.create_report().unwrap();
+    assert_eq!(report.violations, []);
+    for command in indexes.iter().map(|&index| &report.commands[index]) {
+        assert!(command.status == CommandStatus::Executed && command.outcome_logged_s.is_some(), "{command:?}");
+        assert!(command.root_final_s > Some(command.submit_s), "{command:?}");
+    }
+    assert!(report.workload.as_ref().unwrap()["root_final_count"].as_u64() > Some(0));
+    report
+}
+
+#[test]
+fn execute_each_kind_of_command_without_wan() {
+    let _lock = lock_machine();
+    let mut scenario = create_scenario(&[(100, 1001, 1), (200, 1002, 2), (300, 1001, 3)], "");
+    scenario.ground.wan = false;
+    let report = finish_run(start_testbed(&scenario), &[0, 1, 2]);
+    assert!(report.pass_bytes.max > 0.0 && report.satellite_max_rss_bytes > Some(0));
+}
+
+#[test]
+fn queue_command_until_root_quorum_returns() {
+    let _lock = lock_machine();
+    let faults = r#"
+        { kind = "satellite-down", nodes = [3, 4], start_s = 0, end_s = 2000 },
+        { kind = "validator-down", nodes = [1001], validators = [1, 2], start_s = 50 },
+        { kind = "center-down", nodes = [1002], start_s = 600, end_s = 1200 },
+        { kind = "wan-partition", sides = [[1001], [1002]], start_s = 1500, end_s = 2500 },
+    "#;
+    let report = finish_run(start_testbed(&create_scenario(&[(100, 1001, 1), (800, 1002, 3)], faults)), &[0, 1]);
+    assert!(report.commands.iter().all(|command| command.accepted_s > Some(2000.0)));
+}
+
+#[test]
+fn execute_command_after_wipe_bit_flips_and_clock_skew() {
+    let _lock = lock_machine();
+    let faults = r#"
+        { kind = "satellite-wipe", nodes = [4], start_s = 700, end_s = 900 },
+        { kind = "satellite-bit-flip", nodes = [2], count = 5, start_s = 0, end_s = 1500 },
+        { kind = "clock-skew", nodes = [1], offset_s = 1800, start_s = 500, end_s = 1500 },
+        { kind = "clock-skew", nodes = [2, 1002], offset_s = -300, start_s = 1000 },
+    "#;
+    let mut testbed = start_testbed(&create_scenario(&[(100, 1001, 1), (1600, 1002, 2)], faults));
+    assert!(testbed.run_until(|testbed| get_head(testbed, CENTERS[0]).state.get_incarnation(NodeId(4)) == 1).unwrap());
+    finish_run(testbed, &[0, 1]);
+}
+
+#[test]
+fn execute_command_despite_byzantine_satellite_and_gateway() {
+    let _lock = lock_machine();
+    let faults = r#"
+        { kind = "satellite-byzantine", nodes = [4], start_s = 0 },
+        { kind = "station-byzantine", nodes = [1002], start_s = 0 },
+    "#;
+    finish_run(start_testbed(&create_scenario(&[(100, 1001, 1), (200, 1002, 2)], faults)), &[0, 1]);
+}
+
+#[test]
+fn convict_forking_validators_and_resume_in_next_epoch() {
+    let _lock = lock_machine();
+    let faults = r#"{ kind = "center-fork", nodes = [1002], validators = [2, 4, 7], start_s = 500, end_s = 5000 }"#;
+    let mut testbed = start_testbed(&create_scenario(&[(1000, 1001, 1)], faults));
+    let next_log = LogId { center: CENTERS[1], epoch: 1 };
+    let has_resumed = |testbed: &Testbed| {
+        get_head(testbed, CENTERS[1]).state.chain.logs.get(&next_log).is_some_and(|log| log.get_size() > 0)
+    };
+    assert!(testbed.run_until(has_resumed).unwrap());
+    let report = finish_run(testbed, &[0]);
+    let [fork] = &report.forks[..] else { panic!("expected one fork, found {:?}", report.forks) };
+    assert_eq!((fork.center, &fork.culprits[..]), (CENTERS[1], &[2, 4, 7].map(ValidatorId)[..]));
+    assert!(fork.detected_s > Some(500.0) && fork.detected_s <= fork.resolved_s && fork.orphaned_count > 0, "{fork:?}");
+}
+
+#[test]
+#[ignore = "validators do not read next_key yet"]
+fn rotate_keys_and_replace_validators_without_losing_entries() {
+    let _lock = lock_machine();
+    let mut testbed = start_testbed(&create_scenario(&[(100, 1001, 1)], ""));
+    let center = CENTERS[1];
+    let mut validators = (*get_head(&testbed, center).state.registry.centers[&center].epochs[0]).clone();
+    for number in [1, 5, 6].map(ValidatorId) {
+        validators.members[number.get_index()] =
+            testbed.install_next_key(ProcessId::Validator { center, number }).unwrap();
+    }
+    let mut actions = vec![
+        GovernanceAction::ReplaceValidators { center, validators },
+        GovernanceAction::SetGateway { center, keys: testbed.install_next_key(ProcessId::Gateway(center)).unwrap() },
+    ];
+    // With half of the satellites on new keys, no later block is final unless the new keys vote.
+    for id in [1, 2].map(NodeId) {
+        actions.push(GovernanceAction::SetSatellite {
+            id,
+            keys: testbed.install_next_key(ProcessId::Satellite(id)).unwrap(),
+        });
+    }
+    testbed.submit_governance(CENTERS[0], actions);
+
+    let has_changed_epoch = |testbed: &Testbed| {
+        let head = get_head(testbed, center);
+        let get_log = |epoch| head.state.chain.logs.get(&LogId { center, epoch });
+        get_log(0).is_some_and(|log| log.status == EpochStatus::Closed)
+            && get_log(1).is_some_and(|log| log.get_size() > 0)
+    };
+    assert!(testbed.run_until(has_changed_epoch).unwrap());
+    assert_eq!(get_head(&testbed, center).head.header.committee_epoch, 1);
+    let workload = finish_run(testbed, &[0]).workload.unwrap();
+    assert_eq!((&workload["orphaned_count"], &workload["rejected_count"]), (&0.into(), &0.into()));
+}
+
+/// Lists the processes whose command line names a file under `directory`.
+fn count_processes(directory: &Path) -> usize {
+    let command_lines =
+        std::fs::read_dir("/proc").unwrap().flatten().flat_map(|entry| std::fs::read(entry.path().join("cmdline")));
+    command_lines.filter(|bytes| String::from_utf8_lossy(bytes).contains(directory.to_str().unwrap())).count()
+}
+
+#[test]
+fn write_report_and_clean_up_also_after_interrupt() {
+    let _lock = lock_machine();
+    let (directory, temporary_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let report_path = directory.path().join("report.json");
+    for is_interrupted in [false, true] {
+        let mut scenario = create_scenario(&[(0, 1001, 1)], "");
+        if !is_interrupted {
+            scenario.duration = MissionTime::from_seconds(400);
+        }
+        let mut command = Command::new(env!("CARGO_BIN_EXE_orbital"));
+        command.args(["scenario", "run", "--mode", "cluster", "--speed", "200", "--report"]).arg(&report_path);
+        command.arg(scenario.write_directory(directory.path()).unwrap()).env("TMPDIR", temporary_directory.path());
+        let mut child = command.spawn().unwrap();
+        if is_interrupted {
+            assert!(wait_until(Duration::from_secs(120), || count_processes(temporary_directory.path()) == 21));
+            rustix::process::kill_process(rustix::process::Pid::from_child(&child), rustix::process::Signal::INT)
+                .unwrap();
+        }
+        assert_eq!(child.wait().unwrap().success(), !is_interrupted);
+        assert_eq!(count_processes(temporary_directory.path()), 0);
+        assert_eq!(std::fs::read_dir(temporary_directory.path()).unwrap().count(), 0);
+    }
+    let report: Report = serde_json::from_slice(&std::fs::read(report_path).unwrap()).unwrap();
+    assert_eq!((report.commands.len(), report.violations.len()), (1, 0));
+}
