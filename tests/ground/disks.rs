@@ -1,0 +1,90 @@
+//! Validators on simulated disks: power loss, a failed fsync and a full disk.
+
+use crate::{center::*, load::*};
+use orbital_faulty_disk::FaultyDisk;
+use orbital_net::ledger::{ClientMessage, Refusal};
+use orbital_protocol::FleetSpec;
+use std::{collections::BTreeMap, time::Duration};
+
+async fn start_center() -> (TestCenter, BTreeMap<u8, FaultyDisk>) {
+    let mut center = TestCenter::create();
+    let disks: BTreeMap<_, _> = NUMBERS.map(|number| (number, FaultyDisk::new(number.into()))).collect();
+    disks.iter().for_each(|(number, disk)| center.start_thread(*number, disk));
+    center.wait_until_ready(NUMBERS).await;
+    (center, disks)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keep_acknowledged_entries_through_power_loss_of_all_validators() {
+    let (mut center, disks) = start_center().await;
+    let load = Load::start(&center, create_digests);
+    for round in 0..4 {
+        load.wait_for_receipts(100).await;
+        // Each disk fails at another point of a write, a sync or a rename.
+        disks.iter().for_each(|(number, disk)| disk.schedule_power_loss(u64::from(number * round % 5)));
+        NUMBERS.for_each(|number| drop(center.stop_thread(number)));
+        for (number, disk) in &disks {
+            disk.cycle_power();
+            center.start_thread(*number, disk);
+        }
+    }
+    load.wait_for_receipts(100).await;
+    check_all_validators(&center, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keep_entries_through_power_loss_after_write_ahead_log_truncation() {
+    let (mut center, disks) = start_center().await;
+    let load = Load::start(&center, create_large_entry);
+    load.wait_for_receipts(400).await;
+    disks.values().for_each(|disk| disk.schedule_power_loss(0));
+    NUMBERS.for_each(|number| drop(center.stop_thread(number)));
+    for (number, disk) in &disks {
+        disk.cycle_power();
+        center.start_thread(*number, disk);
+    }
+    load.wait_for_receipts(20).await;
+    check_all_validators(&center, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stop_and_acknowledge_nothing_after_failed_fsync() {
+    let (mut center, disks) = start_center().await;
+    let mut connection = center.connect_client(CLIENTS[0], 7).await;
+    assert_eq!(connection.submit_signed(&center.sign_submission(LOG, CLIENTS[0], 0, 1, 0)).await, Ok(0));
+
+    // Without any of these three there is no quorum, so a receipt would prove that one of them went on.
+    (1..=3).for_each(|number| disks[&number].schedule_sync_failure(0));
+    connection.send_message(ClientMessage::Submit(center.sign_submission(LOG, CLIENTS[0], 1, 1, 0))).await;
+    for number in 1..=3 {
+        wait_until("the validator has stopped", async || center.has_thread_ended(number)).await;
+        let message = center.stop_thread(number).unwrap_err().to_string();
+        assert!(message.contains("fsync"), "{message}");
+    }
+    assert!(tokio::time::timeout(Duration::from_millis(500), connection.receive_commit()).await.is_err());
+
+    for number in 1..=3 {
+        disks[&number].cycle_power();
+        center.start_thread(number, &disks[&number]);
+    }
+    assert_eq!(connection.receive_commit().await.unwrap().proof.get_first_index(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuse_submissions_on_full_disk_and_resume_without_restart() {
+    let (center, disks) = start_center().await;
+    let load = Load::start(&center, create_large_entry);
+    load.wait_for_receipts(20).await;
+    let leader = center.get_status(1).await.leader.0;
+    disks[&leader].set_free_bytes(Some(0));
+    wait_until("the validator is not ready", async || !center.get_status(leader).await.is_ready).await;
+
+    let mut connection = center.connect_client(FleetSpec::FIRST_OPERATOR, leader).await;
+    let result = connection.submit_signed(&center.sign_submission(LOG, FleetSpec::FIRST_OPERATOR, 0, 1, 0)).await;
+    assert_eq!(result, Err(Refusal::StorageFailure("the disk is full".into())));
+    load.wait_for_receipts(50).await;
+
+    disks[&leader].set_free_bytes(None);
+    load.wait_for_receipts(20).await;
+    check_all_validators(&center, load).await;
+}

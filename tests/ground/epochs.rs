@@ -1,0 +1,154 @@
+//! Validators that follow root heads. The test plays the gateway and the satellites.
+
+use crate::{center::*, load::*};
+use orbital_client::EntryLocation;
+use orbital_cluster::ProcessId;
+use orbital_config::{ConfigFile, ValidatorConfig};
+use orbital_net::{Connection, Endpoint, bind_listener};
+use orbital_protocol::*;
+use tokio::sync::{mpsc, watch};
+
+struct TestGateway {
+    heads: watch::Sender<RootSnapshot>,
+    anchors: mpsc::UnboundedReceiver<Anchor>,
+    task: tokio::task::JoinHandle<()>,
+}
+
+impl TestGateway {
+    fn start(center: &TestCenter) -> Self {
+        let endpoint =
+            Endpoint::new(&center.get_secret_keys(KeyOwner::Gateway(CENTER)), center.fleet.context.genesis_hash);
+        let listener = bind_listener(center.cluster.get_address(ProcessId::Gateway(CENTER)).unwrap()).unwrap();
+        let (heads, head_receiver) = watch::channel(center.head.clone());
+        let (anchor_sender, anchors) = mpsc::unbounded_channel();
+        let serve_validator = move |Connection { mut reader, mut writer, .. }, ()| {
+            let (mut heads, anchor_sender) = (head_receiver.clone(), anchor_sender.clone());
+            heads.mark_changed();
+            async move {
+                loop {
+                    tokio::select! {
+                        Ok(()) = heads.changed() => {
+                            let update = heads.borrow_and_update().create_update(None);
+                            let _closed = writer.write_message(&FromGateway::Head(Box::new(update))).await;
+                        }
+                        message = reader.read_message() => match message {
+                            Ok(ToGateway::Anchor(anchor)) => drop(anchor_sender.send(anchor)),
+                            Ok(_) => {}
+                            Err(_) => return,
+                        },
+                    }
+                }
+            }
+        };
+        Self {
+            heads,
+            anchors,
+            task: tokio::spawn(endpoint.serve_connections(listener, |_, _| Ok(()), serve_validator)),
+        }
+    }
+
+    fn finalize_governance(&self, center: &mut TestCenter, action: GovernanceAction) {
+        let governance = center.fleet.sign_governance(center.head.state.registry.governance_sequence, vec![action]);
+        let context = &center.fleet.context;
+        center.head =
+            center.fleet.finalize_block(&center.head, |state| state.apply_governance(context, &governance).unwrap());
+        self.heads.send_replace(center.head.clone());
+    }
+
+    /// Finalizes each anchor that fits, until `is_done` accepts the state of `log`.
+    async fn finalize_anchors(&mut self, center: &mut TestCenter, log: LogId, is_done: impl Fn(&LogState) -> bool) {
+        while !is_done(&center.head.state.chain.logs[&log]) {
+            let anchor = tokio::time::timeout(TIMEOUT, self.anchors.recv()).await.unwrap().unwrap();
+            let context = &center.fleet.context;
+            if center.head.state.clone().apply_anchor(context, &anchor).is_ok() {
+                center.head =
+                    center.fleet.finalize_block(&center.head, |state| state.apply_anchor(context, &anchor).unwrap());
+                self.heads.send_replace(center.head.clone());
+            }
+        }
+    }
+}
+
+impl Drop for TestGateway {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn wait_until_root_final(center: &TestCenter, number: u8, location: EntryLocation) {
+    let client = center.create_client(FleetSpec::AUDITOR, [number]);
+    let proven = tokio::time::timeout(TIMEOUT, client.wait_until_ruled(location, None)).await.unwrap().unwrap();
+    assert_eq!(proven.entry.status, EntryStatus::RootFinal);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn learn_root_head_from_peers_and_keep_it_through_restart() {
+    let mut center = TestCenter::create();
+    let config_path = center.cluster.get_config_path(get_process_id(7));
+    ValidatorConfig::update_file(&config_path, |config| config.gateways.clear()).unwrap();
+    let mut gateway = TestGateway::start(&center);
+    NUMBERS.for_each(|number| center.start_process(number));
+    let signed = center.sign_submission(LOG, CLIENTS[0], 0, 5, 0);
+    assert_eq!(center.connect_client(CLIENTS[0], 1).await.submit_signed(&signed).await, Ok(0));
+    gateway.finalize_anchors(&mut center, LOG, |state| state.get_size() == 5).await;
+    let location = EntryLocation { log: LOG, index: 4 };
+    wait_until_root_final(&center, 7, location).await;
+
+    center.supervisor.stop_process(get_process_id(7), TIMEOUT);
+    (1..=6).for_each(|number| center.kill_process(number));
+    center.start_process(7);
+    wait_until_root_final(&center, 7, location).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lose_no_entry_in_planned_change_of_validators() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    let load = Load::start(&center, create_digests);
+    load.wait_for_receipts(100).await;
+
+    // Five validators keep their keys, and so run both epochs at once.
+    let next_log = LogId { epoch: 1, ..LOG };
+    let mut validators = center.fleet.fleet.create_validator_set(LOG, 7);
+    validators.members[5..].clone_from_slice(&center.fleet.fleet.create_validator_set(next_log, 7).members[5..]);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+    load.wait_for_receipts(100).await;
+
+    // A replaced validator only serves reads.
+    let first_location = EntryLocation { log: LOG, index: 0 };
+    wait_until("validator 7 has left", async || !center.get_status(7).await.is_ready).await;
+    let mut connection = center.connect_client(FleetSpec::AUDITOR, 7).await;
+    let request = orbital_net::ledger::Request::GetEntry { log: LOG, index: 0, leaf_hash: None };
+    connection.send_request(request).await.unwrap();
+
+    for number in [6, 7] {
+        center.kill_process(number);
+        let key_path = center.read_config(number).node.key;
+        std::fs::remove_file(&key_path).unwrap();
+        let seed = center.fleet.fleet.derive_seed(KeyOwner::Validator(next_log, ValidatorId(number)));
+        orbital_config::write_key_file(&key_path, &seed).unwrap();
+        center.start_process(number);
+    }
+    load.wait_for_receipts(100).await;
+    wait_until_root_final(&center, 1, first_location).await;
+    let history = load.finish_submissions().await;
+    let end = check_history(&center, &history).await;
+    assert_eq!(end.log, next_log);
+    for number in NUMBERS {
+        wait_until("the new log is complete", async || center.get_status(number).await.size == end.index).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn disconnect_and_refuse_revoked_client() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    let mut connection = center.connect_client(CLIENTS[0], 2).await;
+    assert_eq!(connection.submit_signed(&center.sign_submission(LOG, CLIENTS[0], 0, 1, 0)).await, Ok(0));
+    gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
+    assert!(tokio::time::timeout(TIMEOUT, connection.0.reader.read_frame()).await.unwrap().is_err());
+    assert!(center.try_connect(CLIENTS[0], 2).await.is_none());
+    let signed = center.sign_submission(LOG, CLIENTS[1], 0, 1, 0);
+    assert_eq!(center.connect_client(CLIENTS[1], 2).await.submit_signed(&signed).await, Ok(1));
+}

@@ -1,0 +1,79 @@
+//! What one validator answers to repeated, conflicting, invalid and excessive submissions.
+
+use crate::center::*;
+use orbital_net::ledger::{ClientMessage, Refusal};
+use orbital_protocol::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn return_first_result_of_late_retry_at_any_validator() {
+    let mut center = TestCenter::start_processes().await;
+    let (client, submission_count, entry_count) = (CLIENTS[0], 100, 4_000);
+    let mut connection = center.connect_client(client, 1).await;
+    // More entries follow the first submission than any validator keeps in memory.
+    for sequence in 0..submission_count {
+        let signed = center.sign_submission(LOG, client, sequence, entry_count, 0);
+        assert_eq!(connection.submit_signed(&signed).await, Ok(sequence * u64::from(entry_count)));
+    }
+    NUMBERS.for_each(|number| center.kill_process(number));
+    NUMBERS.for_each(|number| center.start_process(number));
+    for number in NUMBERS {
+        let mut connection = center.connect_client(client, number).await;
+        let signed = center.sign_submission(LOG, client, 1, entry_count, 0);
+        assert_eq!(connection.submit_signed(&signed).await, Ok(entry_count.into()));
+        let conflicting = center.sign_submission(LOG, client, 1, entry_count, 1);
+        assert_eq!(connection.submit_signed(&conflicting).await, Err(Refusal::SequenceConflict));
+    }
+    let mut connection = center.connect_client(client, 4).await;
+    let signed = center.sign_submission(LOG, client, submission_count, 1, 0);
+    assert_eq!(connection.submit_signed(&signed).await, Ok(submission_count * u64::from(entry_count)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn name_cause_of_each_invalid_submission() {
+    let center = TestCenter::start_processes().await;
+    let client = CLIENTS[0];
+    let mut forged = center.sign_submission(LOG, client, 0, 1, 0);
+    forged.signature.0[0] ^= 1;
+    let cases = [
+        (client, forged, "signature is invalid"),
+        (client, center.sign_submission(LOG, client, 0, 0, 0), "entry_count 0"),
+        (client, center.sign_submission(LOG, client, 0, 4_097, 0), "entry_count 4097"),
+        (client, center.sign_submission(LOG, client, 5, 1, 0), "expected_sequence is 0"),
+        (client, center.sign_submission(LogId { center: NodeId(1002), epoch: 0 }, client, 0, 1, 0), "center 1002"),
+        (client, center.sign_submission(LOG, CLIENTS[1], 0, 1, 0), "may not submit as client"),
+        (client, SignedSubmission::create_closing(LOG), "may not submit as client"),
+        (FleetSpec::AUDITOR, center.sign_submission(LOG, FleetSpec::AUDITOR, 0, 1, 0), "none of the roles"),
+    ];
+    for (caller, signed, expected) in cases {
+        let message = center.connect_client(caller, 3).await.submit_signed(&signed).await.unwrap_err().to_string();
+        assert!(message.contains(expected), "expected {expected:?} in {message:?}");
+    }
+    assert!(center.try_connect(PrincipalId(99), 3).await.is_none());
+    let signed = center.sign_submission(LOG, client, 0, 1, 0);
+    assert_eq!(center.connect_client(client, 3).await.submit_signed(&signed).await, Ok(0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuse_excess_as_overloaded_and_still_admit_other_clients() {
+    let center = TestCenter::start_processes().await;
+    let (mut busy, mut other) =
+        (center.connect_client(CLIENTS[0], 1).await, center.connect_client(CLIENTS[1], 1).await);
+    // Without a quorum nothing leaves the queue.
+    (5..=7).for_each(|number| center.supervisor.pause_process(get_process_id(number)).unwrap());
+    for sequence in 0..60 {
+        busy.send_message(ClientMessage::Submit(center.sign_submission(LOG, CLIENTS[0], sequence, 4_000, 0))).await;
+    }
+    let admitted_count = match busy.receive_answer().await {
+        orbital_net::ledger::ServerMessage::Refused { sequence, refusal: Refusal::Overloaded, .. } => sequence,
+        message => panic!("expected Overloaded, got {message:?}"),
+    };
+    // 4 MiB, half of the validator's bound, in submissions of 141 kB.
+    assert_eq!(admitted_count, 30);
+    other.send_message(ClientMessage::Submit(center.sign_submission(LOG, CLIENTS[1], 0, 1, 0))).await;
+
+    (5..=7).for_each(|number| center.supervisor.resume_process(get_process_id(number)).unwrap());
+    other.receive_commit().await.unwrap();
+    let mut retrying = center.connect_client(CLIENTS[0], 1).await;
+    retrying.submit_signed(&center.sign_submission(LOG, CLIENTS[0], admitted_count - 1, 4_000, 0)).await.ok();
+    retrying.submit_signed(&center.sign_submission(LOG, CLIENTS[0], admitted_count, 4_000, 0)).await.unwrap();
+}
