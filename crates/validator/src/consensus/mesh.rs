@@ -107,9 +107,7 @@ impl Mesh {
         }
         self.link_count += 1;
         let (number, inputs) = (self.link_count, self.inputs.clone());
-        let sender = FrameSender::spawn_writer(writer, MAX_QUEUED_BYTES);
-        let watched_sender = sender.clone();
-        let write_frames = async move { watched_sender.wait_until_closed().await };
+        let (sender, write_frames) = FrameSender::create_writer(writer, MAX_QUEUED_BYTES);
         reader.set_max_frame_bytes(MAX_FRAME_BYTES);
         let task = tokio::spawn(async move {
             let read_frames = async {
