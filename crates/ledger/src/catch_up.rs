@@ -67,6 +67,8 @@ pub(crate) struct Transfer {
     pub request: Option<ChunkRequest>,
     /// When to ask again, for shares or at the next peer for a chunk.
     pub retry_at: Duration,
+    /// When the transfer started or last appended a chunk.
+    pub progress_at: Duration,
     /// The appended bytes that are not durable yet.
     pub unsynced_bytes: usize,
     /// The log size and `unsynced_bytes` at the time of the unfinished sync request.
@@ -84,6 +86,7 @@ impl Transfer {
             source,
             request: None,
             retry_at: now,
+            progress_at: now,
             unsynced_bytes: 0,
             syncing: None,
             shares,

@@ -31,7 +31,7 @@ pub use batch::{Batch, SharedSubmission};
 pub use catch_up::{Chunk, ChunkRequest};
 pub use config::{LedgerConfig, Limits};
 pub use effect::{Effect, Outcome, Placement, Rejection, Reply};
-pub use ledger::{Ledger, LedgerError, LedgerStatus};
+pub use ledger::{Ledger, LedgerError, LedgerStatus, compute_consensus_instance};
 pub use log::{AppendedBatch, LedgerLog, RecordSource};
 pub use message::{Message, Share};
 pub use orbital_bft::{Mode, SyncId};

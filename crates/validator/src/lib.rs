@@ -25,24 +25,43 @@ pub use epoch::get_log_directory;
 use anyhow::Context;
 use node::Node;
 use orbital_config::ValidatorConfig;
+use orbital_net::Connection;
 use orbital_storage::{Directory, DirectoryLock};
-use std::sync::Arc;
+use std::{pin::Pin, sync::Arc};
 use tokio::signal::unix::{SignalKind, signal};
 
 const SERVICE_THREAD_COUNT: usize = 2;
 const READ_THREAD_COUNT: usize = 16;
 
+/// Replaces each authenticated connection to a peer or client before the validator uses it, for example with a relay.
+pub type ConnectionWrapper =
+    Box<dyn Fn(Connection) -> Pin<Box<dyn Future<Output = anyhow::Result<Connection>> + Send>> + Send + Sync>;
+
 /// Runs a validator until SIGTERM or SIGINT, or until a failure after which it must not acknowledge anything.
 pub fn run_validator(config: ValidatorConfig) -> anyhow::Result<()> {
+    run_wrapped_validator(config, None)
+}
+
+/// Like [`run_validator`], with its connections passed through `wrapper`.
+pub fn run_wrapped_validator(config: ValidatorConfig, wrapper: Option<ConnectionWrapper>) -> anyhow::Result<()> {
     let _lock = DirectoryLock::acquire(&config.node.data_directory)?;
     let directory = Directory::open(&config.node.data_directory)?;
-    run_validator_until(config, directory, wait_for_signal())
+    run_node(config, directory, wrapper, wait_for_signal())
 }
 
 /// Runs a validator on `directory`, which the caller owns exclusively, until `shutdown` completes or a failure occurs.
 pub fn run_validator_until(
     config: ValidatorConfig,
     directory: Directory,
+    shutdown: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    run_node(config, directory, None, shutdown)
+}
+
+fn run_node(
+    config: ValidatorConfig,
+    directory: Directory,
+    wrapper: Option<ConnectionWrapper>,
     shutdown: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -54,7 +73,7 @@ pub fn run_validator_until(
     let _context = runtime.enter();
     let listener =
         orbital_net::bind_listener(config.listen).with_context(|| format!("cannot bind {}", config.listen))?;
-    let node = Arc::new(Node::new(config, directory)?);
+    let node = Arc::new(Node::new(config, directory, wrapper)?);
     let result = runtime.block_on(async {
         tokio::select! {
             biased;

@@ -45,9 +45,10 @@ fn find_client(registry: &Registry, key: &PeerKey) -> Option<PrincipalId> {
 
 async fn serve_connection(node: Arc<Node>, connection: Connection, caller: Caller) {
     let service = connection.service;
-    let result = match caller {
-        Caller::Client(client) => clients::serve_client(node, connection, client).await,
-        Caller::Validator => consensus::accept_peer(&node, connection).await,
+    let result = match (node.wrap_connection(connection).await, caller) {
+        (Ok(connection), Caller::Client(client)) => clients::serve_client(node, connection, client).await,
+        (Ok(connection), Caller::Validator) => consensus::accept_peer(&node, connection).await,
+        (Err(error), _) => Err(error),
     };
     if let Err(error) = result {
         tracing::debug!(?service, "connection ended: {error:#}");

@@ -1,9 +1,9 @@
 //! The state that all threads of a validator share.
 
-use crate::{epoch::Epoch, gateways::Gateways};
+use crate::{ConnectionWrapper, epoch::Epoch, gateways::Gateways};
 use anyhow::ensure;
 use orbital_config::{MissionClock, ValidatorConfig};
-use orbital_net::Endpoint;
+use orbital_net::{Connection, Endpoint};
 use orbital_protocol::{
     CertificateError, CryptoContext, LogId, RootSnapshot, RootUpdate, RootVerifier, SecretKeys, StandardScheme,
 };
@@ -19,6 +19,7 @@ pub(crate) struct Node {
     pub clock: MissionClock,
     pub verifier: RootVerifier,
     pub endpoint: Endpoint,
+    wrapper: Option<ConnectionWrapper>,
     /// The runtime of the `service` threads.
     pub runtime: tokio::runtime::Handle,
     /// The newest verified root head.
@@ -36,7 +37,11 @@ pub(crate) struct Node {
 
 impl Node {
     /// Must be called inside the `service` runtime.
-    pub fn new(config: ValidatorConfig, directory: Directory) -> anyhow::Result<Self> {
+    pub fn new(
+        config: ValidatorConfig,
+        directory: Directory,
+        wrapper: Option<ConnectionWrapper>,
+    ) -> anyhow::Result<Self> {
         let genesis = config.node.read_genesis()?;
         ensure!(genesis.registry.centers.contains_key(&config.center), "genesis has no center {}", config.center);
         let keys = Arc::new(config.node.read_secret_keys()?);
@@ -46,6 +51,7 @@ impl Node {
             config,
             directory,
             endpoint: Endpoint::new(&keys, verifier.get_context().genesis_hash),
+            wrapper,
             keys,
             verifier,
             runtime: tokio::runtime::Handle::current(),
@@ -57,6 +63,13 @@ impl Node {
             failure: Mutex::default(),
             failure_signal: Notify::new(),
         })
+    }
+
+    pub async fn wrap_connection(&self, connection: Connection) -> anyhow::Result<Connection> {
+        match &self.wrapper {
+            Some(wrapper) => wrapper(connection).await,
+            None => Ok(connection),
+        }
     }
 
     pub fn get_context(&self) -> &CryptoContext {

@@ -63,6 +63,11 @@ impl LedgerStatus {
     }
 }
 
+/// Returns the identifier that every consensus signature of `log` is bound to.
+pub fn compute_consensus_instance(context: &CryptoContext, log: LogId) -> orbital_bft::Digest {
+    codec::hash_value("orbital/1/ground-consensus", &(context.genesis_hash, log)).0
+}
+
 /// One validator's state for one log. The crate documentation has the driver contract.
 pub struct Ledger<Log, Ticket> {
     log_id: LogId,
@@ -125,7 +130,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         let validators = registry.get_validators(log_id).ok_or(LedgerError::NotAValidator(log_id))?.clone();
         let own_id = validators.find_validator(&signer.get_ed25519_key()).ok_or(LedgerError::NotAValidator(log_id))?;
         let validator_count = validators.members.len();
-        let instance = codec::hash_value("orbital/1/ground-consensus", &(context.genesis_hash, log_id)).0;
+        let instance = compute_consensus_instance(&context, log_id);
         let consensus_config = orbital_bft::Config {
             base_timeout: limits.base_timeout,
             retained_byte_count: RETAINED_BYTE_COUNT,

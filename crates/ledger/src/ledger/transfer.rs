@@ -7,6 +7,7 @@ use orbital_protocol::ValidatorId;
 use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A sync starts at half of this, and the transfer pauses at all of it.
 const MAX_UNSYNCED_BYTES: usize = 32 << 20;
 
@@ -21,10 +22,17 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     }
 
     pub(super) fn start_transfer(&mut self, certificate: Certificate, peer: ValidatorId) {
+        // A stalled transfer may aim at a size that too few live validators hold. The core then names a lower one.
+        let is_stalled = |transfer: &mut Transfer| {
+            self.now >= transfer.progress_at + STALL_TIMEOUT
+                && transfer.syncing.is_none()
+                && transfer.certificate != certificate
+        };
+        let unsynced_bytes = self.transfer.take_if(is_stalled).map_or(0, |transfer| transfer.unsynced_bytes);
         if self.transfer.is_none() {
             // The leader is the busiest validator.
             let source = if self.get_status().leader == Some(peer) { self.get_next_peer(peer) } else { peer };
-            self.transfer = Some(Transfer::new(self.now, certificate, source));
+            self.transfer = Some(Transfer { unsynced_bytes, ..Transfer::new(self.now, certificate, source) });
             self.has_new_input = true;
         }
     }
@@ -98,7 +106,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             }
             return Ok(());
         };
-        transfer.request = None;
+        (transfer.request, transfer.progress_at) = (None, self.now);
         transfer.unsynced_bytes += chunk.records.len();
         for client in self.mempool.list_clients().chain(self.admission.list_clients()).collect::<Vec<_>>() {
             let next_sequence = self.log.get_next_sequence(client);

@@ -23,6 +23,7 @@ use tokio::sync::{mpsc, watch};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A job up to this weight, about 8 signatures, costs less than two thread switches and a wait in the pool's queue.
 const MAX_INLINE_JOB_WEIGHT: usize = 16 << 10;
+const LOG_WRITE_BYTES: u64 = 256 << 10;
 /// The finality thread hears of ordinary commits once per mission second, and at least this often.
 const MAX_PROGRESS_DELAY: Duration = Duration::from_millis(20);
 
@@ -305,6 +306,9 @@ impl Driver {
             Effect::Verify(job) => self.run_job(job),
             Effect::ServeChunk { recipient, request } => self.serve_chunk(recipient, request),
             Effect::Appended(appended) => {
+                if self.ledger.get_log().writer.get_unwritten_bytes() >= LOG_WRITE_BYTES {
+                    self.epoch.log_sync.request_write();
+                }
                 self.schedule_finality_wake(appended.control_leaves.is_empty());
                 let mut progress = self.epoch.finality.progress.lock();
                 progress.end = Some((appended.size, appended.time));

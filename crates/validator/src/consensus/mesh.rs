@@ -158,7 +158,8 @@ impl Mesh {
 /// Keeps one connection to `peer` until consensus stops. Handshakes run on the `service` threads.
 async fn dial_peer(node: Arc<Node>, peer: ValidatorId, remote: RemotePeer, hello: Hello, inputs: mpsc::Sender<Input>) {
     let run_connection = async || -> anyhow::Result<()> {
-        let mut connection = node.endpoint.connect_peer(&remote, Service::Consensus).await?;
+        let connection = node.endpoint.connect_peer(&remote, Service::Consensus).await?;
+        let mut connection = node.wrap_connection(connection).await?;
         connection.writer.write_message(&hello).await?;
         let (closing_signal, closed) = oneshot::channel();
         let link = NewLink { peer, connection, origin: LinkOrigin::Dialed(closing_signal) };

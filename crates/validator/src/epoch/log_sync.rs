@@ -12,7 +12,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread::JoinHandle,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::sync::watch;
 
@@ -27,6 +27,7 @@ pub(crate) struct LogSync {
     /// The store and the value that this process last wrote to it.
     state: Mutex<(StateStore, Option<EpochState>)>,
     requests: Sender<()>,
+    is_sync_requested: AtomicBool,
     is_stopping: AtomicBool,
 }
 
@@ -38,12 +39,20 @@ impl LogSync {
             syncer: writer.get_syncer(),
             state: Mutex::new((state_store, None)),
             requests,
+            is_sync_requested: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
         };
         (log_sync, receiver)
     }
 
     pub fn request_sync(&self) {
+        self.is_sync_requested.store(true, Ordering::Release);
+        self.request_write();
+    }
+
+    /// Requests a write of the buffered records without a sync. Small, frequent writes keep the disk's queue short for
+    /// the write-ahead log.
+    pub fn request_write(&self) {
         let _already_requested = self.requests.try_send(());
     }
 
@@ -80,20 +89,25 @@ pub(super) fn spawn_worker(
     let epoch = epoch.clone();
     let draw_interval = || Duration::from_millis(rand::random_range(SYNC_INTERVAL_MS));
     node.spawn_thread("log-sync", move || {
-        let mut interval = draw_interval();
+        let log_sync = &epoch.log_sync;
+        let (mut sync_at, mut is_disk_full) = (Instant::now() + draw_interval(), false);
         loop {
-            let _timeout = requests.recv_timeout(interval);
-            let is_stopping = epoch.log_sync.is_stopping.load(Ordering::Acquire);
-            interval = match epoch.log_sync.sync_epoch(&epoch) {
-                Ok(()) => draw_interval(),
+            let _timeout = requests.recv_deadline(sync_at);
+            let is_stopping = log_sync.is_stopping.load(Ordering::Acquire);
+            let is_requested = log_sync.is_sync_requested.swap(false, Ordering::AcqRel);
+            let is_sync_due = is_requested || is_stopping || sync_at <= Instant::now();
+            match if is_sync_due { log_sync.sync_epoch(&epoch) } else { log_sync.syncer.write_records() } {
+                Ok(()) if is_sync_due => (sync_at, is_disk_full) = (Instant::now() + draw_interval(), false),
+                Ok(()) => {}
                 Err(error) if error.is_retryable() => {
-                    if interval != DISK_FULL_RETRY_INTERVAL {
-                        tracing::error!(log = %epoch.log, %error, "cannot sync the entry log");
+                    if !std::mem::replace(&mut is_disk_full, true) {
+                        tracing::error!(log = %epoch.log, %error, "cannot write the entry log");
                     }
-                    DISK_FULL_RETRY_INTERVAL
+                    std::thread::sleep(DISK_FULL_RETRY_INTERVAL);
+                    sync_at = Instant::now();
                 }
                 Err(error) => return Err(error.into()),
-            };
+            }
             if is_stopping {
                 return Ok(());
             }
