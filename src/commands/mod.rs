@@ -6,6 +6,7 @@ mod client_session;
 mod command;
 mod command_history;
 mod byzantine;
+mod byzantine_validator;
 mod demo;
 mod emulator;
 mod gateway;
@@ -30,6 +31,8 @@ pub enum Command {
     Spacecraft(command::Arguments),
     #[command(hide = true)]
     Byzantine(byzantine::Arguments),
+    #[command(hide = true)]
+    ByzantineValidator(byzantine_validator::Arguments),
     Demo(demo::Arguments),
     Emulator(emulator::Arguments),
     Gateway(gateway::Arguments),
@@ -54,6 +57,7 @@ impl Command {
             Self::Bench(arguments) => bench::run_command(arguments),
             Self::Spacecraft(arguments) => command::run_command(arguments),
             Self::Byzantine(arguments) => byzantine::run_command(arguments),
+            Self::ByzantineValidator(arguments) => byzantine_validator::run_command(arguments),
             Self::Demo(arguments) => demo::run_command(arguments),
             Self::Emulator(arguments) => emulator::run_command(arguments),
             Self::Gateway(arguments) => gateway::run_command(arguments),
