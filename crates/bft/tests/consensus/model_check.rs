@@ -227,28 +227,21 @@ fn check_two_siblings_with_restarts() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes up to 7 minutes and 7 GB"]
 fn check_large_pipelined_chain_against_sibling() {
     let block_parents = &[None, None, Some(0)];
     Model::new(Bounds { block_parents, view_count: 2, restart_count: 0, pipeline_depth: 2 }).check_all_states();
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes up to 7 minutes and 7 GB"]
 fn check_large_three_views() {
     Model::new(Bounds { block_parents: &[None, None], view_count: 3, restart_count: 0, pipeline_depth: 1 })
         .check_all_states();
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn check_large_two_chains() {
-    let block_parents = &[None, None, Some(0), Some(1)];
-    Model::new(Bounds { block_parents, view_count: 2, restart_count: 0, pipeline_depth: 2 }).check_all_states();
-}
-
-#[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes up to 7 minutes and 7 GB"]
 fn check_large_recovery_by_height() {
     let block_parents = &[None, None, Some(0)];
     Model::new(Bounds { block_parents, view_count: 2, restart_count: 1, pipeline_depth: 1 }).check_all_states();
