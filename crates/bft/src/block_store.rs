@@ -12,6 +12,11 @@ const RETAINED_BLOCK_OVERHEAD_BYTES: usize = 1024;
 /// A reply to a fetch ends at the first certificate after this many payload bytes.
 const FETCH_REPLY_BYTES: usize = 4 << 20;
 
+/// Returns the memory that a retained block needs.
+pub(crate) fn estimate_byte_count<P: Payload>(block: &Block<P>) -> usize {
+    block.payload.get_byte_count() + RETAINED_BLOCK_OVERHEAD_BYTES
+}
+
 /// The application's verdict on a block in the current view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Validity {
@@ -169,14 +174,14 @@ impl<P: Payload> BlockStore<P> {
         }
         chain.reverse();
         for (id, block) in chain.iter().zip(self.clone_blocks(&chain)) {
-            self.retained_byte_count += block.payload.get_byte_count() + RETAINED_BLOCK_OVERHEAD_BYTES;
+            self.retained_byte_count += estimate_byte_count(&block);
             let certificate = if *id == tip { Some(certificate.clone()) } else { self.take_commit(id) };
             self.retained_blocks.push_back(RetainedBlock { block, certificate });
         }
         while self.retained_byte_count > self.max_retained_byte_count
             && let Some(oldest) = self.retained_blocks.pop_front()
         {
-            self.retained_byte_count -= oldest.block.payload.get_byte_count() + RETAINED_BLOCK_OVERHEAD_BYTES;
+            self.retained_byte_count -= estimate_byte_count(&oldest.block);
         }
         self.pending_blocks.retain(|id, _| id.height > tip.height);
         self.commit_certificates.retain(|height, _| *height > tip.height);

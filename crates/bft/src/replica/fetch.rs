@@ -1,10 +1,11 @@
 //! Fetches the blocks of known certificates from one peer at a time, and serves such requests.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Replica;
-use super::reports::{Peer, RateLimit};
-use crate::block_store::LinkError;
+use super::reports::Peer;
+use crate::block_store::{LinkError, estimate_byte_count};
 use crate::{Block, BlockId, Certificate, Effect, MemberIndex, Message, Payload, ReportKind};
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -33,18 +34,20 @@ pub(super) struct FetchHistory {
     cost: u64,
     /// The peer is not asked again before the next retry.
     is_exhausted: bool,
-    served_height: Option<u64>,
-    repeated_requests: RateLimit,
+    /// When the blocks sent to the peer so far are paid for at [`SERVICE_NS_PER_BYTE`].
+    served_until: Duration,
 }
 
 const FAILED_FETCH_COST: u64 = 256;
 
+/// A peer is served at most 125 MB/s, so that small requests cannot saturate this replica. A lagging replica rotates
+/// among all its peers.
+const SERVICE_NS_PER_BYTE: u64 = 8;
+const MAX_SERVICE_BURST: Duration = Duration::from_millis(30);
+
 impl<P: Payload> Replica<P> {
     pub(super) fn handle_fetch(&mut self, sender: MemberIndex, committed_height: u64, include_lock: bool) {
-        let (now, interval) = (self.now, self.get_reply_interval());
-        let history = &mut self.get_peer(sender).fetch_history;
-        if Some(committed_height) > history.served_height || history.repeated_requests.try_acquire(now, interval) {
-            history.served_height = Some(committed_height);
+        if self.peers[usize::from(sender)].fetch_history.served_until <= self.now + MAX_SERVICE_BURST {
             if let Some((certificate, blocks)) = self.store.get_committed_segment(committed_height) {
                 self.send_blocks(sender, certificate, blocks);
             }
@@ -57,6 +60,10 @@ impl<P: Payload> Replica<P> {
 
     /// Sends the newest block first, so that the recipient can verify each one against what it holds.
     fn send_blocks(&mut self, recipient: MemberIndex, certificate: Certificate, blocks: Vec<Arc<Block<P>>>) {
+        let byte_count: u64 = blocks.iter().map(|block| estimate_byte_count(block) as u64).sum();
+        let history = &mut self.peers[usize::from(recipient)].fetch_history;
+        history.served_until =
+            history.served_until.max(self.now) + Duration::from_nanos(byte_count * SERVICE_NS_PER_BYTE);
         self.send_message(recipient, Message::Certificate(certificate));
         for block in blocks.into_iter().rev() {
             self.send_message(recipient, Message::Block(block));

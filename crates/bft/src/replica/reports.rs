@@ -8,12 +8,12 @@ use crate::{Certificate, Effect, MemberIndex, Message, Payload, Phase, Report, R
 
 /// Lets an action run at most once per interval.
 #[derive(Clone, Copy, Debug, Default, Hash)]
-pub(super) struct RateLimit {
+struct RateLimit {
     next_at: Duration,
 }
 
 impl RateLimit {
-    pub fn try_acquire(&mut self, now: Duration, interval: Duration) -> bool {
+    fn try_acquire(&mut self, now: Duration, interval: Duration) -> bool {
         let is_allowed = now >= self.next_at;
         if is_allowed {
             self.next_at = now + interval;

@@ -267,6 +267,22 @@ fn withdraw_complaint_only_after_minimum_duration() {
 }
 
 #[test]
+fn limit_bytes_served_to_one_peer() {
+    let block = Block { parent: get_genesis_id(), position: 1, payload: Entries(vec![0; 1 << 17]) };
+    let mut scripted = lock_block(&block);
+    let mut count_served_blocks = |sender| {
+        (0..100)
+            .for_each(|_| scripted.deliver_message(sender, Message::Fetch { committed_height: 0, include_lock: true }));
+        scripted
+            .outputs
+            .drain(..)
+            .filter(|effect| matches!(effect, Effect::Send { message: Message::Block(_), .. }))
+            .count()
+    };
+    assert_eq!([2, 2, 3].map(&mut count_served_blocks), [4, 0, 4]);
+}
+
+#[test]
 fn keep_bounded_state_under_flood() {
     struct ByteCounter(u64);
     impl std::hash::Hasher for ByteCounter {
