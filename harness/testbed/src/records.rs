@@ -43,9 +43,8 @@ pub(crate) fn observe_nodes(context: &Context) -> anyhow::Result<()> {
                     observer.observe_head_hash(time, (committee_epoch, height), hash);
                 }
                 NodeEvent::View { time, view } => views.extend(get_honest_time(time).map(|_| (current_epoch, view))),
-                NodeEvent::Outcome(outcome)
-                    if matches!(outcome.kind, OutcomeKind::Accepted | OutcomeKind::Executed) =>
-                {
+                // The gate signs this only for a command that must wait. For the others, execution implies it.
+                NodeEvent::Outcome(outcome) if outcome.kind == OutcomeKind::Accepted => {
                     let Some(time) = get_honest_time(outcome.time) else { continue };
                     observer.observe_acceptance(time, node, outcome.command);
                 }
