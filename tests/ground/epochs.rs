@@ -8,14 +8,14 @@ use orbital_net::{Connection, Endpoint, bind_listener};
 use orbital_protocol::*;
 use tokio::sync::{mpsc, watch};
 
-struct TestGateway {
-    heads: watch::Sender<RootSnapshot>,
+pub struct TestGateway {
+    pub heads: watch::Sender<RootSnapshot>,
     anchors: mpsc::UnboundedReceiver<Anchor>,
     task: tokio::task::JoinHandle<()>,
 }
 
 impl TestGateway {
-    fn start(center: &TestCenter) -> Self {
+    pub fn start(center: &TestCenter) -> Self {
         let endpoint =
             Endpoint::new(&center.get_secret_keys(KeyOwner::Gateway(CENTER)), center.fleet.context.genesis_hash);
         let listener = bind_listener(center.cluster.get_address(ProcessId::Gateway(CENTER)).unwrap()).unwrap();
@@ -47,7 +47,7 @@ impl TestGateway {
         }
     }
 
-    fn finalize_governance(&self, center: &mut TestCenter, action: GovernanceAction) {
+    pub fn finalize_governance(&self, center: &mut TestCenter, action: GovernanceAction) {
         let governance = center.fleet.sign_governance(center.head.state.registry.governance_sequence, vec![action]);
         let context = &center.fleet.context;
         center.head =
@@ -56,7 +56,7 @@ impl TestGateway {
     }
 
     /// Finalizes each anchor that fits, until `is_done` accepts the state of `log`.
-    async fn finalize_anchors(&mut self, center: &mut TestCenter, log: LogId, is_done: impl Fn(&LogState) -> bool) {
+    pub async fn finalize_anchors(&mut self, center: &mut TestCenter, log: LogId, is_done: impl Fn(&LogState) -> bool) {
         while !is_done(&center.head.state.chain.logs[&log]) {
             let anchor = tokio::time::timeout(TIMEOUT, self.anchors.recv()).await.unwrap().unwrap();
             let context = &center.fleet.context;

@@ -5,5 +5,6 @@ mod connection;
 mod disks;
 mod epochs;
 mod load;
+mod maintenance;
 mod processes;
 mod submissions;

@@ -209,7 +209,9 @@ impl ClusterWriter<'_> {
             ProcessId::Validator { center, number } => {
                 let node = self.write_node_key(id, KeyOwner::Validator(LogId { center, epoch: 0 }, number))?;
                 validators.retain(|peer| peer.center == center);
-                ValidatorConfig { version, center, number, listen, node, validators, gateways }.write_file(&path)?;
+                let scrub_bytes_per_s = ValidatorConfig::get_default_scrub_rate();
+                ValidatorConfig { version, center, number, listen, scrub_bytes_per_s, node, validators, gateways }
+                    .write_file(&path)?;
             }
             ProcessId::Gateway(center) => {
                 let node = self.write_node_key(id, KeyOwner::Gateway(center))?;

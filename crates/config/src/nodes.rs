@@ -7,6 +7,7 @@ use crate::{ClockConfig, ConfigError, ConfigFile, FormatVersion, MissionClock};
 use orbital_protocol::{Genesis, NodeId, SecretKeys, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 /// The `[node]` table: the files of a validator, gateway or satellite.
@@ -88,6 +89,9 @@ pub struct ValidatorConfig {
     pub number: ValidatorId,
     /// Serves both validators and clients; the peer's key tells them apart.
     pub listen: SocketAddr,
+    /// How fast the scrubber rereads and rehashes the stored log.
+    #[serde(default = "ValidatorConfig::get_default_scrub_rate")]
+    pub scrub_bytes_per_s: NonZeroU64,
     pub node: NodeFiles,
     /// The other validators of the center.
     #[serde(default)]
@@ -95,6 +99,13 @@ pub struct ValidatorConfig {
     /// Every gateway that the validator can reach, including its own center's.
     #[serde(default)]
     pub gateways: Vec<GatewayAddress>,
+}
+
+impl ValidatorConfig {
+    /// Several times the everyday write rate, for about 2% of a core.
+    pub fn get_default_scrub_rate() -> NonZeroU64 {
+        const { NonZeroU64::new(4 << 20).unwrap() }
+    }
 }
 
 impl ConfigFile for ValidatorConfig {

@@ -8,6 +8,7 @@
 //! | `wal` | 1 per active epoch | group commit of the write-ahead log |
 //! | `log-sync` | 1 per epoch | syncs the entry log and stores the root head |
 //! | `finality` | 1 per epoch | anchors, fork detection, command bundles |
+//! | `maintenance` | 1 per epoch | scrubs and repairs the entry log; fetches the anchored branch of a closed epoch |
 //!
 //! `docs/ground-ledger.md` describes the behavior.
 
@@ -17,6 +18,7 @@ mod epoch;
 mod gateways;
 mod lifecycle;
 mod listener;
+mod maintenance;
 mod node;
 
 pub use consensus::{Heartbeat, Hello, PeerMessage};

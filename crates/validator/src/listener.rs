@@ -1,6 +1,6 @@
 //! Maps each incoming connection's key to a role and hands the connection to its service.
 
-use crate::{clients, consensus, node::Node};
+use crate::{clients, consensus, maintenance, node::Node};
 use orbital_net::{Connection, PeerKey, Service};
 use orbital_protocol::{PrincipalId, Registry};
 use std::sync::Arc;
@@ -27,9 +27,8 @@ fn identify_caller(node: &Node, key: &PeerKey, service: Service) -> Result<Calle
         Service::Ledger => {
             find_client(registry, key).map(Caller::Client).ok_or(format!("key {key} is not registered or was revoked"))
         }
-        Service::Consensus => {
-            let mut validator_sets = registry.centers.get(&center).into_iter().flat_map(|center| &center.epochs);
-            let is_member = validator_sets.any(|validators| validators.find_validator(key).is_some());
+        Service::Consensus | Service::CatchUp => {
+            let is_member = maintenance::identify_validator(node, key).is_some();
             is_member.then_some(Caller::Validator).ok_or(format!("key {key} is not a validator of center {center}"))
         }
         _ => Err(format!("a validator does not offer the service {service:?}")),
@@ -47,6 +46,9 @@ async fn serve_connection(node: Arc<Node>, connection: Connection, caller: Calle
     let service = connection.service;
     let result = match (node.wrap_connection(connection).await, caller) {
         (Ok(connection), Caller::Client(client)) => clients::serve_client(node, connection, client).await,
+        (Ok(connection), Caller::Validator) if service == Service::CatchUp => {
+            maintenance::serve_peer(node, connection).await
+        }
         (Ok(connection), Caller::Validator) => consensus::accept_peer(&node, connection).await,
         (Err(error), _) => Err(error),
     };

@@ -61,15 +61,13 @@ pub struct Scrubber {
 }
 
 impl LogSyncer {
-    /// Creates a scrubber whose first pass starts at about `start_index`.
-    pub fn create_scrubber(&self, start_index: u64) -> Result<Scrubber, StorageError> {
-        let (branch, branch_number) = {
-            let durable = self.0.durable.lock();
-            (durable.active_branch.clone(), durable.manifest.branches.len() - 1)
-        };
-        let start = branch.search_snapshots(|state| state.position.get_size() <= start_index)?;
-        let span_count = start.position.get_snapshot_count();
-        Ok(Scrubber { shared: self.0.clone(), branch, branch_number, span_count, pass_count: 0 })
+    /// Creates a scrubber whose first pass skips `start_fraction` (0 to 1) of the log.
+    pub fn create_scrubber(&self, start_fraction: f64) -> Scrubber {
+        let durable = self.0.durable.lock();
+        let (branch, branch_number) = (durable.active_branch.clone(), durable.manifest.branches.len() - 1);
+        let snapshot_count = durable.manifest.get_active_branch().state.position.get_snapshot_count();
+        let span_count = (snapshot_count as f64 * start_fraction) as u64;
+        Scrubber { shared: self.0.clone(), branch, branch_number, span_count, pass_count: 0 }
     }
 }
 

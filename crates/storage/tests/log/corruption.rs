@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 /// Runs one pass, repairs from `peer`, and returns the number of spans that were not intact.
 fn scrub_log(log: &EntryLog, peer: &mut HonestPeer) -> Result<usize, StorageError> {
-    let mut scrubber = log.get_syncer().create_scrubber(0)?;
+    let mut scrubber = log.get_syncer().create_scrubber(0.0);
     let mut damaged_count = 0;
     while scrubber.get_pass_count() == 0 {
         match scrubber.scrub_span()? {
@@ -130,7 +130,7 @@ fn visit_location_of_failed_read_first_and_reject_false_repair() {
     disk.flip_bit(Path::new("/log/records-0-000003"), 999);
     let log = open_log(&disk);
     let index = (0..model.get_size()).rfind(|index| log.get_reader().read_leaf(*index).is_err()).unwrap();
-    let mut scrubber = log.get_syncer().create_scrubber(0).unwrap();
+    let mut scrubber = log.get_syncer().create_scrubber(0.0);
     assert!(scrubber.has_suspects());
     let ScrubOutcome::Damaged(damage) = scrubber.scrub_span().unwrap() else { panic!("the span is damaged") };
 

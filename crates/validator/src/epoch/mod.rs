@@ -23,6 +23,7 @@ use std::{
     time::Instant,
 };
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 const STATE_FORMAT_VERSION: u8 = 1;
 const LOG_DIRECTORY_NAME: &str = "log";
@@ -93,6 +94,7 @@ pub(crate) struct Epoch {
     /// Once stopped, consensus does not start again.
     consensus: RwLock<Option<ConsensusHandle>>,
     consensus_thread: Mutex<ConsensusThread>,
+    maintenance_stop_signal: CancellationToken,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -129,6 +131,7 @@ impl Epoch {
         let (finality, finality_inputs) = FinalityHandle::new();
         let (log_sync, sync_requests) = LogSync::new(&writer, state_store);
         let finality_start = finality_worker::LogStart::new(&writer);
+        let syncer = writer.get_syncer();
         let epoch = Arc::new(Self {
             log,
             own_id,
@@ -146,11 +149,13 @@ impl Epoch {
             log_sync,
             consensus: RwLock::new(None),
             consensus_thread: Mutex::new(ConsensusThread::NotStarted),
+            maintenance_stop_signal: CancellationToken::new(),
             threads: Mutex::default(),
         });
         *epoch.threads.lock() = vec![
             finality_worker::spawn_worker(node, &epoch, finality_start, finality_inputs)?,
             log_sync::spawn_worker(node, &epoch, sync_requests)?,
+            crate::maintenance::spawn_worker(node, &epoch, syncer, epoch.maintenance_stop_signal.clone())?,
         ];
         Ok(epoch)
     }
@@ -174,7 +179,9 @@ impl Epoch {
     /// Starts consensus if this process is one of the log's validators and has not run it yet.
     pub fn start_consensus(self: &Arc<Self>, node: &Arc<Node>) -> anyhow::Result<()> {
         let mut thread = self.consensus_thread.lock();
-        if self.own_id.is_some() && matches!(*thread, ConsensusThread::NotStarted) {
+        // A validator that has changed branches must never sign in this epoch again, even if it has lost the ruling.
+        let may_sign = self.own_id.is_some() && self.orphaned_branches.read().is_empty();
+        if may_sign && matches!(*thread, ConsensusThread::NotStarted) {
             let (handle, join_handle) = crate::consensus::spawn_consensus(node, self)?;
             (*self.consensus.write(), *thread) = (Some(handle), ConsensusThread::Running(join_handle));
         }
@@ -193,7 +200,6 @@ impl Epoch {
 
     /// Publishes the branches of `writer` to readers and to the finality thread, after a change other than by consensus.
     /// Call [`LogSync::sync_epoch`] before a branch is set aside, so that its receipt survives a restart.
-    #[expect(dead_code)]
     pub fn reload_branches(&self, writer: &EntryLog) {
         let (active_branch, orphaned_branches) = list_branches(writer, &self.list_receipts());
         *self.orphaned_branches.write() = orphaned_branches;
@@ -202,6 +208,7 @@ impl Epoch {
     }
 
     pub fn stop_threads(&self) {
+        self.maintenance_stop_signal.cancel();
         self.stop_consensus();
         self.finality.send_input(FinalityInput::Stop);
         self.log_sync.request_stop();

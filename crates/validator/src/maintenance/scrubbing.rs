@@ -1,0 +1,109 @@
+//! Paces the scrubber and repairs what it finds with records from peers.
+
+use super::peers::Peers;
+use orbital_protocol::LogId;
+use orbital_storage::log::{Damage, ScrubOutcome, Scrubber};
+use orbital_storage::transfer::request_span;
+use orbital_storage::{LogSyncer, StorageError};
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// Keeps a short log from being read continuously.
+const PASS_PAUSE: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Further damaged spans are found again by the next pass.
+const MAX_DAMAGE_COUNT: usize = 64;
+/// Bounds the time until the thread checks its stop signal.
+const MAX_SPANS_PER_CALL: usize = 16;
+
+pub(super) struct ScrubTask {
+    syncer: LogSyncer,
+    bytes_per_s: u64,
+    scrubber: Option<Scrubber>,
+    scrub_at: Instant,
+    damages: VecDeque<Box<Damage>>,
+    repair_at: Instant,
+}
+
+impl ScrubTask {
+    pub fn new(syncer: LogSyncer, bytes_per_s: std::num::NonZeroU64) -> Self {
+        let (now, bytes_per_s) = (Instant::now(), bytes_per_s.get());
+        Self { syncer, bytes_per_s, scrubber: None, scrub_at: now, damages: VecDeque::new(), repair_at: now }
+    }
+
+    /// Continues on the branch that is active now.
+    pub fn restart_pass(&mut self) {
+        self.scrubber = None;
+        self.damages.clear();
+    }
+
+    pub fn scrub_due_spans(&mut self, log: LogId, peers: &mut Peers) {
+        for _ in 0..MAX_SPANS_PER_CALL {
+            // Failed reads take priority over the pace, except while no peer can repair what they hit.
+            let is_urgent = self.damages.is_empty() && self.scrubber.as_ref().is_some_and(Scrubber::has_suspects);
+            if !is_urgent && Instant::now() < self.scrub_at {
+                break;
+            }
+            if let Err(error) = self.scrub_span(log) {
+                tracing::error!(%log, %error, "cannot scrub the log");
+                self.scrub_at = Instant::now() + RETRY_DELAY;
+            }
+            self.repair_damages(log, peers);
+        }
+        self.repair_damages(log, peers);
+    }
+
+    fn scrub_span(&mut self, log: LogId) -> Result<(), StorageError> {
+        // A random start lets a validator that restarts often still cover its whole log.
+        let scrubber = self.scrubber.get_or_insert_with(|| self.syncer.create_scrubber(rand::random()));
+        let pass_count = scrubber.get_pass_count();
+        let mut delay = Duration::ZERO;
+        match scrubber.scrub_span()? {
+            ScrubOutcome::Intact { byte_count } => {
+                delay = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_s as f64)
+            }
+            ScrubOutcome::Repaired => tracing::warn!(%log, "rebuilt corrupt tree or index data"),
+            ScrubOutcome::Damaged(damage) => {
+                let indexes = damage.get_indexes();
+                if self.damages.len() < MAX_DAMAGE_COUNT
+                    && !self.damages.iter().any(|known| known.get_indexes().start == indexes.start)
+                {
+                    tracing::error!(%log, ?indexes, "stored entries are corrupt");
+                    self.damages.push_back(damage);
+                } else {
+                    delay = RETRY_DELAY;
+                }
+            }
+        }
+        // The first pass began in the middle of the log, and continues at its start at once.
+        if scrubber.get_pass_count() > pass_count.max(1) {
+            delay += PASS_PAUSE;
+        }
+        // Up to one poll interval of unused time carries over, so that the interval does not limit the rate.
+        self.scrub_at = self.scrub_at.max(Instant::now() - super::POLL_INTERVAL).min(Instant::now()) + delay;
+        Ok(())
+    }
+
+    fn repair_damages(&mut self, log: LogId, peers: &mut Peers) {
+        let Some(scrubber) = &self.scrubber else { return };
+        while Instant::now() >= self.repair_at
+            && let Some(damage) = self.damages.pop_front()
+        {
+            let indexes = damage.get_indexes();
+            let result = peers.fetch_records(
+                |peer| request_span(peer, indexes.clone()),
+                Vec::as_slice,
+                |records| Ok(scrubber.repair_damage(&damage, records)?),
+            );
+            match result {
+                Ok(()) => tracing::warn!(%log, ?indexes, "repaired corrupt entries from a peer"),
+                Err(error) => {
+                    tracing::error!(%log, ?indexes, %error, "cannot repair corrupt entries yet");
+                    self.damages.push_back(damage);
+                    self.repair_at = Instant::now() + RETRY_DELAY;
+                }
+            }
+        }
+        peers.close_connections();
+    }
+}
