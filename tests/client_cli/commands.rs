@@ -1,0 +1,39 @@
+//! `orbital command`.
+
+use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
+
+#[test]
+fn issue_approve_cancel_and_list_commands() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let issue_command = |options: &str| cluster.run_json(&format!("command issue --satellite 3 {options}"));
+    let get_id = |report: &serde_json::Value| report["id"].as_str().unwrap().to_owned();
+
+    let burn = issue_command("--apid 0x100 --data 0102");
+    assert_eq!((&burn["class"], &burn["stage"]), (&"hazardous".into(), &"awaiting-approval".into()));
+    let burn = get_id(&burn);
+    assert!(get_error(cluster.run_client(&format!("command approve {burn}"))).contains("a different operator"));
+    let executed = cluster.run_json(&format!("command approve {burn} --as operator-2 --wait"));
+    assert_eq!((&executed["stage"], &executed["status"]), (&"executed".into(), &"root-final".into()));
+    assert!(get_error(cluster.run_client(&format!("command cancel {burn}"))).contains("too late"));
+
+    let scheduled = get_id(&issue_command("--apid 16 --data 03 --execute-at +40h"));
+    assert_eq!(cluster.run_json(&format!("command cancel {scheduled} --wait"))["result"], "cancelled");
+    assert!(
+        get_error(cluster.run_client(&format!("command status {scheduled} --wait"))).contains("ended as cancelled")
+    );
+
+    cluster.write_file("image.bin", vec![7; 20_000]);
+    let load = get_id(&issue_command("--image image.bin"));
+    assert_eq!(cluster.run_json(&format!("command approve {load} --as operator-2 --wait"))["stage"], "executed");
+
+    let history = get_stdout(cluster.run_client("command history --csv -"));
+    let rows: Vec<_> = csv::Reader::from_reader(history.as_bytes()).into_records().map(Result::unwrap).collect();
+    let summary: Vec<_> = rows.iter().map(|row| [&row[7], &row[9], &row[10]]).collect();
+    let expected = [
+        ["packet", "operator-1, operator-2", "executed"],
+        ["packet", "operator-1", "cancelled"],
+        ["cancel", "operator-1", "executed"],
+        ["software-load", "operator-1, operator-2", "executed"],
+    ];
+    assert_eq!(summary, expected);
+}

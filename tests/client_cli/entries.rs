@@ -1,0 +1,53 @@
+//! `orbital submit`, `get` and `log`.
+
+use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
+use orbital_protocol::{Hash, create_telecommand_packet};
+use serde_json::Value;
+
+#[test]
+fn take_an_entry_from_submission_to_an_offline_proof() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let packets: Vec<_> =
+        (0..2_500u16).map(|count| create_telecommand_packet(5, &count.to_be_bytes()).unwrap()).collect();
+    cluster.write_file("capture.bin", packets.concat());
+    let submitted = cluster.run_json("submit telemetry --satellite 2 --capture capture.bin --as submitter-1");
+    assert_eq!((&submitted["status"], &submitted["entry_count"]), (&"ground-final".into(), &2_500.into()));
+    let indexes = [(); 2].map(|()| cluster.run_json("submit action handover")["index"].clone());
+    assert_eq!(indexes, [2_500, 2_501], "equal entries from two runs are two entries");
+
+    let lines = get_stdout(cluster.run_client("log --from 1000 --count 1200 --json"));
+    let digests =
+        lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["leaf"]["entry"]["digest"].clone());
+    assert!(digests.eq(packets[1000..2200].iter().map(|packet| Value::from(Hash::compute(packet).to_string()))));
+    assert_eq!(get_stdout(cluster.run_client("log --from 2500 --follow --count 2")).lines().count(), 2);
+
+    assert_eq!(cluster.run_json("get 2501 --wait --proof proof.json --as auditor")["status"], "root-final");
+    assert!(
+        get_stdout(cluster.run_orbital("verify proof.json --genesis cluster/genesis.json")).starts_with("root-final")
+    );
+}
+
+#[test]
+fn name_the_cause_of_each_failure() {
+    let cluster = TestCluster::start_cluster("validator");
+    for (arguments, expected) in [
+        ("get 0", "no entry at index 0"),
+        ("get 0 --epoch 3", "no epoch 3"),
+        ("get 0 --center 1009", "center 1009"),
+        ("get 0 --as nobody", "`nobody`"),
+        ("get 0 --cluster missing", "--profile"),
+        ("submit action note --as auditor", "roles"),
+        ("submit telemetry --satellite 1 missing.bin", "missing.bin"),
+        ("submit telemetry --satellite 1001 plan.ionrc", "satellite number"),
+        ("submit record --satellite 1 abc", "hexadecimal"),
+        ("command issue --satellite 9 --apid 16 --data 01", "satellite 9 is not in the fleet"),
+        ("command issue --satellite 1 --apid 16 --data 01 --valid-for 400d", "validity window"),
+        ("command issue --satellite 1 --apid 16 --data 01 --as submitter-1", "operator"),
+        ("command issue --satellite 1 --image plan.ionrc", "gateway 1001"),
+    ] {
+        let error = get_error(cluster.run_client(arguments));
+        assert!(error.contains(expected), "`{arguments}` printed: {error}");
+    }
+    get_stdout(cluster.run_orbital("cluster down"));
+    assert!(get_error(cluster.run_orbital("get 0 --timeout 200ms")).contains("is the cluster up?"));
+}
