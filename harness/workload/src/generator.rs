@@ -127,11 +127,12 @@ impl LoadGenerator {
     fn start_pacers(&mut self, center: &Arc<CenterLoad>, clock: &Arc<LoadClock>) {
         let peak_rate = self.workload.get_peak_rate();
         let submission_rate = peak_rate * compute_submissions_per_entry(&self.workload);
-        let pacer_count =
-            (submission_rate / SUBMISSIONS_PER_PACER_S + peak_rate / ENTRIES_PER_PACER_S).ceil().clamp(1.0, 32.0);
-        for pacer_index in 0..pacer_count as u32 {
-            let rng = create_rng(self.workload.seed, ("arrivals", center.center, pacer_index));
-            let schedule = ArrivalSchedule::new(self.workload.clone(), 1.0 / pacer_count, rng);
+        let pacer_count = (submission_rate / SUBMISSIONS_PER_PACER_S + peak_rate / ENTRIES_PER_PACER_S)
+            .ceil()
+            .clamp(1.0, 32.0) as u32;
+        for pacer_index in 0..pacer_count {
+            let schedule =
+                ArrivalSchedule::create_for_pacer(self.workload.clone(), center.center, pacer_index, pacer_count);
             let (center, clock) = (center.clone(), clock.clone());
             self.threads.push(std::thread::spawn(move || {
                 run_open_loop(&clock, schedule, |arrival| {
@@ -206,10 +207,7 @@ impl CenterLoad {
         addresses.retain(|address| address.center == center);
         anyhow::ensure!(!addresses.is_empty(), "the cluster has no center {center}");
         let session = Session::new(genesis, SessionOptions::new(addresses, Vec::new()));
-        let limits = match workload.is_closed_loop() {
-            true => SubmitLimits { max_submission_count: usize::MAX, max_bytes: usize::MAX / 2 },
-            false => SubmitLimits::default(),
-        };
+        let limits = if workload.is_closed_loop() { SubmitLimits::UNLIMITED } else { SubmitLimits::default() };
         let create_client = |index| {
             let client = session.create_client(orbital_config::read_secret_keys(&read_profile(index)?.key)?);
             let rng = create_rng(workload.seed, ("entries", center, index));

@@ -1,6 +1,8 @@
 //! Sends at scheduled times. Threads sleep instead of tokio tasks, whose timers round up to a millisecond.
 
 use crate::schedule::{Arrival, ArrivalSchedule};
+use rand::rngs::SmallRng;
+use rand_distr::{Distribution, Exp1};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -43,6 +45,15 @@ impl LoadClock {
             std::thread::sleep(delay.min(MAX_SLEEP));
         }
         time < self.get_end()
+    }
+
+    /// Yields the arrival times of a Poisson process with `rate_per_s`, each once it is due, until the load ends.
+    pub fn pace_arrivals(&self, rate_per_s: f64, mut rng: SmallRng) -> impl Iterator<Item = Duration> {
+        let draw_next_time = move |time: &Duration| {
+            let gap_s = Distribution::<f64>::sample(&Exp1, &mut rng) / rate_per_s;
+            time.checked_add(Duration::try_from_secs_f64(gap_s).ok()?)
+        };
+        std::iter::successors(Some(Duration::ZERO), draw_next_time).skip(1).take_while(|time| self.sleep_until(*time))
     }
 }
 

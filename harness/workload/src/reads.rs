@@ -8,7 +8,6 @@ use crate::specification::Workload;
 use orbital_client::{ClientError, EntryLocation};
 use orbital_protocol::{EntryStatus, Leaf};
 use rand::RngExt;
-use rand_distr::{Distribution, Exp1};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,13 +23,9 @@ pub(crate) fn run_reads(workload: &Workload, center: &Arc<CenterLoad>, clock: &A
     let mut rng = create_rng(workload.seed, ("reads", center.center));
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT as usize));
     let mut past_ends = VecDeque::<(Duration, EntryLocation)>::new();
-    let mut scheduled_time = Duration::ZERO;
-    loop {
-        let gap_s = Distribution::<f64>::sample(&Exp1, &mut rng) / workload.read_rate;
-        scheduled_time += Duration::from_secs_f64(gap_s.min(1e9));
-        if !clock.sleep_until(scheduled_time) {
-            break;
-        }
+    for scheduled_time in
+        clock.pace_arrivals(workload.read_rate, create_rng(workload.seed, ("read times", center.center)))
+    {
         let Some(end) = *center.log_end.lock() else { continue };
         past_ends.push_back((scheduled_time, end));
         while past_ends.get(1).is_some_and(|(time, _)| *time + RECENT_PERIOD <= scheduled_time) {

@@ -1,6 +1,7 @@
 //! The seeded arrival process of an open loop, and the shape of each submission.
 
 use crate::specification::{EntryMix, Workload};
+use orbital_protocol::NodeId;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Distribution;
@@ -81,7 +82,10 @@ pub struct ArrivalSchedule {
 }
 
 impl ArrivalSchedule {
-    pub fn new(workload: Arc<Workload>, rate_share: f64, rng: SmallRng) -> Self {
+    /// Returns the schedule of one of `pacer_count` threads that share the load of `center`.
+    pub fn create_for_pacer(workload: Arc<Workload>, center: NodeId, pacer_index: u32, pacer_count: u32) -> Self {
+        let (rng, rate_share) =
+            (create_rng(workload.seed, ("arrivals", center, pacer_index)), 1.0 / f64::from(pacer_count));
         let clients = create_zipf(workload.client_count as usize, workload.client_zipf);
         Self { shapes: ShapeSampler::new(workload), clients, rng, rate_share, window_index: 0, entry_balance: 0.0 }
     }
@@ -111,8 +115,8 @@ mod tests {
     use crate::specification::tests::WORKLOAD_TOML;
 
     fn draw_ten_seconds(seed: u64) -> Vec<Arrival> {
-        let workload = Arc::new(Workload::parse_text(WORKLOAD_TOML).unwrap());
-        let mut schedule = ArrivalSchedule::new(workload, 1.0, create_rng(seed, "test"));
+        let workload = Arc::new(Workload { seed, ..Workload::parse_text(WORKLOAD_TOML).unwrap() });
+        let mut schedule = ArrivalSchedule::create_for_pacer(workload, NodeId::FIRST_CENTER, 0, 1);
         (0..10_000 / WINDOW_MS).flat_map(|_| schedule.draw_window().1).collect()
     }
 

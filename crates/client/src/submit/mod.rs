@@ -15,6 +15,7 @@ use orbital_protocol::{CheckpointCertificate, Entry, LogId, MissionTime, NodeId,
 use parking_lot::Mutex;
 use pipeline::Pipeline;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -45,11 +46,20 @@ pub struct SubmitLimits {
     pub max_submission_count: usize,
     /// Encoded size.
     pub max_bytes: usize,
+    /// While validators refuse submissions as overloaded, new ones are refused once the oldest unsent one has waited
+    /// this long. During an outage only the other two bounds apply.
+    pub max_overload_delay: Duration,
+}
+
+impl SubmitLimits {
+    /// For a caller that bounds its outstanding submissions itself.
+    pub const UNLIMITED: Self =
+        Self { max_submission_count: usize::MAX, max_bytes: usize::MAX, max_overload_delay: Duration::MAX };
 }
 
 impl Default for SubmitLimits {
     fn default() -> Self {
-        Self { max_submission_count: 4096, max_bytes: 4 << 20 }
+        Self { max_submission_count: 4096, max_bytes: 4 << 20, max_overload_delay: Duration::from_millis(250) }
     }
 }
 

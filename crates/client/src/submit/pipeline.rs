@@ -7,10 +7,13 @@ use orbital_net::{Frame, FrameSender};
 use orbital_protocol::{LogId, PrincipalId, Submission, codec};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::Instant;
 
 const INITIAL_WINDOW: f64 = 64.0;
 const MAX_WINDOW: f64 = 1024.0;
+/// How long after its last refusal a center counts as overloaded.
+const OVERLOAD_PERIOD: Duration = Duration::from_secs(5);
 /// Bounds the bytes on one connection that have no answer. One submission always fits.
 pub(super) const MAX_WINDOW_BYTES: usize = 1 << 20;
 
@@ -29,6 +32,7 @@ struct QueuedSubmission {
     submission: Submission,
     byte_count: usize,
     completion: Completion,
+    queue_time: Instant,
 }
 
 struct SignedSubmission {
@@ -60,8 +64,10 @@ pub(super) struct Pipeline {
     /// Unknown at the start, and after anything that leaves the next sequence number in doubt.
     pub position: Option<Position>,
     transmission: Option<Transmission>,
-    /// How many submissions may await an answer: additive increase, multiplicative decrease on overload.
+    /// How many submissions may await an answer. It doubles per round trip until the first overload, and then follows
+    /// additive increase and multiplicative decrease.
     window: f64,
+    last_overload_time: Option<Instant>,
 }
 
 impl Pipeline {
@@ -76,6 +82,7 @@ impl Pipeline {
             position: None,
             transmission: None,
             window: INITIAL_WINDOW,
+            last_overload_time: None,
         }
     }
 
@@ -88,13 +95,18 @@ impl Pipeline {
         let (submission_count, byte_count) = (self.get_pending_count(), codec::get_encoded_size(&submission));
         let is_full = submission_count >= self.limits.max_submission_count
             || self.byte_count + byte_count > self.limits.max_bytes;
-        if is_full && submission_count > 0 {
+        if (is_full && submission_count > 0) || self.is_overloaded() {
             return Err(ClientError::Overloaded { submission_count, byte_count: self.byte_count });
         }
         self.byte_count += byte_count;
-        self.queued.push_back(QueuedSubmission { submission, byte_count, completion });
+        self.queued.push_back(QueuedSubmission { submission, byte_count, completion, queue_time: Instant::now() });
         self.send_submissions();
         Ok(submission_count == 0)
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.last_overload_time.is_some_and(|time| time.elapsed() < OVERLOAD_PERIOD)
+            && self.queued.front().is_some_and(|oldest| oldest.queue_time.elapsed() > self.limits.max_overload_delay)
     }
 
     /// Sends every signed submission again, on a new connection.
@@ -138,7 +150,7 @@ impl Pipeline {
 
     fn sign_next_submission(&mut self) -> bool {
         let Some(position) = &mut self.position else { return false };
-        let Some(QueuedSubmission { submission, byte_count, completion }) = self.queued.pop_front() else {
+        let Some(QueuedSubmission { submission, byte_count, completion, .. }) = self.queued.pop_front() else {
             return false;
         };
         let Position { log, client, next_sequence: sequence } = *position;
@@ -190,6 +202,7 @@ impl Pipeline {
     pub fn shrink_window(&mut self) {
         let accepted_count = self.transmission.as_ref().map_or(0, |transmission| transmission.sent_count);
         self.window = (self.window / 2.0).min(accepted_count as f64).max(1.0);
+        self.last_overload_time = Some(Instant::now());
     }
 
     /// Returns the signed submissions in `sequences` that have no result, with the time of their last copy.
@@ -213,7 +226,8 @@ impl Pipeline {
             transmission.sent_bytes -= signed.byte_count;
         }
         if !self.queued.is_empty() {
-            self.window = (self.window + 1.0 / self.window).min(MAX_WINDOW);
+            let increase = if self.last_overload_time.is_some() { 1.0 / self.window } else { 1.0 };
+            self.window = (self.window + increase).min(MAX_WINDOW);
         }
         Some(signed.completion)
     }
@@ -225,6 +239,7 @@ impl Pipeline {
             if let Some(SignedSubmission { submission, byte_count, completion, .. }) = self.signed.remove(sequence) {
                 self.queued.push_front(QueuedSubmission {
                     submission: Arc::unwrap_or_clone(submission),
+                    queue_time: Instant::now(),
                     byte_count,
                     completion,
                 });

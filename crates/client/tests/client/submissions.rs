@@ -8,6 +8,7 @@ use orbital_net::ledger::{ClientMessage, Response, ServerMessage};
 use orbital_protocol::*;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 /// Submits one entry per tag without waiting in between, and returns their indexes.
 async fn submit_each(client: &Client, tags: impl IntoIterator<Item = u8>) -> Result<Vec<u64>, ClientError> {
@@ -186,6 +187,25 @@ async fn refuse_beyond_the_queue_bound_without_logging() {
     submitter.submit_entries(create_entries([3])).await.unwrap();
     assert_eq!(fleet.list_entries(LOG), create_entries([0, 1, 3]));
     assert!(matches!(submitter.submit_entries(Vec::new()).await, Err(ClientError::InvalidSubmission(_))));
+}
+
+#[tokio::test]
+async fn pass_sustained_overload_on_to_the_caller() {
+    let fleet = MockFleet::start_fleet();
+    fleet.set_behavior(1..=7, refuse_submissions(Refusal::Overloaded));
+    let limits = SubmitLimits { max_overload_delay: Duration::from_millis(20), ..SubmitLimits::UNLIMITED };
+    let submitter = fleet.create_client(OPERATOR).open_submitter_with_limits(CENTER, limits);
+    let mut accepted_count = 0;
+    while submitter.submit_with_callback(create_entries([1]), drop).is_ok() {
+        accepted_count += 1;
+        assert!(accepted_count < 10_000, "the overload never reached the caller");
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
+    while submitter.get_pending_count() > 0 {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    assert_eq!(submitter.submit_entries(create_entries([2])).await.unwrap().first_index, accepted_count);
 }
 
 #[tokio::test]

@@ -1,0 +1,132 @@
+#!/usr/bin/env python3
+"""Benchmarks of the ground ledger. Every run checks its answers, and a violation ends the script.
+
+  compare   runs workloads on Orbital and on a 7-member etcd cluster, alternately
+  overload  measures the capacity, offers twice as much, and checks refusals, memory and fairness
+
+Build first: cargo build --release -p orbital -p orbital-etcd-load
+Debian's etcd-server package and conda-forge's etcd package provide the etcd binary.
+"""
+
+import argparse
+import json
+import re
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+MAX_RSS_BYTES = 512 << 20
+MIN_THROUGHPUT_RATIO = 0.8
+FIGURES = {
+    "entries/s": lambda report: report["entries_per_s"],
+    "p50 ms": lambda report: report["latency_ms"]["p50"],
+    "p99 ms": lambda report: report["latency_ms"]["p99"],
+    "p99.9 ms": lambda report: report["latency_ms"]["p999"],
+    "read p99 ms": lambda report: report["read_latency_ms"]["p99"],
+    "cores, busiest node": lambda report: report["max_validator_cpu_s"] / report["duration_s"],
+    "MiB": lambda report: report["validator_max_rss_bytes"] / 2**20,
+    "disk bytes/entry": lambda report: report["disk_bytes_per_entry"],
+}
+
+
+def run_workload(command, workload_path, **overrides):
+    """Runs `command` on the workload, with the top-level keys in `overrides` replaced, and returns the report."""
+    text = workload_path.read_text(encoding="utf-8-sig")
+    for key, value in overrides.items():
+        if value is not None:
+            head, separator, tables = text.partition("[[")
+            text = f"{key} = {value}\n" + re.sub(rf"(?m)^\s*{key}\s*=.*$", "", head) + separator + tables
+    with tempfile.TemporaryDirectory() as directory:
+        input_path, report_path = Path(directory, "workload.toml"), Path(directory, "report.json")
+        input_path.write_text(text)
+        if subprocess.run([*command, input_path, "--report", report_path], stdout=subprocess.DEVNULL).returncode != 0:
+            sys.exit(f"error: {command[0]} failed on {workload_path}")
+        return json.loads(report_path.read_text())
+
+
+def format_number(value):
+    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def format_range(values):
+    """Returns the median, followed by the range if there is more than one value."""
+    median = format_number(statistics.median(values))
+    return f"{median} ({format_number(min(values))} to {format_number(max(values))})" if len(values) > 1 else median
+
+
+def print_table(rows):
+    """Prints one Markdown row per label, from that label's reports."""
+    print("| | " + " | ".join(FIGURES) + " |\n" + "|---" * (len(FIGURES) + 1) + "|")
+    for label, reports in rows.items():
+        cells = [format_range([get_figure(report) for report in reports]) for get_figure in FIGURES.values()]
+        print(f"| {label} | " + " | ".join(cells) + " |")
+
+
+def compare_systems(arguments, orbital_command):
+    etcd = shutil.which(arguments.etcd) or sys.exit(f"error: {arguments.etcd} was not found; pass --etcd")
+    version = subprocess.run([etcd, "--version"], capture_output=True, text=True, check=True).stdout.split()[2]
+    commands = {"Orbital": orbital_command, f"etcd {version}": [arguments.binaries / "orbital-etcd-load", "--etcd", etcd]}
+    rows = {}
+    for path in arguments.workloads:
+        for _ in range(arguments.rounds):
+            for system, command in commands.items():
+                report = run_workload(command, path, duration_s=arguments.duration_s)
+                rows.setdefault(f"{path.stem}, {system}", []).append(report)
+    print_table(rows)
+    return True
+
+
+def check_overload(arguments, orbital_command):
+    rows, checks = {}, []
+    for path in arguments.workloads:
+
+        def run_variant(**overrides):
+            return run_workload(orbital_command, path, duration_s=arguments.duration_s, **overrides)
+
+        closed_loop = run_variant(rate=0)
+        capacity = closed_loop["entries_per_s"]
+        uniform = run_variant(rate=round(2 * capacity), client_zipf=0)
+        # With this exponent the first client offers 92% of the load, and all others 15% of the capacity.
+        skewed = run_variant(rate=round(2 * capacity), client_zipf=4)
+        rows |= {f"{path.stem}, closed loop": [closed_loop], f"{path.stem}, twice": [uniform], f"{path.stem}, one busy client": [skewed]}
+        ratio, others, busiest = uniform["entries_per_s"] / capacity, skewed["other_clients"], skewed["busiest_client"]
+        rss_bytes = max(report["validator_max_rss_bytes"] for report in (uniform, skewed))
+        other_p99_ms, busiest_p99_ms = others["latency_ms"]["p99"], busiest["latency_ms"]["p99"]
+        checks += [
+            (ratio >= MIN_THROUGHPUT_RATIO, f"{path.stem}: throughput under overload is {ratio:.2f} of the capacity"),
+            (uniform["rejected_count"] > 0, f"{path.stem}: {uniform['rejected_count']:,} entries were refused explicitly"),
+            (rss_bytes <= MAX_RSS_BYTES, f"{path.stem}: a validator used at most {rss_bytes >> 20} MiB"),
+            (others["rejected_count"] == 0, f"{path.stem}: {others['rejected_count']:,} entries of the other clients were refused"),
+            (other_p99_ms <= busiest_p99_ms, f"{path.stem}: p99 is {other_p99_ms} ms for them and {busiest_p99_ms} ms for the busy client"),
+        ]
+    print_table(rows)
+    for is_passed, text in checks:
+        print("pass" if is_passed else "FAIL", text)
+    return all(is_passed for is_passed, _ in checks)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("benchmark", choices=["compare", "overload"])
+    parser.add_argument("workloads", nargs="*", type=Path, help="default: saturation and unbatched, and nominal for compare")
+    parser.add_argument("--rounds", type=int, default=3, help="runs of each system per workload, for compare")
+    parser.add_argument("--duration-s", type=float, help="replaces each workload's duration_s")
+    parser.add_argument("--etcd", default="etcd", help="the etcd server binary")
+    parser.add_argument("--binaries", type=Path, default=REPOSITORY / "target/release", help="the build's output directory")
+    arguments = parser.parse_intermixed_args()
+    is_comparison = arguments.benchmark == "compare"
+    default_names = ["nominal"] * is_comparison + ["saturation", "unbatched"]
+    arguments.workloads = arguments.workloads or [REPOSITORY / "workloads" / f"{name}.toml" for name in default_names]
+    run_benchmark = compare_systems if is_comparison else check_overload
+    try:
+        sys.exit(0 if run_benchmark(arguments, [arguments.binaries / "orbital", "workload", "run"]) else 1)
+    except FileNotFoundError as error:
+        sys.exit(f"error: {error.filename} does not exist; see --help for the build command")
+
+
+if __name__ == "__main__":
+    main()
