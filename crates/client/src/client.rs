@@ -6,7 +6,7 @@ use crate::trust::TrustStore;
 use crate::{ClientError, Session, SessionOptions, Timeouts};
 use orbital_config::{ClientProfile, ValidatorAddress};
 use orbital_net::ledger::Request;
-use orbital_net::{Connection, Endpoint, PeerKey, Service};
+use orbital_net::{Connection, Endpoint, PeerKey, RemotePeer, Service};
 use orbital_protocol::{NodeId, PrincipalId, RootSnapshot, SecretKeys, Signer};
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -78,16 +78,29 @@ impl Client {
     /// Returns the session's connection to a validator, dialing if there is none.
     pub(crate) async fn get_channel(&self, slot: &ValidatorSlot) -> Result<Arc<Channel>, ClientError> {
         let mut pooled = slot.channel.lock().await;
-        if let Some(channel) = pooled.as_ref().filter(|channel| channel.is_usable()) {
+        // A validator that holds two keys answers under its new one only on a connection that asked for it.
+        let current_key = self.get_current_key(&slot.address);
+        if let Some((_, channel)) = pooled.as_ref().filter(|(key, channel)| *key == current_key && channel.is_usable())
+        {
             return Ok(channel.clone());
         }
         *pooled = None;
-        Ok(pooled.insert(Arc::new(Channel::new(self.dial_validator(slot.address).await?))).clone())
+        let channel = Arc::new(Channel::new(self.dial_validator(slot.address).await?));
+        Ok(pooled.insert((current_key, channel)).1.clone())
+    }
+
+    fn get_current_key(&self, validator: &ValidatorAddress) -> Option<PeerKey> {
+        let head = self.get_session().get_head();
+        Some(head.state.registry.centers.get(&validator.center)?.epochs.last()?.get_keys(validator.number)?.ed25519)
     }
 
     /// Opens a new connection to a validator of any epoch. A replaced one can still serve what carries a proof.
     pub(crate) async fn dial_validator(&self, validator: ValidatorAddress) -> Result<Connection, ClientError> {
-        let connection = self.0.endpoint.connect_address(validator.address, None, Service::Ledger).await?;
+        let connection = self
+            .0
+            .endpoint
+            .connect_address(validator.address, self.get_current_key(&validator), Service::Ledger)
+            .await?;
         let key = connection.peer_key;
         if self.is_validator_key(validator.center, &key) {
             return Ok(connection);
@@ -98,7 +111,7 @@ impl Client {
         if !self.is_validator_key(validator.center, &key) {
             return Err(ClientError::UnknownServer(key));
         }
-        Ok(self.0.endpoint.connect_address(validator.address, Some(key), Service::Ledger).await?)
+        Ok(self.0.endpoint.connect_peer(&RemotePeer { address: validator.address, key }, Service::Ledger).await?)
     }
 
     fn is_validator_key(&self, center: NodeId, key: &PeerKey) -> bool {

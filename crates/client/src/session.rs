@@ -4,6 +4,7 @@ use crate::channel::Channel;
 use crate::trust::TrustStore;
 use crate::{Client, ClientError};
 use orbital_config::{GatewayAddress, ValidatorAddress};
+use orbital_net::PeerKey;
 use orbital_protocol::{
     CryptoContext, ForkEvidence, Genesis, LogId, NodeId, RootSnapshot, SecretKeys, SignatureScheme, StandardScheme,
     ValidatorId,
@@ -79,7 +80,8 @@ pub(crate) struct SessionState {
 pub(crate) struct ValidatorSlot {
     pub address: ValidatorAddress,
     /// Any principal may read, so all clients of the session share one connection per validator.
-    pub channel: tokio::sync::Mutex<Option<Arc<Channel>>>,
+    /// It is stored with the key that was asked for when it was dialed.
+    pub channel: tokio::sync::Mutex<Option<(Option<PeerKey>, Arc<Channel>)>>,
 }
 
 impl Session {

@@ -92,36 +92,45 @@ pub struct Endpoint {
 
 impl Endpoint {
     pub fn new(keys: &SecretKeys, genesis_hash: Hash) -> Self {
-        Self::from_certified_key(tls::load_key(keys), genesis_hash)
+        Self::with_alternative_keys(keys, &[], genesis_hash)
     }
 
-    fn from_certified_key(certified_key: CertifiedKey, genesis_hash: Hash) -> Self {
-        let (client_config, server_config) = tls::build_configs(certified_key);
+    /// Dials with `keys`. As a listener it presents one of `alternative_keys` to a dialer that asks for it, and `keys`
+    /// to any other, so that a validator can serve two epochs on one port while its key is rotated.
+    pub fn with_alternative_keys(keys: &SecretKeys, alternative_keys: &[&SecretKeys], genesis_hash: Hash) -> Self {
+        let alternative_keys = alternative_keys.iter().copied().map(tls::load_key).collect();
+        Self::from_certified_keys(tls::load_key(keys), alternative_keys, genesis_hash)
+    }
+
+    fn from_certified_keys(main_key: CertifiedKey, alternative_keys: Vec<CertifiedKey>, genesis_hash: Hash) -> Self {
+        let (client_config, server_config) = tls::build_configs(main_key, alternative_keys);
         Self { connector: Arc::new(client_config).into(), acceptor: Arc::new(server_config).into(), genesis_hash }
     }
 
     /// Dials `peer` and returns once it has accepted this endpoint's key for `service`.
     pub async fn connect_peer(&self, peer: &RemotePeer, service: Service) -> Result<Connection, NetError> {
-        self.connect_address(peer.address, Some(peer.key), service).await
+        let connection = self.connect_address(peer.address, Some(peer.key), service).await?;
+        if connection.peer_key != peer.key {
+            return Err(NetError::UnexpectedKey { expected_key: peer.key, actual_key: connection.peer_key });
+        }
+        Ok(connection)
     }
 
-    /// Like [`Self::connect_peer`]. Without `expected_key` the server may prove any key, and the caller must check
-    /// [`Connection::peer_key`].
+    /// Like [`Self::connect_peer`], but the server may prove any key, so the caller must check
+    /// [`Connection::peer_key`]. A server that holds `preferred_key` presents that one.
     pub async fn connect_address(
         &self,
         address: SocketAddr,
-        expected_key: Option<PeerKey>,
+        preferred_key: Option<PeerKey>,
         service: Service,
     ) -> Result<Connection, NetError> {
         limit_handshake(async {
             let socket = TcpStream::connect(address).await?;
             socket.set_nodelay(true)?;
-            let server_name = ServerName::from(address.ip());
+            let server_name = preferred_key.and_then(|key| tls::format_server_name(&key).try_into().ok());
+            let server_name = server_name.unwrap_or(ServerName::from(address.ip()));
             let (peer_key, mut reader, mut writer) =
                 split_stream(self.connector.connect(server_name, socket).await?.into())?;
-            if let Some(expected_key) = expected_key.filter(|key| *key != peer_key) {
-                return Err(NetError::UnexpectedKey { expected_key, actual_key: peer_key });
-            }
             self.write_hello(&mut writer, service).await?;
             let verdict: Result<(), String> = self.parse_hello(&reader.read_frame().await?)?;
             verdict.map_err(|reason| NetError::Refused { reason })?;
@@ -244,7 +253,7 @@ mod tests {
     async fn reject_dialer_without_the_private_key() {
         let [server_keys, claimed_keys, held_keys] = [1, 2, 3].map(|seed| SecretKeys::from_seed([seed; 32]));
         let mismatched_key = CertifiedKey::new(tls::load_key(&claimed_keys).cert, tls::load_key(&held_keys).key);
-        let dialer = Endpoint::from_certified_key(mismatched_key, Hash::default());
+        let dialer = Endpoint::from_certified_keys(mismatched_key, Vec::new(), Hash::default());
         let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
         let peer = RemotePeer { address: listener.local_addr().unwrap(), key: server_keys.get_ed25519_key() };
         let accept_dialer = async {

@@ -7,12 +7,13 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
     ServerConfig, SignatureScheme,
 };
+use std::collections::HashMap;
 use std::sync::Arc;
 
 /// DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the 32 key bytes (RFC 8410, section 4).
@@ -31,7 +32,10 @@ pub(crate) fn load_key(keys: &SecretKeys) -> CertifiedKey {
 }
 
 /// Builds both configurations. Resumption is off, so every connection proves possession of its key.
-pub(crate) fn build_configs(certified_key: CertifiedKey) -> (ClientConfig, ServerConfig) {
+pub(crate) fn build_configs(
+    certified_key: CertifiedKey,
+    alternative_keys: Vec<CertifiedKey>,
+) -> (ClientConfig, ServerConfig) {
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![
             aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
@@ -51,14 +55,42 @@ pub(crate) fn build_configs(certified_key: CertifiedKey) -> (ClientConfig, Serve
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(certified_key.clone())));
     client_config.resumption = rustls::client::Resumption::disabled();
 
+    let name_key = |key: CertifiedKey| Some((format_server_name(&parse_key(&key.cert[0]).ok()?), Arc::new(key)));
+    let resolver = KeyResolver {
+        main_key: certified_key,
+        alternative_keys: alternative_keys.into_iter().filter_map(name_key).collect(),
+    };
     let mut server_config = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3 cipher suites")
         .with_client_cert_verifier(verifier)
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified_key)));
+        .with_cert_resolver(Arc::new(resolver));
     server_config.session_storage = Arc::new(NoServerSessionStorage {});
     server_config.send_tls13_tickets = 0;
     (client_config, server_config)
+}
+
+/// Returns the server name with which a dialer asks for `key`. A DNS label has at most 63 characters.
+pub(crate) fn format_server_name(key: &PeerKey) -> String {
+    let digits = key.to_string();
+    format!("{}.{}.orbital", &digits[..32], &digits[32..])
+}
+
+/// Presents the alternative key that the dialer's server name asks for, and otherwise the main key.
+#[derive(Debug)]
+struct KeyResolver {
+    main_key: Arc<CertifiedKey>,
+    alternative_keys: HashMap<String, Arc<CertifiedKey>>,
+}
+
+impl ResolvesServerCert for KeyResolver {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(hello.server_name().and_then(|name| self.alternative_keys.get(name)).unwrap_or(&self.main_key).clone())
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
 }
 
 /// Returns the key whose possession the peer proved in the finished TLS handshake.

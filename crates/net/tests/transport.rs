@@ -10,6 +10,7 @@ use tokio::task::JoinHandle;
 
 const SERVER_SEED: u8 = 1;
 const CLIENT_SEED: u8 = 2;
+const ALTERNATIVE_SEED: u8 = 9;
 
 fn get_public_key(seed: u8) -> PeerKey {
     SecretKeys::from_seed([seed; 32]).get_ed25519_key()
@@ -32,7 +33,9 @@ fn start_echo_server() -> (RemotePeer, JoinHandle<()>) {
             }
         }
     };
-    (peer, tokio::spawn(create_endpoint(SERVER_SEED).serve_connections(listener, authorize_peer, handle_connection)))
+    let [keys, alternative_keys] = [SERVER_SEED, ALTERNATIVE_SEED].map(|seed| SecretKeys::from_seed([seed; 32]));
+    let endpoint = Endpoint::with_alternative_keys(&keys, &[&alternative_keys], Hash([7; 32]));
+    (peer, tokio::spawn(endpoint.serve_connections(listener, authorize_peer, handle_connection)))
 }
 
 async fn get_connect_error(endpoint: Endpoint, peer: &RemotePeer) -> NetError {
@@ -70,6 +73,19 @@ async fn reject_server_with_another_key() {
     let (peer, _server) = start_echo_server();
     let error = get_connect_error(create_endpoint(CLIENT_SEED), &RemotePeer { key: get_public_key(3), ..peer }).await;
     assert!(matches!(error, NetError::UnexpectedKey { .. }));
+}
+
+#[tokio::test]
+async fn present_the_key_that_the_dialer_prefers() {
+    let (peer, _server) = start_echo_server();
+    for (preferred_seed, expected_seed) in
+        [(Some(ALTERNATIVE_SEED), ALTERNATIVE_SEED), (Some(3), SERVER_SEED), (None, SERVER_SEED)]
+    {
+        let connection = create_endpoint(CLIENT_SEED)
+            .connect_address(peer.address, preferred_seed.map(get_public_key), Service::Ledger)
+            .await;
+        assert_eq!(connection.unwrap().peer_key, get_public_key(expected_seed));
+    }
 }
 
 #[tokio::test]
