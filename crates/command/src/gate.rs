@@ -10,8 +10,8 @@ use orbital_protocol::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// Per [`Category`], so that routine commands cannot displace hazardous ones or cancellations.
-const MAX_PENDING_COUNT: usize = 128;
+/// Per [`Category`], so that routine commands cannot displace hazardous ones or cancellations. One operator gets half.
+const MAX_PENDING_COUNT: usize = 256;
 const MAX_RECORD_COUNT: usize = 4096;
 /// An idle gate persists its clock this often.
 const CLOCK_PERSIST_INTERVAL_MS: u64 = HOUR_MS;
@@ -25,7 +25,9 @@ pub enum GateError {
     FutureIncarnation { incarnation: u32, current_incarnation: u32 },
     #[error("command expired at {0}, too long ago for the gate to remember whether it ran")]
     Forgotten(MissionTime),
-    #[error("the gate holds {MAX_PENDING_COUNT} pending or {MAX_RECORD_COUNT} unexpired commands of this class")]
+    #[error("command is not valid before {0}, which is more than max_command_validity_ms ahead")]
+    TooEarly(MissionTime),
+    #[error("the gate holds too many pending or unexpired commands of this class or operator")]
     Full,
     #[error(transparent)]
     Command(#[from] CommandError),
@@ -57,6 +59,7 @@ enum Stage {
 struct Record {
     center: NodeId,
     category: Category,
+    operator: Option<PrincipalId>,
     not_after: MissionTime,
     stage: Stage,
 }
@@ -85,6 +88,8 @@ pub struct Gate {
     is_dirty: bool,
     /// The command whose result the gate is waiting for.
     running_command: Option<CommandId>,
+    /// The registry under which all pending commands were last authorized.
+    registry_hash: Option<Hash>,
     new_outcomes: Vec<Outcome>,
 }
 
@@ -99,6 +104,7 @@ impl Gate {
             persisted_time,
             is_dirty: false,
             running_command: None,
+            registry_hash: None,
             new_outcomes: Vec::new(),
         }
     }
@@ -130,15 +136,21 @@ impl Gate {
         if order.incarnation > current_incarnation {
             return Err(GateError::FutureIncarnation { incarnation: order.incarnation, current_incarnation });
         }
+        let max_validity_ms = root.registry.parameters.max_command_validity_ms;
+        // This bounds the life of a record.
+        if order.not_before.get_ms_since(now) > max_validity_ms {
+            return Err(GateError::TooEarly(order.not_before));
+        }
         let class = bundle.verify(&self.verifier, root)?;
+        let operator = Some(bundle.get_command()?.find_operator(self.verifier.get_context(), &root.registry)?);
         let is_cancellation = order.compute_cancelled_id().is_some();
         let category = if is_cancellation { Category::Cancellation } else { Category::Command(class) };
-        if !self.has_capacity(category) {
+        if !self.has_capacity(category, operator) {
             return Err(GateError::Full);
         }
         let stage = Stage::Pending { bundle: bundle.clone(), accepted_at: None };
         let center = bundle.get_checkpoint().log.center;
-        self.insert_record(command, Record { center, category, not_after: order.not_after, stage });
+        self.insert_record(command, Record { center, category, operator, not_after: order.not_after, stage });
         Ok(())
     }
 
@@ -155,7 +167,7 @@ impl Gate {
             // A command starts only inside its window, which therefore ends within the longest validity.
             None => {
                 let not_after = outcome.time.add_ms(root.registry.parameters.max_command_validity_ms);
-                Record { center: outcome.center, category: Category::Adopted, not_after, stage }
+                Record { center: outcome.center, category: Category::Adopted, operator: None, not_after, stage }
             }
         };
         if !self.is_forgotten(record.not_after) {
@@ -173,6 +185,7 @@ impl Gate {
         read_image: impl Fn(BlobId) -> Option<Vec<u8>>,
     ) -> Option<ExecutionRequest> {
         self.advance_clock(now);
+        self.refuse_unauthorized_commands(now, root);
         let mut request = self.recover_interrupted_command();
         // A refusal or cancellation can decide the successors of its command, so repeat until nothing changes.
         let mut has_finished_command = true;
@@ -289,6 +302,17 @@ impl Gate {
         Decision::Start { image }
     }
 
+    /// Frees the quota of a revoked operator, and tells the ground at once that a waiting command will not run.
+    fn refuse_unauthorized_commands(&mut self, now: MissionTime, root: &RootState) {
+        if self.registry_hash.replace(root.registry.get_hash()) != Some(root.registry.get_hash()) {
+            for (command, bundle) in self.list_pending_commands() {
+                if !self.is_still_authorized(root, &bundle) {
+                    self.finish_command(now, command, OutcomeKind::Unauthorized);
+                }
+            }
+        }
+    }
+
     /// Keys, classes and epochs may have changed since the bundle was accepted.
     fn is_still_authorized(&self, root: &RootState, bundle: &CommandBundle) -> bool {
         match bundle.verify(&self.verifier, root) {
@@ -348,10 +372,13 @@ impl Gate {
         pending
     }
 
-    fn has_capacity(&self, category: Category) -> bool {
-        let records = self.state.records.values().filter(|record| record.category == category);
-        let pending_count = records.clone().filter_map(Record::get_pending_bundle).count();
-        pending_count < MAX_PENDING_COUNT && records.count() < MAX_RECORD_COUNT
+    fn has_capacity(&self, category: Category, operator: Option<PrincipalId>) -> bool {
+        let records: Vec<_> = self.state.records.values().filter(|record| record.category == category).collect();
+        let own_records: Vec<_> = records.iter().copied().filter(|record| record.operator == operator).collect();
+        [(records, 1), (own_records, 2)].into_iter().all(|(records, divisor)| {
+            let pending_count = records.iter().filter_map(|record| record.get_pending_bundle()).count();
+            pending_count < MAX_PENDING_COUNT / divisor && records.len() < MAX_RECORD_COUNT / divisor
+        })
     }
 
     fn prune_records(&mut self) {

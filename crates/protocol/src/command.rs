@@ -157,14 +157,7 @@ impl SignedCommand {
     /// Invalid signatures and those of revoked principals do not count.
     pub fn authorize(&self, context: &CryptoContext, registry: &Registry) -> Result<CommandClass, CommandError> {
         self.check_limits(registry)?;
-        let signers: Vec<_> = self
-            .signatures
-            .iter()
-            .filter_map(|(id, signature)| {
-                let principal = registry.principals.get(id)?;
-                context.verify_ed25519(&principal.key, &self.order, signature).then_some(principal)
-            })
-            .collect();
+        let signers: Vec<_> = self.list_valid_signers(context, registry).map(|(_, principal)| principal).collect();
         let list_signers = |role: Role| signers.iter().filter(move |principal| principal.roles.contains(&role));
         if list_signers(Role::Operator).next().is_none() {
             return Err(CommandError::MissingOperator);
@@ -176,6 +169,24 @@ impl SignedCommand {
             return Err(CommandError::MissingApprover);
         }
         Ok(class)
+    }
+
+    /// Returns the first operator with a valid signature. Quotas are charged to it, since nobody can forge it.
+    pub fn find_operator(&self, context: &CryptoContext, registry: &Registry) -> Result<PrincipalId, CommandError> {
+        let mut signers = self.list_valid_signers(context, registry);
+        let operator = signers.find(|(_, principal)| principal.roles.contains(&Role::Operator));
+        operator.map(|(id, _)| id).ok_or(CommandError::MissingOperator)
+    }
+
+    fn list_valid_signers<'a>(
+        &'a self,
+        context: &'a CryptoContext,
+        registry: &'a Registry,
+    ) -> impl Iterator<Item = (PrincipalId, &'a Principal)> {
+        self.signatures.iter().filter_map(|(id, signature)| {
+            let principal = registry.principals.get(id)?;
+            context.verify_ed25519(&principal.key, &self.order, signature).then_some((*id, principal))
+        })
     }
 
     fn check_limits(&self, registry: &Registry) -> Result<(), CommandError> {
@@ -269,7 +280,7 @@ pub struct Delivery {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-#[serde(rename_all = "kebab-case")]
+#[serde(tag = "kind", rename_all = "kebab-case")]
 pub enum DeliveryEvent {
     /// The gateway sent the bundle to `satellite`: the target, or one that carries it there.
     Uplinked { satellite: NodeId },

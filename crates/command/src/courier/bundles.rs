@@ -1,5 +1,6 @@
 //! Verified bundles, bounded per signer, and bundles that may verify under a later registry.
 
+use super::Tag;
 use crate::gate::get_order;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 /// A bundle has at most 4 KiB of packet, 2 KiB of path and a certificate over 1024 blocks.
 pub const MAX_BUNDLE_BYTES: usize = 96 * 1024;
 /// A group may take this fraction of the store.
-const GROUP_SHARE_DIVISOR: usize = 4;
+const GROUP_SHARE_DIVISOR: usize = 2;
 const MAX_DEFERRED_BYTES: usize = 512 * 1024;
 
 /// In order of transmission.
@@ -23,6 +24,8 @@ pub enum Priority {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldBundle {
     pub bundle: Arc<CommandBundle>,
+    pub tag: Tag,
+    pub operator: PrincipalId,
     pub priority: Priority,
     pub size: usize,
     pub received_at: MissionTime,
@@ -46,8 +49,8 @@ impl HeldBundle {
     }
 }
 
-/// Bundles that share a quota: the center, the submitter, the priority, and whether this node is the target.
-type Group = (NodeId, PrincipalId, Priority, bool);
+/// Bundles that share a quota: the operator, the priority, and whether this node is the target.
+type Group = (PrincipalId, Priority, bool);
 
 pub struct BundleStore {
     node: NodeId,
@@ -103,7 +106,7 @@ impl BundleStore {
     }
 
     fn get_group(&self, held: &HeldBundle) -> Group {
-        (held.get_center(), held.bundle.leaf.client, held.priority, held.get_order().satellite == self.node)
+        (held.operator, held.priority, held.get_order().satellite == self.node)
     }
 }
 

@@ -10,8 +10,13 @@ use std::sync::Arc;
 pub struct Tag(pub u64);
 
 impl Tag {
-    pub fn from_command(command: CommandId) -> Self {
-        Self::from_hash(command)
+    /// Covers the target, so that an outcome which another satellite signs for `command` cannot yield this tag.
+    pub fn from_command(satellite: NodeId, command: CommandId) -> Self {
+        Self::from_hash(hash_value("orbital/1/command-tag", &(satellite, command)))
+    }
+
+    pub fn from_order(order: &CommandOrder) -> Self {
+        Self::from_command(order.satellite, order.compute_id())
     }
 
     pub fn from_outcome(outcome: &Outcome) -> Self {

@@ -9,6 +9,7 @@ mod blobs;
 mod bundles;
 mod message;
 mod outcomes;
+mod queue;
 mod routing;
 mod session;
 
@@ -92,7 +93,7 @@ pub enum Event {
 pub enum BundleError {
     #[error("bundle has {0} bytes; the limit is {MAX_BUNDLE_BYTES}")]
     TooLarge(usize),
-    #[error("the store holds too many commands of this submitter and class")]
+    #[error("the store holds too many commands of this operator and class")]
     QuotaExceeded,
     #[error(transparent)]
     Command(#[from] CommandError),
@@ -233,7 +234,9 @@ impl Courier {
                 return Err(error.into());
             }
         };
-        let held = HeldBundle { bundle, priority, size, received_at: now, is_expiry_reported: false };
+        let operator = bundle.get_command()?.find_operator(self.config.verifier.get_context(), &self.root.registry)?;
+        let tag = Tag::from_order(order);
+        let held = HeldBundle { bundle, tag, operator, priority, size, received_at: now, is_expiry_reported: false };
         if !self.bundles.insert_bundle(command, held) {
             return Err(BundleError::QuotaExceeded);
         }
@@ -273,21 +276,7 @@ impl Courier {
             }
             Message::Outcomes(outcomes) => drop(self.handle_outcomes(now, peer, outcomes)),
             Message::Bundles { finality, leaves } => {
-                for leaf in leaves {
-                    if self.has_exhausted_failures(peer) {
-                        break;
-                    }
-                    let bundle = Arc::new(leaf.into_bundle(finality.clone()));
-                    let tag = bundle.get_command().map(|command| Tag::from_command(command.order.compute_id()));
-                    match tag.map_err(BundleError::from).and_then(|tag| {
-                        self.insert_bundle(now, Source::Peer(peer), bundle)?;
-                        Ok(tag)
-                    }) {
-                        Ok(tag) => self.mark_known(peer, tag),
-                        Err(BundleError::QuotaExceeded) => {}
-                        Err(error) => self.record_failure(peer, &error),
-                    }
-                }
+                leaves.into_iter().for_each(|leaf| self.handle_bundle(now, peer, leaf.into_bundle(finality.clone())));
             }
             Message::Chunk { blob, index, chunk } => match self.blobs.insert_chunk(blob, index, chunk) {
                 Ok(is_new) => self.revision += u64::from(is_new),
@@ -367,6 +356,18 @@ impl Courier {
             outcome_count: self.outcomes.list_outcomes().count(),
             incomplete_blob_count: self.blobs.list_requests().len(),
             invalid_count: self.invalid_count,
+        }
+    }
+
+    fn handle_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: CommandBundle) {
+        if self.has_exhausted_failures(peer) {
+            return;
+        }
+        let tag = bundle.get_command().map(|command| Tag::from_order(&command.order));
+        match self.insert_bundle(now, Source::Peer(peer), Arc::new(bundle)).and_then(|()| Ok(tag?)) {
+            Ok(tag) => self.mark_known(peer, tag),
+            Err(BundleError::QuotaExceeded) => {}
+            Err(error) => self.record_failure(peer, &error),
         }
     }
 

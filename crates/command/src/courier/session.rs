@@ -1,18 +1,18 @@
 //! What a courier sends to one peer, and in which order.
 
 use super::bundles::{HeldBundle, Priority};
-use super::outcomes::{HeldOutcome, is_circulating};
+use super::outcomes::is_circulating;
+use super::queue::{Item, Rank, SendQueue};
 use super::routing::CarrierRoutes;
-use super::{Courier, Event, Message, Routing, Tag, is_overdue};
+use super::{Courier, Event, Message, OVERDUE_MS, Routing, Tag, is_overdue};
+use crate::gate::get_order;
 use crate::{Blob, CHUNK_BYTES};
 use orbital_protocol::*;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 const MAX_INVENTORY_TAG_COUNT: usize = 8192;
 const MAX_BLOB_REQUEST_COUNT: usize = 256;
-const MAX_OUTCOMES_PER_MESSAGE: usize = 16;
 const MAX_RETURNED_OUTCOME_COUNT: usize = 4096;
-const MAX_BUNDLES_PER_MESSAGE: usize = 8;
 /// Per pass, for data that is neither for the peer nor from this node.
 const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
 
@@ -31,21 +31,6 @@ pub enum Urgency {
     Normal,
 }
 
-/// The order of transmission.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Rank {
-    Cancellation,
-    DirectBundle(Priority),
-    OwnOutcome,
-    CarriedBundle(Priority),
-    CarriedOutcome,
-}
-
-enum Item {
-    Bundle(CommandId),
-    Outcome(HeldOutcome),
-}
-
 pub struct Session {
     kind: SessionKind,
     is_inventory_due: bool,
@@ -56,7 +41,9 @@ pub struct Session {
     /// The peer's requests. A count decreases with each chunk sent.
     blob_requests: Vec<(BlobId, u32)>,
     announced_blobs: Vec<BlobId>,
-    queue: VecDeque<(Rank, Item)>,
+    queue: SendQueue,
+    /// After the first round of the queue, its messages alternate with chunks.
+    is_chunk_turn: bool,
     /// The courier's revision when `queue` was built.
     queue_revision: Option<u64>,
     routes: Option<CarrierRoutes>,
@@ -67,6 +54,7 @@ impl Session {
     /// Lets a session that lasts for days recover what the peer has dropped or refused.
     pub fn refresh_knowledge(&mut self) {
         self.routes = None;
+        self.queue.reset_rounds();
         match self.kind {
             SessionKind::Wan => (self.is_inventory_due, self.announced_blobs) = (true, Vec::new()),
             SessionKind::TwoWayPass | SessionKind::OneWayPass => self.carriage_budget = CARRIAGE_BUDGET_BYTES,
@@ -76,6 +64,9 @@ impl Session {
     fn charge_budget(&mut self, byte_count: usize) {
         if self.kind != SessionKind::Wan {
             self.carriage_budget = self.carriage_budget.saturating_sub(byte_count);
+        }
+        if self.carriage_budget == 0 {
+            self.queue.remove_carriage();
         }
     }
 }
@@ -91,7 +82,8 @@ impl Courier {
             known: BTreeSet::new(),
             blob_requests: Vec::new(),
             announced_blobs: Vec::new(),
-            queue: VecDeque::new(),
+            queue: SendQueue::default(),
+            is_chunk_turn: false,
             queue_revision: None,
             routes: None,
             carriage_budget: CARRIAGE_BUDGET_BYTES,
@@ -175,14 +167,21 @@ impl Courier {
         if session.queue_revision.replace(self.revision) != Some(self.revision) {
             self.build_queue(now, peer, session);
         }
-        self.pop_queued_message(now, peer, session, urgency).or_else(|| match urgency {
-            Urgency::Immediate => None,
-            Urgency::Normal => self.announce_blob_requests(session).or_else(|| self.select_chunk(peer, session)),
-        })
+        if urgency == Urgency::Immediate {
+            return session.queue.has_urgent_cancellation().then(|| self.pop_queued_message(now, peer, session))?;
+        }
+        session.is_chunk_turn = !session.is_chunk_turn && !session.queue.is_in_first_round();
+        (session.is_chunk_turn.then(|| self.select_blob_message(peer, session)).flatten())
+            .or_else(|| self.pop_queued_message(now, peer, session))
+            .or_else(|| self.select_blob_message(peer, session))
+    }
+
+    fn select_blob_message(&self, peer: NodeId, session: &mut Session) -> Option<Message> {
+        self.announce_blob_requests(session).or_else(|| self.select_chunk(peer, session))
     }
 
     fn create_inventory(&self, now: MissionTime, peer: NodeId) -> Message {
-        let bundle_tags = self.bundles.get_bundles().keys().map(|command| Tag::from_command(*command));
+        let bundle_tags = self.bundles.get_bundles().values().map(|held| held.tag);
         let mut outcomes: Vec<_> = (self.outcomes.list_outcomes())
             .filter(|held| {
                 let is_offered_by_signer = held.signed.outcome.satellite == peer && self.config.node.is_center();
@@ -193,8 +192,8 @@ impl Courier {
         // A command that has just been retired here is listed too, since the peer may not have the outcome yet.
         let retired_tags = (outcomes.iter())
             .filter(|held| held.signed.outcome.kind.is_terminal() || self.config.node.is_satellite())
-            .filter(|held| !self.has_known_retirement(now, held))
-            .map(|held| Tag::from_command(held.signed.outcome.command));
+            .filter(|held| now.get_ms_since(held.signed.outcome.time) <= OVERDUE_MS)
+            .map(|held| Tag::from_command(held.signed.outcome.satellite, held.signed.outcome.command));
         let tags = bundle_tags.chain(outcomes.iter().map(|held| held.tag)).chain(retired_tags);
         Message::Inventory {
             tags: tags.take(MAX_INVENTORY_TAG_COUNT).collect(),
@@ -202,29 +201,31 @@ impl Courier {
         }
     }
 
-    /// Returns whether most nodes should have learned of this outcome by now.
-    fn has_known_retirement(&self, now: MissionTime, held: &HeldOutcome) -> bool {
-        now.get_ms_since(held.signed.outcome.time) > super::OVERDUE_MS
-    }
-
     fn build_queue(&mut self, now: MissionTime, peer: NodeId, session: &mut Session) {
         let node = self.config.node;
         let is_uplink_blocked = self.is_paused && peer.is_satellite();
+        let orders = self.bundles.get_bundles().values().map(HeldBundle::get_order);
+        // The cancellation alone makes the target sign that the command is cancelled.
+        let unconditional_orders = orders.filter(|order| order.execute_at.is_none() && order.predecessor.is_none());
+        let cancelled: BTreeSet<_> = unconditional_orders.filter_map(CommandOrder::compute_cancelled_id).collect();
         let mut candidates: Vec<_> = (self.bundles.get_bundles().iter())
-            .filter(|(command, _)| !is_uplink_blocked && !session.known.contains(&Tag::from_command(**command)))
+            .filter(|(command, held)| {
+                !is_uplink_blocked && !session.known.contains(&held.tag) && !cancelled.contains(command)
+            })
             .filter(|(_, held)| self.is_repetition_due(peer, session, held.received_at))
             .map(|(command, held)| (*command, held.clone()))
             .collect();
         candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
-        let mut queue = Vec::new();
+        candidates.retain(|(command, held)| self.is_worth_sending(now, peer, session, *command, held));
+        let mut items = Vec::new();
         for (command, held) in candidates {
-            let rank = match held.priority {
-                _ if !self.is_worth_sending(now, peer, session, command, &held) => continue,
-                Priority::Cancellation => Rank::Cancellation,
-                priority if held.get_order().satellite == peer => Rank::DirectBundle(priority),
-                priority => Rank::CarriedBundle(priority),
+            let rank = match (held.priority, held.get_order().satellite == peer) {
+                (Priority::Cancellation, true) => Rank::DirectCancellation,
+                (Priority::Cancellation, false) => Rank::CarriedCancellation,
+                (priority, true) => Rank::DirectBundle(priority),
+                (priority, false) => Rank::CarriedBundle(priority),
             };
-            queue.push((rank, Item::Bundle(command)));
+            items.push((rank, Item::Bundle { command, operator: held.operator, bundle: held.bundle }));
         }
         for held in self.outcomes.list_outcomes().filter(|held| !session.known.contains(&held.tag)) {
             let is_own = held.signed.outcome.satellite == node;
@@ -232,11 +233,14 @@ impl Courier {
             if (is_unconfirmed || is_circulating(now, &held.signed.outcome))
                 && self.is_repetition_due(peer, session, held.received_at)
             {
-                queue.push((if is_own { Rank::OwnOutcome } else { Rank::CarriedOutcome }, Item::Outcome(held.clone())));
+                items.push((
+                    if is_own { Rank::OwnOutcome } else { Rank::CarriedOutcome },
+                    Item::Outcome(held.signed.clone()),
+                ));
             }
         }
-        queue.sort_by_key(|(rank, _)| *rank);
-        session.queue = queue.into();
+        items.retain(|(rank, _)| session.carriage_budget > 0 || !rank.is_carriage());
+        session.queue.set_items(items);
         if session.kind == SessionKind::OneWayPass {
             self.guess_blob_requests(peer, session);
         }
@@ -297,61 +301,31 @@ impl Courier {
         }
     }
 
-    fn pop_queued_message(
-        &mut self,
-        now: MissionTime,
-        peer: NodeId,
-        session: &mut Session,
-        urgency: Urgency,
-    ) -> Option<Message> {
-        let is_carriage = |rank| matches!(rank, Rank::CarriedBundle(_) | Rank::CarriedOutcome);
-        let (rank, item) = session.queue.front()?;
-        let rank = *rank;
-        if (urgency == Urgency::Immediate && rank != Rank::Cancellation)
-            || (is_carriage(rank) && session.carriage_budget == 0)
-        {
-            return None;
+    fn pop_queued_message(&mut self, now: MissionTime, peer: NodeId, session: &mut Session) -> Option<Message> {
+        let (rank, items) = session.queue.pop_batch()?;
+        let (mut bundles, mut outcomes) = (Vec::new(), Vec::new());
+        for item in &items {
+            match item {
+                Item::Bundle { command, bundle, .. } => {
+                    session.known.insert(Tag::from_command(get_order(bundle).satellite, *command));
+                    if self.config.node.is_center() && peer.is_satellite() {
+                        let event = DeliveryEvent::Uplinked { satellite: peer };
+                        let delivery = Delivery { command: *command, event, time: now };
+                        self.events.push_back(Event::Delivery { center: bundle.get_checkpoint().log.center, delivery });
+                    }
+                    bundles.push(&**bundle);
+                }
+                Item::Outcome(signed) => {
+                    session.known.insert(Tag::from_outcome(&signed.outcome));
+                    outcomes.push((**signed).clone());
+                }
+            }
         }
-        let message = match *item {
-            Item::Bundle(first) => self.pop_bundles(now, peer, session, rank, first)?,
-            Item::Outcome(_) => pop_outcomes(session, rank),
-        };
-        if is_carriage(rank) {
+        let message = Message::from_bundles(bundles).unwrap_or(Message::Outcomes(outcomes));
+        if rank.is_carriage() {
             session.charge_budget(codec::get_encoded_size(&message));
         }
         Some(message)
-    }
-
-    /// Takes `first` and the other queued bundles of its rank that share its finality proof.
-    fn pop_bundles(
-        &mut self,
-        now: MissionTime,
-        peer: NodeId,
-        session: &mut Session,
-        rank: Rank,
-        first: CommandId,
-    ) -> Option<Message> {
-        let bundles = self.bundles.get_bundles();
-        let finality = &bundles.get(&first)?.bundle.finality;
-        let mut selected = Vec::new();
-        session.queue.retain(|(other_rank, item)| {
-            let held = match item {
-                Item::Bundle(command) if *other_rank == rank && selected.len() < MAX_BUNDLES_PER_MESSAGE => {
-                    bundles.get_key_value(command).filter(|(_, held)| held.bundle.finality == *finality)
-                }
-                _ => None,
-            };
-            selected.extend(held);
-            held.is_none()
-        });
-        for &(&command, held) in &selected {
-            session.known.insert(Tag::from_command(command));
-            if self.config.node.is_center() && peer.is_satellite() {
-                let delivery = Delivery { command, event: DeliveryEvent::Uplinked { satellite: peer }, time: now };
-                self.events.push_back(Event::Delivery { center: held.get_center(), delivery });
-            }
-        }
-        Message::from_bundles(selected.iter().map(|(_, held)| &*held.bundle))
     }
 
     fn announce_blob_requests(&self, session: &mut Session) -> Option<Message> {
@@ -382,15 +356,4 @@ impl Courier {
         }
         Some(Message::Chunk { blob, index, chunk })
     }
-}
-
-fn pop_outcomes(session: &mut Session, rank: Rank) -> Message {
-    let mut outcomes = Vec::new();
-    while outcomes.len() < MAX_OUTCOMES_PER_MESSAGE
-        && let Some((_, Item::Outcome(held))) = session.queue.pop_front_if(|(other_rank, _)| *other_rank == rank)
-    {
-        session.known.insert(held.tag);
-        outcomes.push((*held.signed).clone());
-    }
-    Message::Outcomes(outcomes)
 }

@@ -120,14 +120,58 @@ fn retire_bundle_only_on_outcome_of_its_target() {
 }
 
 #[test]
-fn bound_bundles_per_submitter_and_outcomes_per_satellite() {
+fn deliver_command_although_other_satellite_claims_its_outcome() {
+    let mut ledger = Ledger::new();
+    let [mut gateway, mut target] = [GATEWAY, TARGET].map(|node| create_courier(&ledger, node, ContactPlan::default()));
+    gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&create_burn(1))).unwrap();
+    target.insert_outcome(START, sign_outcome(&ledger, NodeId(2), NodeId(2), create_burn(1).compute_id())).unwrap();
+    gateway.open_session(START, TARGET, SessionKind::TwoWayPass);
+    run_pass(&mut target, START, GATEWAY)
+        .into_iter()
+        .for_each(|message| gateway.handle_message(START, TARGET, message, true));
+    let messages: Vec<_> = std::iter::from_fn(|| gateway.poll_message(START, TARGET, Urgency::Normal)).collect();
+    assert_eq!(list_sent_indexes(&messages), [[0]]);
+}
+
+#[test]
+fn let_flood_of_cancellations_delay_burn_by_one_round() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&create_burn(0))).unwrap();
+    gateway.open_session(START, TARGET, SessionKind::OneWayPass);
+    let mut messages = Vec::new();
+    for nonce in 1..100 {
+        let cancellation =
+            ledger.log_order(&create_burn(nonce).create_cancellation([0; 16], START), &BOTH_OPERATORS[1..]);
+        gateway.insert_bundle(START, Source::Local, cancellation).unwrap();
+        messages.extend(gateway.poll_message(START, TARGET, Urgency::Immediate));
+    }
+    messages.extend(gateway.poll_message(START, TARGET, Urgency::Normal));
+    assert_eq!(list_sent_indexes(&messages).concat(), [1, 2, 3, 4, 5, 6, 7, 8, 0]);
+}
+
+#[test]
+fn withhold_command_whose_cancellation_is_held() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    for order in [create_burn(1), create_burn(1).create_cancellation([0; 16], START)] {
+        gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&order)).unwrap();
+    }
+    assert_eq!(list_sent_indexes(&run_pass(&mut gateway, START, TARGET)), [[1]]);
+}
+
+#[test]
+fn bound_bundles_per_operator_and_outcomes_per_satellite() {
     let mut ledger = Ledger::new();
     let mut carrier = create_courier(&ledger, NodeId(1), ContactPlan::default());
     let bytes = create_telecommand_packet(HOUSEKEEPING_APID, &[0; 4000]).unwrap();
     for nonce in 0..1000 {
-        ledger.client = PrincipalId(100 + nonce as u32 % 5);
         let order = CommandOrder { action: CommandAction::Packet { bytes: bytes.clone() }, ..create_routine(nonce) };
-        let _ = carrier.insert_bundle(START, Source::Local, ledger.log_order(&order, &BOTH_OPERATORS[..1]));
+        let _ = carrier.insert_bundle(
+            START,
+            Source::Local,
+            ledger.log_order(&order, &[BOTH_OPERATORS[nonce as usize % 2]]),
+        );
         carrier.insert_outcome(START, sign_outcome(&ledger, NodeId(2), NodeId(2), order.compute_id())).unwrap();
     }
     carrier.insert_bundle(START, Source::Local, ledger.finalize_order(&create_burn(1))).unwrap();

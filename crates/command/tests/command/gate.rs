@@ -247,6 +247,17 @@ fn execute_only_inside_window() {
 }
 
 #[test]
+fn keep_no_record_of_command_in_far_future() {
+    let mut satellite = Satellite::new();
+    let order = CommandOrder { not_before: from_hours(721), not_after: from_hours(722), ..create_burn(1) };
+    let bundle = satellite.ledger.finalize_order(&order);
+    satellite.assert_ignored(&bundle, GateError::TooEarly(from_hours(721)));
+    satellite.now = from_hours(1);
+    satellite.uplink_bundle(&bundle).unwrap();
+    assert_eq!(satellite.list_outcomes(order.compute_id()), [Accepted]);
+}
+
+#[test]
 fn revive_nothing_when_clock_steps_back() {
     let mut satellite = Satellite::new();
     let executed = satellite.ledger.finalize_order(&create_burn(1));
@@ -328,7 +339,7 @@ fn load_only_image_that_matches_digest() {
 }
 
 #[test]
-fn accept_burn_and_cancellation_while_routine_commands_fill_gate() {
+fn serve_others_while_one_operator_fills_gate() {
     let mut satellite = Satellite::new();
     let create_order = |nonce| CommandOrder { execute_at: Some(from_hours(9)), ..create_routine(nonce) };
     let results: Vec<_> = (0..200)
@@ -340,6 +351,8 @@ fn accept_burn_and_cancellation_while_routine_commands_fill_gate() {
     assert_eq!(results.iter().position(|result| *result == Err(GateError::Full)), Some(128));
     let burn = satellite.uplink_order(&create_burn(1));
     satellite.uplink_order(&create_order(0).create_cancellation([0; 16], satellite.now));
-    assert_eq!(satellite.executed, [burn]);
+    let other = satellite.ledger.log_order(&create_routine(500), &BOTH_OPERATORS[1..]);
+    satellite.uplink_bundle(&other).unwrap();
+    assert_eq!(satellite.executed, [burn, create_routine(500).compute_id()]);
     assert_eq!(satellite.list_outcomes(create_order(0).compute_id()), [Accepted, Cancelled]);
 }

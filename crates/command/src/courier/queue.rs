@@ -1,0 +1,119 @@
+//! The order in which one session sends bundles and outcomes.
+//!
+//! Items go in rounds, and within a round by [`Rank`]. Each signer gets one message per rank and round, so an operator
+//! or satellite that floods delays the others by one round at most.
+
+use super::bundles::Priority;
+use orbital_protocol::{CommandBundle, CommandId, NodeId, PrincipalId, SignedOutcome};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+const BUNDLES_PER_ROUND: usize = 8;
+const OUTCOMES_PER_ROUND: usize = 16;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    DirectCancellation,
+    CarriedCancellation,
+    DirectBundle(Priority),
+    OwnOutcome,
+    CarriedBundle(Priority),
+    CarriedOutcome,
+}
+
+impl Rank {
+    /// Returns whether the item is neither for the peer nor from this node.
+    pub fn is_carriage(self) -> bool {
+        matches!(self, Self::CarriedCancellation | Self::CarriedBundle(_) | Self::CarriedOutcome)
+    }
+}
+
+pub enum Item {
+    Bundle { command: CommandId, operator: PrincipalId, bundle: Arc<CommandBundle> },
+    Outcome(Arc<SignedOutcome>),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Signer {
+    Operator(PrincipalId),
+    Satellite(NodeId),
+}
+
+impl Item {
+    fn get_signer(&self) -> Signer {
+        match self {
+            Self::Bundle { operator, .. } => Signer::Operator(*operator),
+            Self::Outcome(signed) => Signer::Satellite(signed.outcome.satellite),
+        }
+    }
+
+    fn get_round_size(&self) -> usize {
+        match self {
+            Self::Bundle { .. } => BUNDLES_PER_ROUND,
+            Self::Outcome(_) => OUTCOMES_PER_ROUND,
+        }
+    }
+
+    /// Bundles share a message only if they share their finality proof.
+    fn can_share_message(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Bundle { bundle, .. }, Self::Bundle { bundle: other, .. }) => bundle.finality == other.finality,
+            (Self::Outcome(_), Self::Outcome(_)) => true,
+            _ => false,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct SendQueue {
+    /// With their round and rank, in that order.
+    items: VecDeque<((usize, Rank), Item)>,
+    sent_counts: BTreeMap<(Rank, Signer), usize>,
+}
+
+impl SendQueue {
+    /// Replaces the content. Items of one signer and rank keep their order.
+    pub fn set_items(&mut self, items: Vec<(Rank, Item)>) {
+        let mut counts = self.sent_counts.clone();
+        let assign_round = |(rank, item): (Rank, Item)| {
+            let count = counts.entry((rank, item.get_signer())).or_default();
+            *count += 1;
+            (((*count - 1) / item.get_round_size(), rank), item)
+        };
+        self.items = items.into_iter().map(assign_round).collect();
+        self.items.make_contiguous().sort_by_key(|(order, _)| *order);
+    }
+
+    /// Makes the next [`Self::set_items`] start at the first round.
+    pub fn reset_rounds(&mut self) {
+        self.sent_counts.clear();
+    }
+
+    pub fn remove_carriage(&mut self) {
+        self.items.retain(|((_, rank), _)| !rank.is_carriage());
+    }
+
+    pub fn is_in_first_round(&self) -> bool {
+        self.items.front().is_some_and(|((round, _), _)| *round == 0)
+    }
+
+    pub fn has_urgent_cancellation(&self) -> bool {
+        self.items.front().is_some_and(|(order, _)| *order <= (0, Rank::CarriedCancellation))
+    }
+
+    /// Takes the first item, and those of its round and rank that fit in the same message.
+    pub fn pop_batch(&mut self) -> Option<(Rank, Vec<Item>)> {
+        let (order, first) = self.items.pop_front()?;
+        let (mut batch, mut index) = (vec![first], 0);
+        while batch.len() < batch[0].get_round_size()
+            && let Some((_, item)) = self.items.get(index).filter(|(other_order, _)| *other_order == order)
+        {
+            match batch[0].can_share_message(item) {
+                true => batch.extend(self.items.remove(index).map(|(_, item)| item)),
+                false => index += 1,
+            }
+        }
+        batch.iter().for_each(|item| *self.sent_counts.entry((order.1, item.get_signer())).or_default() += 1);
+        Some((order.1, batch))
+    }
+}
