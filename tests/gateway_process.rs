@@ -35,7 +35,7 @@ impl Rig {
                 end: WINDOW.not_after,
                 sender,
                 receiver,
-                bytes_per_s: 2000,
+                bytes_per_s: 100_000,
             },
         );
         let mut options = ClusterOptions { speed: 50.0, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
@@ -53,6 +53,12 @@ impl Rig {
 
     fn create_client(&self, name: &str) -> Client {
         Client::from_profile(&ClientProfile::read_file(&self.cluster.get_profile_path(name)).unwrap()).unwrap()
+    }
+
+    fn create_test_fleet(&self) -> TestFleet {
+        let genesis = self.cluster.read_genesis().unwrap();
+        let context = genesis.create_context(Arc::new(StandardScheme::default()));
+        TestFleet { fleet: self.options.create_fleet(), genesis, context }
     }
 
     fn count_executions(&self) -> usize {
@@ -122,9 +128,7 @@ async fn rotate_gateway_key_then_upload_and_load_image() {
     let [operator, approver, auditor] = ["operator-1", "operator-2", "auditor"].map(|name| rig.create_client(name));
     let submitter = operator.open_submitter(CENTERS[0]);
 
-    let genesis = rig.cluster.read_genesis().unwrap();
-    let context = genesis.create_context(Arc::new(StandardScheme::default()));
-    let keys = TestFleet { fleet: rig.options.create_fleet(), genesis, context };
+    let keys = rig.create_test_fleet();
     let action =
         GovernanceAction::SetGateway { center: CENTERS[0], keys: SecretKeys::from_seed(next_seed).get_node_keys() };
     submitter.submit_entries(vec![Entry::Governance(Box::new(keys.sign_governance(0, vec![action])))]).await.unwrap();
@@ -157,4 +161,25 @@ async fn rotate_gateway_key_then_upload_and_load_image() {
     })
     .await;
     assert_eq!(rig.count_executions(), 1);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn load_two_largest_images_within_64_mib() {
+    let mut rig = Rig::new();
+    rig.start_processes(|id| !is_validator(id) || id.get_center() == Some(CENTERS[0]));
+    let (operator, keys) = (rig.create_client("operator-1"), rig.create_test_fleet());
+    let submitter = operator.open_submitter(CENTERS[0]);
+    for byte in [1, 2] {
+        let (image, _) = operator.upload_blob(vec![byte; MAX_BLOB_BYTES as usize]).await.unwrap();
+        let order = operator.create_order(TARGET, CommandAction::SoftwareLoad { image }, WINDOW);
+        submitter.approve_command(keys.sign_command(order, &[FleetSpec::SECOND_OPERATOR])).await.unwrap();
+    }
+    wait_until("both images are loaded", async || rig.count_executions() == 2).await;
+    let process_id = rig.supervisor.get_pid(ProcessId::Satellite(TARGET)).unwrap();
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
+    let peak_kib: u64 = line.split_whitespace().nth(1).unwrap().parse().unwrap();
+    println!("peak resident size: {peak_kib} KiB");
+    assert!(peak_kib < 64 * 1024, "peak resident size is {peak_kib} KiB");
 }

@@ -230,7 +230,7 @@ impl Submitter {
         if now > target.not_after {
             return Err(ClientError::CommandExpired(report.id));
         }
-        let order = target.create_cancellation(rand::random(), now);
+        let order = target.create_cancellation(rand::random());
         Ok((order.compute_id(), self.issue_command(order).await?))
     }
 

@@ -279,7 +279,7 @@ impl Gate {
             Some(Some(Stage::Finished { .. })) => return Decision::Refuse(OutcomeKind::PredecessorFailed),
             Some(_) => return Decision::Wait,
         }
-        // A cancellation ignores `not_before`: an on-board clock that is behind must not delay it past its target.
+        // A cancellation has the window of its target, and must take effect before that window opens.
         let is_due = match order.action {
             CommandAction::Cancel { .. } => order.execute_at.is_none_or(|time| time <= now),
             _ => get_start_time(order) <= now && self.running_command.is_none(),

@@ -8,6 +8,7 @@ mod node;
 mod outbox;
 mod process;
 mod validator_feed;
+mod vote_status;
 
 pub use machine::{GatewayEffects, GatewayMachine, LogRequest, ValidatorMessage, WanMessage};
 pub use node::GatewayNode;

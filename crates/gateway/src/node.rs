@@ -2,6 +2,7 @@
 
 use crate::outbox::Outbox;
 use crate::validator_feed::{ValidatorFeed, list_initial_messages};
+use crate::vote_status::{list_blocks_in_flight, list_last_vote_heights};
 use crate::{GatewayEffects, GatewayMachine, WanMessage};
 use orbital_command::courier::{self, SessionKind, Source, UploadError};
 use orbital_net::gateway::GatewayStatus;
@@ -252,6 +253,8 @@ impl GatewayMachine for GatewayNode {
             pending_command_count: self.relay.get_courier().get_status().bundle_count as u32,
             unlogged_entry_count: self.outbox.get_entry_count() as u32,
             connected_gateways,
+            blocks_in_flight: list_blocks_in_flight(replica),
+            satellite_last_vote_heights: list_last_vote_heights(replica),
             sequencer_leader: self.sequencer.get_status().and_then(|status| status.leader),
         }
     }

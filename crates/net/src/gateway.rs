@@ -49,6 +49,19 @@ pub struct GatewayStatus {
     pub unlogged_entry_count: u32,
     /// The other gateways that it is connected to.
     pub connected_gateways: Vec<NodeId>,
+    /// The blocks above its final head, lowest first.
+    pub blocks_in_flight: Vec<BlockVotes>,
+    /// The greatest height that each satellite has voted for, as far as the gateway has heard since its start.
+    pub satellite_last_vote_heights: Vec<(NodeId, u64)>,
     /// Absent in a fleet without a sequencer.
     pub sequencer_leader: Option<NodeId>,
+}
+
+/// The satellites whose newest vote in the gateway's view is for this height or a greater one. Once the gateway holds
+/// a certificate for the block, the count is at least the quorum.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct BlockVotes {
+    pub height: u64,
+    pub prepare_count: u32,
+    pub commit_count: u32,
 }

@@ -75,11 +75,10 @@ impl CommandOrder {
         self.derive_id(self.compute_hash())
     }
 
-    /// Returns the order that cancels this one. It is valid at once, and expires with this one.
-    pub fn create_cancellation(&self, nonce: [u8; 16], now: MissionTime) -> Self {
+    /// Returns the order that cancels this one. It has the same window, but the gate applies it on arrival.
+    pub fn create_cancellation(&self, nonce: [u8; 16]) -> Self {
         Self {
             nonce,
-            not_before: now.min(MissionTime(self.not_after.0.saturating_sub(1))),
             execute_at: None,
             predecessor: None,
             action: CommandAction::Cancel { order_hash: self.compute_hash() },

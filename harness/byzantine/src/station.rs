@@ -148,6 +148,8 @@ impl GatewayMachine for ByzantineStation {
             pending_command_count: 0,
             unlogged_entry_count: 0,
             connected_gateways: Vec::new(),
+            blocks_in_flight: Vec::new(),
+            satellite_last_vote_heights: Vec::new(),
             sequencer_leader: None,
         }
     }

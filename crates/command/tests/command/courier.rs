@@ -52,8 +52,7 @@ fn sign_outcome(ledger: &Ledger, signer: NodeId, satellite: NodeId, command: Com
 #[test]
 fn send_cancellations_then_hazardous_then_routine_and_share_proofs() {
     let mut ledger = Ledger::new();
-    let orders =
-        [create_routine(0), create_burn(1), create_burn(2), create_burn(9).create_cancellation([0; 16], START)];
+    let orders = [create_routine(0), create_burn(1), create_burn(2), create_burn(9).create_cancellation([0; 16])];
     let mut bundles = orders.map(|order| ledger.log_order(&order, &BOTH_OPERATORS));
     bundles[1..3].iter_mut().for_each(|bundle| *bundle = ledger.finalize_bundle(bundle));
     let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
@@ -141,8 +140,7 @@ fn let_flood_of_cancellations_delay_burn_by_one_round() {
     gateway.open_session(START, TARGET, SessionKind::OneWayPass);
     let mut messages = Vec::new();
     for nonce in 1..100 {
-        let cancellation =
-            ledger.log_order(&create_burn(nonce).create_cancellation([0; 16], START), &BOTH_OPERATORS[1..]);
+        let cancellation = ledger.log_order(&create_burn(nonce).create_cancellation([0; 16]), &BOTH_OPERATORS[1..]);
         gateway.insert_bundle(START, Source::Local, cancellation).unwrap();
         messages.extend(gateway.poll_message(START, TARGET, Urgency::Immediate));
     }
@@ -154,7 +152,7 @@ fn let_flood_of_cancellations_delay_burn_by_one_round() {
 fn withhold_command_whose_cancellation_is_held() {
     let mut ledger = Ledger::new();
     let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
-    for order in [create_burn(1), create_burn(1).create_cancellation([0; 16], START)] {
+    for order in [create_burn(1), create_burn(1).create_cancellation([0; 16])] {
         gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&order)).unwrap();
     }
     assert_eq!(list_sent_indexes(&run_pass(&mut gateway, START, TARGET)), [[1]]);

@@ -137,8 +137,8 @@ fn classify_by_newest_hazard_table() {
     let [waiting, late] = [&timed, &create_routine(2)].map(|order| satellite.ledger.log_order(order, &BOTH_OPERATORS));
     satellite.uplink_bundle(&waiting).unwrap();
     satellite.ledger.apply_governance(GovernanceAction::SetHazardTable { table: HazardTable::default() });
+    satellite.run_gate_at(from_hours(1));
     satellite.assert_ignored(&late, CommandError::NotRootFinal);
-    satellite.run_gate_at(from_hours(2));
     assert_eq!(satellite.list_outcomes(timed.compute_id()), [Accepted, Unauthorized]);
 }
 
@@ -288,7 +288,7 @@ fn execute_successor_only_after_predecessor() {
     let cancelled = create_burn(3);
     let successor = create_successor(4, &cancelled);
     let refused = [&create_successor(5, &successor), &successor].map(|order| satellite.uplink_order(order));
-    satellite.uplink_order(&cancelled.create_cancellation([0; 16], satellite.now));
+    satellite.uplink_order(&cancelled.create_cancellation([0; 16]));
     for command in refused {
         assert_eq!(satellite.list_outcomes(command), [Accepted, PredecessorFailed]);
     }
@@ -306,9 +306,9 @@ fn execute_commands_of_one_timestamp_in_ledger_order() {
 #[test]
 fn block_cancelled_command_for_its_whole_window() {
     let mut satellite = Satellite::new();
-    let order = CommandOrder { not_before: from_hours(600), not_after: from_hours(700), ..create_burn(1) };
-    let cancellation = satellite.uplink_order(&order.create_cancellation([0; 16], satellite.now));
-    satellite.run_gate_at(from_hours(700));
+    let order = CommandOrder { not_before: from_hours(600), not_after: from_hours(1300), ..create_burn(1) };
+    let cancellation = satellite.uplink_order(&order.create_cancellation([0; 16]));
+    satellite.run_gate_at(from_hours(1300));
     satellite.restart_gate();
     let command = satellite.uplink_order(&order);
     assert_eq!([command, cancellation].map(|id| satellite.list_outcomes(id)), [[Cancelled], [Executed]]);
@@ -321,7 +321,7 @@ fn report_cancellation_of_started_command_as_too_late() {
     let bundle = satellite.ledger.finalize_order(&create_burn(1));
     satellite.receive_bundle(&bundle).unwrap();
     assert!(satellite.poll_request().is_some());
-    let cancellation = satellite.uplink_order(&create_burn(1).create_cancellation([0; 16], satellite.now));
+    let cancellation = satellite.uplink_order(&create_burn(1).create_cancellation([0; 16]));
     assert_eq!(satellite.list_outcomes(cancellation), [CancelledTooLate]);
 }
 
@@ -350,7 +350,7 @@ fn serve_others_while_one_operator_fills_gate() {
         .collect();
     assert_eq!(results.iter().position(|result| *result == Err(GateError::Full)), Some(128));
     let burn = satellite.uplink_order(&create_burn(1));
-    satellite.uplink_order(&create_order(0).create_cancellation([0; 16], satellite.now));
+    satellite.uplink_order(&create_order(0).create_cancellation([0; 16]));
     let other = satellite.ledger.log_order(&create_routine(500), &BOTH_OPERATORS[1..]);
     satellite.uplink_bundle(&other).unwrap();
     assert_eq!(satellite.executed, [burn, create_routine(500).compute_id()]);

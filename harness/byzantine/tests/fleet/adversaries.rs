@@ -63,3 +63,16 @@ fn deliver_and_log_everything_past_byzantine_satellite_and_station() {
         }
     }
 }
+
+#[test]
+fn execute_burn_although_byzantine_station_blocks_sequencer() {
+    let mut fleet = VirtualFleet::start_with(create_plan(120, |_| true), |spec| spec.parameters.has_sequencer = true);
+    let first = fleet.submit_burn(TARGET);
+    fleet.wait_for_outcome(TARGET, first, Executed);
+    assert_eq!(fleet.ground.head.head.header.view.rank, 0);
+    // Two gateways are the whole quorum.
+    fleet.start_byzantine_node(CENTERS[1]);
+    let second = fleet.submit_burn(TARGET);
+    fleet.wait_for_outcome(TARGET, second, Executed);
+    assert_ne!(fleet.ground.head.head.header.view.rank, 0);
+}

@@ -99,7 +99,7 @@ fn cancel_in_time_and_report_late_cancellation() {
     fleet.wait_for_outcome(TARGET, timed_id, Accepted);
     fleet.wait_for_outcome(TARGET, immediate_id, Executed);
     let [in_time, too_late] = [&timed, &immediate].map(|order| {
-        let cancellation = order.create_cancellation([1; 16], fleet.now);
+        let cancellation = order.create_cancellation([1; 16]);
         fleet.submit_order(&cancellation)
     });
     fleet.run_for(12 * HOUR_MS);
@@ -122,7 +122,7 @@ fn send_cancellation_before_its_command() {
     let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
     let command = fleet.submit_order(&order);
     fleet.run_for(2 * HOUR_MS);
-    fleet.submit_order(&order.create_cancellation([1; 16], fleet.now));
+    fleet.submit_order(&order.create_cancellation([1; 16]));
     fleet.run_for(2 * HOUR_MS);
     fleet.start_node(TARGET);
     fleet.wait_for_outcome(TARGET, command, Cancelled);
@@ -143,6 +143,11 @@ fn queue_hazardous_commands_without_quorum_and_drain_afterwards() {
     let routine = fleet.submit_order(&routine_order);
     fleet.run_for(20 * HOUR_MS);
     assert_eq!([queued, expiring, routine].map(|command| fleet.count_executions(command)), [0, 0, 1]);
+    let now = fleet.now;
+    let status = fleet.get_gateway(CENTERS[0]).get_status(now);
+    let first_block = status.blocks_in_flight[0];
+    assert_eq!((first_block.height, first_block.prepare_count, first_block.commit_count), (1, 2, 0));
+    assert_eq!(status.satellite_last_vote_heights.iter().map(|vote| vote.0).collect::<Vec<_>>(), [NodeId(1), TARGET]);
 
     stopped.into_iter().for_each(|node| fleet.start_node(node));
     fleet.wait_for_outcome(TARGET, queued, Executed);

@@ -129,3 +129,20 @@ fn resume_after_all_nodes_restart_at_once() {
     burns.iter().for_each(|burn| fleet.wait_for_outcome(TARGET, *burn, Executed));
     assert_eq!(fleet.flight.executions.iter().map(|execution| execution.command).collect::<Vec<_>>(), burns);
 }
+
+#[test]
+fn keep_storage_bounded_over_a_year() {
+    let plan = create_plan(365 * 24, |contact| (contact.start.0 / HOUR_MS).is_multiple_of(8));
+    let mut fleet = VirtualFleet::start_with(plan, |_| {});
+    let mut peak_sizes = [0; 4];
+    for day in 0..360 {
+        let order = CommandOrder { not_after: fleet.now.add_ms(96 * HOUR_MS), ..fleet.create_order(TARGET, BURN_APID) };
+        fleet.submit_order(&order);
+        fleet.run_for(24 * HOUR_MS);
+        let size = fleet.disks[&TARGET].values().map(|value| value.encode_value().len()).sum();
+        peak_sizes[day / 90] = peak_sizes[day / 90].max(size);
+    }
+    assert!(fleet.flight.executions.len() >= 357);
+    println!("peak record bytes per quarter: {peak_sizes:?}");
+    assert!(peak_sizes[3] <= peak_sizes[0] * 11 / 10, "peak record bytes per quarter: {peak_sizes:?}");
+}
