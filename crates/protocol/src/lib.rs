@@ -11,6 +11,7 @@ mod checkpoint;
 pub mod codec;
 mod command;
 mod crypto;
+mod ed25519;
 mod entry;
 mod evidence;
 mod fleet;
