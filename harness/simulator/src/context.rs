@@ -3,10 +3,11 @@
 use crate::ground::GroundEvent;
 use crate::space::SpaceEvent;
 use orbital_fixtures::TestFleet;
-use orbital_protocol::{ForkEvidence, MissionTime, NodeId, Registry};
+use orbital_protocol::{ForkEvidence, KeyOwner, MissionTime, NodeId, Registry, Signer};
 use orbital_scenario::{Conditions, Observer, Promise, Scenario};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 /// The one-way delay inside a center.
 const LOCAL_DELAY_MS: u64 = 1;
@@ -34,6 +35,8 @@ pub(crate) struct Context {
     pub scenario: Scenario,
     pub conditions: Conditions,
     pub keys: TestFleet,
+    /// The keys that a node holds besides the one from genesis.
+    pub installed_keys: BTreeMap<NodeId, Vec<Arc<dyn Signer>>>,
     pub observer: Observer,
     pub random: ChaCha8Rng,
     /// Events of one time run in the order of their creation.
@@ -83,6 +86,13 @@ impl Context {
     /// Lists the centers that `center` can reach now, including itself.
     pub fn list_linked_centers(&self, center: NodeId) -> Vec<NodeId> {
         self.scenario.fleet.get_centers().filter(|&other| self.are_centers_linked(center, other)).collect()
+    }
+
+    /// Lists every key that a satellite or gateway holds.
+    pub fn list_signers(&self, node: NodeId) -> Vec<Arc<dyn Signer>> {
+        let owner = if node.is_satellite() { KeyOwner::Satellite(node) } else { KeyOwner::Gateway(node) };
+        let installed = self.installed_keys.get(&node).into_iter().flatten().cloned();
+        [self.keys.create_signer(owner)].into_iter().chain(installed).collect()
     }
 
     /// Shows the observer the evidence that an honest node holds.

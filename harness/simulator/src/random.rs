@@ -26,6 +26,7 @@ const FAULT_END: MissionTime = MissionTime(24 * HOUR_MS);
 const DURATION: MissionTime = MissionTime(120 * HOUR_MS);
 /// Passes come this many times as often as in the reference pattern, and are that much shorter.
 const TIME_COMPRESSION: u64 = 4;
+const CHECK_INTERVAL_MS: u64 = 6 * HOUR_MS;
 const COMMAND_COUNT: usize = 12;
 
 /// A fault that a scenario file cannot express.
@@ -238,7 +239,20 @@ impl RandomRun {
                 }
             }
         }
-        simulation.finish_run()
+        // Most runs are complete long before the end.
+        let fault_end = self.scenario.get_fault_times().last().copied().unwrap_or_default().max(FAULT_END);
+        simulation.run_until(fault_end)?;
+        loop {
+            simulation.run_until(simulation.get_time().add_ms(CHECK_INTERVAL_MS))?;
+            let report = simulation.create_report();
+            let is_complete = self.check_report(&report).is_ok() && simulation.is_governance_final();
+            if is_complete || !report.violations.is_empty() {
+                return Ok(report);
+            } else if simulation.get_time() == DURATION {
+                ensure!(self.check_report(&report).is_err(), "a governance operation never became final");
+                return Ok(report);
+            }
+        }
     }
 
     /// Fails if `report` has a violation, or a command or sample that had to complete and did not.

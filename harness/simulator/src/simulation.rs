@@ -32,6 +32,7 @@ impl Simulation {
             conditions: scenario.compute_conditions(MissionTime::ZERO),
             observer: Observer::new(scenario, keys.create_verifier()),
             keys,
+            installed_keys: BTreeMap::new(),
             random: ChaCha8Rng::seed_from_u64(scenario.seed),
             events: BTreeMap::new(),
         };
@@ -71,11 +72,16 @@ impl Simulation {
         }
     }
 
-    /// Runs to the end of the scenario, audits the stored logs, and returns the report.
-    pub fn finish_run(mut self) -> anyhow::Result<Report> {
-        self.run_until(MissionTime::MAX)?;
+    /// Audits the stored logs, and returns the report of the run so far.
+    pub fn create_report(&mut self) -> Report {
         self.ground.audit_entries(&mut self.context);
-        Ok(self.context.observer.create_report())
+        self.context.observer.clone().create_report()
+    }
+
+    /// Runs to the end of the scenario and returns the report.
+    pub fn finish_run(&mut self) -> anyhow::Result<Report> {
+        self.run_until(MissionTime::MAX)?;
+        Ok(self.create_report())
     }
 
     pub fn get_time(&self) -> MissionTime {
@@ -115,13 +121,18 @@ impl Simulation {
         self.ground.submit_governance(&mut self.context, center, actions)
     }
 
+    /// Tests whether the clients of every center have seen every submitted governance operation take effect.
+    pub fn is_governance_final(&self) -> bool {
+        self.ground.is_governance_final()
+    }
+
     pub fn upload_blob(&mut self, gateway: NodeId, bytes: Vec<u8>) {
         self.context.schedule_after(0, SpaceEvent::BlobUploaded { gateway, bytes });
     }
 
     /// Restarts a satellite or gateway with one more key, for a rotation.
     pub fn install_key(&mut self, node: NodeId, signer: Arc<dyn Signer>) {
-        self.space.add_signer(node, signer);
+        self.context.installed_keys.entry(node).or_default().push(signer);
         self.restart_node(node, DiskState::Intact);
     }
 

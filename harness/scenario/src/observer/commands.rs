@@ -22,6 +22,9 @@ pub(super) struct CommandRecord {
 impl Observer {
     /// Records that the gate of `satellite` accepted a command. Later calls for the command have no effect.
     pub fn observe_acceptance(&mut self, now: MissionTime, satellite: NodeId, command: CommandId) {
+        if self.other_commands.contains_key(&command) {
+            return;
+        }
         let Some(&index) = self.command_indexes.get(&command) else {
             let description = format!("satellite {satellite} accepted command {command:?}, which was never logged");
             return self.record_violation(now, Promise::Command, description);
@@ -36,11 +39,23 @@ impl Observer {
     /// Records one execution by the flight software of `satellite`, which implies acceptance.
     pub fn observe_execution(&mut self, now: MissionTime, satellite: NodeId, command: CommandId) {
         self.observe_acceptance(now, satellite, command);
-        let Some(&index) = self.command_indexes.get(&command) else { return };
-        if let Some(first_time) = self.commands[index].executed_time {
-            self.record_violation(now, Promise::Command, format!("command {index} ran again after {first_time}"));
+        if self.was_executed(command) {
+            self.record_violation(
+                now,
+                Promise::Command,
+                format!("command {command:?} ran again on satellite {satellite}"),
+            );
+        } else if let Some(&index) = self.command_indexes.get(&command) {
+            self.commands[index].executed_time = Some(now);
+        } else if let Some(was_executed) = self.other_commands.get_mut(&command) {
+            *was_executed = true;
         }
-        self.commands[index].executed_time.get_or_insert(now);
+    }
+
+    pub fn was_executed(&self, command: CommandId) -> bool {
+        let index = self.command_indexes.get(&command);
+        index.is_some_and(|&index| self.commands[index].executed_time.is_some())
+            || self.other_commands.get(&command) == Some(&true)
     }
 
     /// Records that a satellite's signed outcome is ground-final.

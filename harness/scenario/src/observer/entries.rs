@@ -29,6 +29,7 @@ impl fmt::Display for EntryKey {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct TrackedEntry {
     subject: Subject,
     client: PrincipalId,
@@ -67,9 +68,13 @@ impl Observer {
             TrackedEntry { subject, client, client_order, status: EntryStatus::GroundFinal, root_final_time: None };
         self.entries.insert(key, entry);
         self.unsettled_entries.insert(key);
-        if let (Subject::Command(command_index), Entry::Command(command)) = (subject, &leaf.entry) {
-            self.command_indexes.insert(command.order.compute_id(), command_index);
-            self.commands[command_index].entries.push(key);
+        match (subject, &leaf.entry) {
+            (Subject::Command(command_index), Entry::Command(command)) => {
+                self.command_indexes.insert(command.order.compute_id(), command_index);
+                self.commands[command_index].entries.push(key);
+            }
+            (_, Entry::Command(command)) => drop(self.other_commands.entry(command.order.compute_id()).or_default()),
+            _ => {}
         }
         key
     }

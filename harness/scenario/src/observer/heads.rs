@@ -8,7 +8,7 @@ use orbital_protocol::{
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct RootRecords {
     /// The hashes of the final blocks by committee epoch and height.
     block_hashes: HashMap<(u32, u64), Hash>,
@@ -27,7 +27,7 @@ pub(super) struct RootRecords {
 
 /// The known hashes of one Merkle tree. Nodes skip blocks, so two heads are compared through the subtrees that their
 /// frontiers share or imply.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct KnownSubtrees(HashMap<(u32, u64), Hash>);
 
 impl KnownSubtrees {

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// One defect usually breaks many checks, so the report lists only the first violations.
 const MAX_VIOLATION_COUNT: usize = 1000;
 
+#[derive(Clone)]
 pub struct Observer {
     scenario: Scenario,
     verifier: RootVerifier,
@@ -26,6 +27,8 @@ pub struct Observer {
     unsettled_entries: BTreeSet<EntryKey>,
     commands: Vec<CommandRecord>,
     command_indexes: BTreeMap<CommandId, usize>,
+    /// The logged commands that are not the scenario's, and whether each has run.
+    other_commands: BTreeMap<CommandId, bool>,
     root: RootRecords,
     pass_bytes: Vec<f64>,
     satellite_storage_max_bytes: Option<u64>,
@@ -43,6 +46,7 @@ impl Observer {
             unsettled_entries: BTreeSet::new(),
             commands: vec![CommandRecord::default(); scenario.commands.len()],
             command_indexes: BTreeMap::new(),
+            other_commands: BTreeMap::new(),
             root: RootRecords::default(),
             pass_bytes: Vec::new(),
             satellite_storage_max_bytes: None,

@@ -209,9 +209,8 @@ impl Ground {
                     .as_ref()
                     .map_or(MAX_ENTRIES_PER_SUBMISSION, |submission| submission.get_entry_count() as usize);
                 let entries = session.items.iter().take(count).map(|item| item.entry.clone()).collect();
-                let owner = id.client.get_gateway().map_or(KeyOwner::Principal(id.client), KeyOwner::Gateway);
                 let submission = Submission { log: id.log, client: id.client, sequence, entries };
-                SharedSubmission::new(submission.sign(&context.keys.context, &*context.keys.create_signer(owner)))
+                SharedSubmission::new(submission.sign(&context.keys.context, &*self.select_signer(context, id)))
             }
         };
         let (target, session) = (target.id, self.sessions.entry(id).or_default());
@@ -265,6 +264,15 @@ impl Ground {
         }
         self.record_fork_receipt(validator, &receipt);
         self.send_submission(context, id)
+    }
+
+    /// A gateway signs with the key that the newest head names.
+    fn select_signer(&self, context: &Context, id: SessionId) -> Arc<dyn Signer> {
+        let registered_key =
+            self.client_heads[&id.log.center].state.registry.get_client(id.client).map(|client| *client.0);
+        let mut signers = id.client.get_gateway().into_iter().flat_map(|gateway| context.list_signers(gateway));
+        let signer = signers.find(|signer| Some(signer.get_ed25519_key()) == registered_key);
+        signer.unwrap_or_else(|| context.keys.create_signer(KeyOwner::Principal(id.client)))
     }
 
     fn get_validator_set(&self, log: LogId) -> &ValidatorSet {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 pub struct ForkOptions {
     /// How long the honest validators of the two branches cannot reach each other. `None`: for ever.
     pub partition_ms: Option<u64>,
-    /// The gateways to which the first and the second branch send their anchors and commands. `None`: all.
+    /// The gateways that the first and the second branch reach during that time. `None`: all.
     pub gateways: [Option<Vec<NodeId>>; 2],
     /// Whether the faulty validators refuse to give their log to honest ones.
     pub is_data_withheld: bool,
@@ -142,16 +142,10 @@ impl Ground {
         first.branch == second.branch || (is_revealed && !first.is_faulty && !second.is_faulty)
     }
 
-    pub(super) fn is_sent_to_gateway(&self, sender: &Validator, gateway: NodeId, message: &ToGateway) -> bool {
-        if !self.forks.contains_key(&sender.id.log) {
-            return true;
-        }
-        match message {
-            ToGateway::Evidence(_) => !sender.is_faulty,
-            _ => self.options.fork.gateways[sender.branch as usize]
-                .as_ref()
-                .is_none_or(|gateways| gateways.contains(&gateway)),
-        }
+    pub(super) fn can_reach_gateway(&self, validator: &Validator, gateway: NodeId) -> bool {
+        let gateways = &self.options.fork.gateways[validator.branch as usize];
+        self.forks.get(&validator.id.log).is_none_or(|fork| fork.is_revealed)
+            || gateways.as_ref().is_none_or(|gateways| gateways.contains(&gateway))
     }
 
     /// Counts, for each fork that the root has ruled on, the entries with a receipt that are not root-final.

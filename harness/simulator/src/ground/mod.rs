@@ -101,6 +101,10 @@ impl Ground {
         &self.client_heads[&center]
     }
 
+    pub fn is_governance_final(&self) -> bool {
+        self.client_heads.values().all(|head| head.state.registry.governance_sequence == self.governance_sequence)
+    }
+
     pub fn handle_event(&mut self, context: &mut Context, event: GroundEvent) -> anyhow::Result<()> {
         match event {
             GroundEvent::SubmissionDue(submission) => self.submit_scheduled(context, submission),
@@ -239,6 +243,9 @@ impl Ground {
             let Some(finality) = validator.get_finality() else { continue };
             let center = validator.id.log.center;
             for gateway in context.list_linked_centers(center) {
+                if !self.can_reach_gateway(validator, gateway) {
+                    continue;
+                }
                 self.gateway_connections.insert((validator.id, gateway));
                 if previous.contains(&(validator.id, gateway)) {
                     continue;
@@ -262,7 +269,8 @@ impl Ground {
 
     fn send_to_gateway(&self, context: &mut Context, sender: &Validator, gateway: NodeId, message: &Arc<ToGateway>) {
         let InstanceId { log, number: validator, .. } = sender.id;
-        if self.is_sent_to_gateway(sender, gateway, message) {
+        let is_suppressed = sender.is_faulty && matches!(**message, ToGateway::Evidence(_));
+        if self.gateway_connections.contains(&(sender.id, gateway)) && !is_suppressed {
             context.schedule_delivery(
                 log.center,
                 gateway,
@@ -293,6 +301,7 @@ impl Ground {
                 position.is_none_or(|position| position > snapshot.head.header.get_position())
             };
             validator.get_finality().is_some_and(|finality| is_news(finality.get_snapshot()))
+                && self.can_reach_gateway(validator, gateway)
         });
         for id in recipients.map(|validator| validator.id).collect::<Vec<_>>() {
             self.deliver_input(context, id, Input::Gateway(message.clone()))?;

@@ -39,8 +39,6 @@ pub(crate) struct Space {
     plan: Arc<ContactPlan>,
     channel: Channel,
     stations: BTreeMap<StationId, Station>,
-    /// Keys that a node holds besides the one from genesis.
-    extra_signers: BTreeMap<NodeId, Vec<Arc<dyn Signer>>>,
     /// The pairs (node, peer) for which the node's twin answers.
     twin_links: BTreeSet<(NodeId, NodeId)>,
     /// The number of each open WAN session, under both orders of its ends.
@@ -65,7 +63,6 @@ impl Space {
             plan: Arc::new(scenario.plan.clone()),
             channel: Channel::new(&scenario.actual, scenario.link, context.random.random()),
             stations,
-            extra_signers: BTreeMap::new(),
             twin_links: BTreeSet::new(),
             wan_sessions: BTreeMap::new(),
             wan_session_count: 0,
@@ -79,11 +76,6 @@ impl Space {
 
     pub fn get_relay(&self, node: NodeId) -> Option<&Relay> {
         self.stations.get(&node.into())?.get_relay()
-    }
-
-    /// Gives a node another key, which it holds from its next start.
-    pub fn add_signer(&mut self, node: NodeId, signer: Arc<dyn Signer>) {
-        self.extra_signers.entry(node).or_default().push(signer);
     }
 
     pub fn get_channel_deadline(&self) -> Option<MissionTime> {
@@ -232,19 +224,10 @@ impl Space {
     }
 
     fn create_setup(&self, context: &mut Context, node: NodeId) -> NodeSetup {
-        let owner = if node.is_satellite() { KeyOwner::Satellite(node) } else { KeyOwner::Gateway(node) };
-        let (scheme, signer) = (Arc::clone(&context.keys.context.scheme), context.keys.create_signer(owner));
-        let mut setup = NodeSetup::new(
-            node,
-            Arc::clone(&self.genesis),
-            scheme,
-            signer,
-            Arc::clone(&self.plan),
-            context.random.random(),
-        );
-        setup.signers.extend(self.extra_signers.get(&node).into_iter().flatten().cloned());
-        (setup.tuning, setup.routing) = (self.options.tuning.clone(), self.options.routing);
-        setup
+        let (genesis, plan, signers) = (Arc::clone(&self.genesis), Arc::clone(&self.plan), context.list_signers(node));
+        let scheme = Arc::clone(&context.keys.context.scheme);
+        let setup = NodeSetup::new(node, genesis, scheme, Arc::clone(&signers[0]), plan, context.random.random());
+        NodeSetup { signers, tuning: self.options.tuning.clone(), routing: self.options.routing, ..setup }
     }
 
     /// Decides which process of `node` takes its next pass with `peer`.

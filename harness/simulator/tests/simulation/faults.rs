@@ -1,0 +1,160 @@
+//! Each fault kind of a scenario file, determinism, and the quick set of random seeds.
+
+use super::*;
+use CommandStatus::Executed;
+use orbital_simulator::{ByzantineBehavior, DiskState, RandomRun};
+
+const COMMANDS: [(f64, NodeId, u16); 3] = [(1.0, CENTERS[0], 1), (3.0, CENTERS[1], 2), (9.0, CENTERS[2], 3)];
+
+fn run_with_fault(kind: FaultKind, start_hours: f64, end_hours: Option<f64>) -> Report {
+    run_without_violation(&create_scenario(&COMMANDS, vec![create_fault(kind, start_hours, end_hours)]))
+}
+
+fn get_final_hours(report: &Report, index: usize) -> f64 {
+    report.commands[index].root_final_s.expect("the command is root-final") / 3600.0
+}
+
+#[test]
+fn execute_and_log_every_command_without_view_change() {
+    let report = run_without_violation(&create_scenario(&COMMANDS, Vec::new()));
+    assert_eq!(list_statuses(&report), [Executed; 3]);
+    assert!(report.commands.iter().all(|command| command.outcome_logged_s >= command.executed_s));
+    assert_eq!((report.view_change_count, report.telemetry_never_final_count), (0, 0));
+}
+
+#[test]
+fn give_equal_reports_for_equal_seeds_only() {
+    let faults = vec![
+        create_fault(FaultKind::SatelliteByzantine { nodes: vec![NodeId(4)] }, 0.0, None),
+        create_fault(
+            FaultKind::CenterFork { nodes: vec![CENTERS[1]], validators: list_validators(1..=3) },
+            2.0,
+            Some(5.0),
+        ),
+        create_fault(FaultKind::CenterDown { nodes: vec![CENTERS[2]] }, 4.0, Some(6.0)),
+    ];
+    let scenario = create_scenario(&COMMANDS, faults);
+    let report = run_without_violation(&scenario);
+    assert_eq!(run_without_violation(&scenario), report);
+    assert_ne!(run_without_violation(&Scenario { seed: 2, ..scenario }), report);
+}
+
+#[test]
+fn accept_entries_and_queue_commands_without_root_quorum() {
+    let fault = create_fault(FaultKind::SatelliteDown { nodes: vec![NodeId(3), NodeId(4)] }, 2.5, Some(12.0));
+    let mut simulation = Simulation::new(&create_scenario(&COMMANDS, vec![fault]), &SimulationOptions::default());
+    simulation.run_to_hour(8.0);
+    let entry = simulation.log_note(CENTERS[0], Branch::First, "during the outage");
+    simulation.run_to_hour(11.9);
+    assert_eq!(simulation.read_status(entry), Some(EntryStatus::GroundFinal));
+    assert_eq!(list_statuses(&simulation.create_report())[1..], [CommandStatus::GroundFinal; 2]);
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed; 3]);
+    assert_eq!(simulation.read_status(entry), Some(EntryStatus::RootFinal));
+}
+
+#[test]
+fn rejoin_wiped_satellite_with_new_incarnation() {
+    let fault = create_fault(FaultKind::SatelliteWipe { nodes: vec![NodeId(3)] }, 2.0, Some(2.5));
+    let mut simulation =
+        Simulation::new(&create_scenario(&[(20.0, CENTERS[0], 3)], vec![fault]), &SimulationOptions::default());
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed]);
+    assert_eq!(simulation.get_client_head(CENTERS[0]).state.get_incarnation(NodeId(3)), 1);
+}
+
+#[test]
+fn repair_flipped_bits_without_rejoin() {
+    let fault =
+        create_fault(FaultKind::SatelliteBitFlip { nodes: (1..=4).map(NodeId).collect(), count: 30 }, 0.0, Some(12.0));
+    let mut simulation = Simulation::new(&create_scenario(&COMMANDS, vec![fault]), &SimulationOptions::default());
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed; 3]);
+    assert!(simulation.get_client_head(CENTERS[0]).state.chain.rejoins.is_empty());
+}
+
+#[test]
+fn finalize_despite_byzantine_satellite_and_station() {
+    for byzantine_behavior in [ByzantineBehavior::Hostile, ByzantineBehavior::Twins] {
+        let faults = vec![
+            create_fault(FaultKind::SatelliteByzantine { nodes: vec![NodeId(4)] }, 0.0, None),
+            create_fault(FaultKind::StationByzantine { nodes: vec![CENTERS[1]] }, 0.0, None),
+        ];
+        let options = SimulationOptions { byzantine_behavior, ..SimulationOptions::default() };
+        let report = Simulation::new(&create_scenario(&COMMANDS, faults), &options).finish_without_violation();
+        assert_eq!(list_statuses(&report), [Executed; 3], "{byzantine_behavior:?}");
+    }
+}
+
+#[test]
+fn finalize_with_skewed_clocks_without_view_change() {
+    let faults = [(NodeId(1), 1800.0), (NodeId(2), -1800.0), (CENTERS[1], 600.0), (CENTERS[2], -600.0)]
+        .map(|(node, offset_s)| create_fault(FaultKind::ClockSkew { nodes: vec![node], offset_s }, 0.9, Some(9.1)));
+    let report = run_without_violation(&create_scenario(&COMMANDS, faults.into()));
+    assert_eq!((list_statuses(&report), report.view_change_count), (vec![Executed; 3], 0));
+}
+
+#[test]
+fn log_commands_of_center_once_it_is_back() {
+    let report = run_with_fault(FaultKind::CenterDown { nodes: vec![CENTERS[1]] }, 2.0, Some(15.0));
+    assert_eq!(list_statuses(&report), [Executed; 3]);
+    assert!(get_final_hours(&report, 2) < 15.0 && get_final_hours(&report, 1) > 15.0);
+}
+
+#[test]
+fn acknowledge_with_five_validators_and_not_with_four() {
+    for (down_count, is_delayed) in [(2, false), (3, true)] {
+        let kind = FaultKind::ValidatorDown { nodes: vec![CENTERS[1]], validators: list_validators(1..=down_count) };
+        let report = run_with_fault(kind, 2.0, Some(15.0));
+        assert_eq!((list_statuses(&report), get_final_hours(&report, 1) > 15.0), (vec![Executed; 3], is_delayed));
+    }
+}
+
+#[test]
+fn finalize_through_satellites_while_wan_is_partitioned() {
+    let report =
+        run_with_fault(FaultKind::WanPartition { sides: CENTERS.map(|center| vec![center]).into() }, 0.5, None);
+    assert_eq!(list_statuses(&report), [Executed; 3]);
+}
+
+#[test]
+fn resume_after_every_node_restarts_at_once() {
+    let mut simulation = Simulation::new(&create_scenario(&COMMANDS, Vec::new()), &SimulationOptions::default());
+    simulation.run_until(convert_hours(3.0).add_ms(4)).unwrap();
+    for node in (1..=4).map(NodeId).chain(CENTERS) {
+        simulation.restart_node(node, DiskState::Intact);
+    }
+    for center in CENTERS {
+        simulation.restart_validators(center, &list_validators(1..=7), DiskState::Intact).unwrap();
+    }
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed; 3]);
+}
+
+#[test]
+fn report_lost_entries_if_every_validator_loses_its_disk() {
+    let mut simulation = Simulation::new(&create_scenario(&COMMANDS, Vec::new()), &SimulationOptions::default());
+    simulation.run_to_hour(0.1);
+    simulation.restart_validators(CENTERS[0], &list_validators(1..=7), DiskState::Empty).unwrap();
+    simulation.run_to_hour(0.2);
+    assert!(simulation.create_report().violations.iter().any(|violation| violation.promise == Promise::P1));
+}
+
+#[test]
+fn apply_known_settings_and_name_invalid_ones() {
+    let mut options = SimulationOptions::default();
+    for setting in ["block_window=7", "lock_rule=unlock", "fixed_timeout_ms=5000"] {
+        options.apply_setting(setting).unwrap();
+    }
+    let mut spec = FleetSpec::new(4, 1);
+    (options.configure_fleet)(&mut spec);
+    assert_eq!((spec.parameters.block_window, spec.parameters.lock_rule), (7, LockRule::Unlock));
+    assert_eq!(options.tuning.fixed_timeout_ms, Some(5000));
+    for (setting, expected) in
+        [("block_window=many", "not a value of block_window"), ("colour=1", "colour"), ("x", "KEY=VALUE")]
+    {
+        assert!(options.apply_setting(setting).unwrap_err().to_string().contains(expected));
+    }
+}
+
+#[test]
+fn keep_promises_on_random_seeds() {
+    let job_count = std::thread::available_parallelism().unwrap();
+    assert_eq!(RandomRun::check_seeds(0..24, job_count, |seed, error| println!("seed {seed}: {error:#}")), 0);
+}

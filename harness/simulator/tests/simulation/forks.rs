@@ -1,0 +1,167 @@
+//! A center whose validators certify two branches.
+
+use super::*;
+use EntryStatus::{Contested, GroundFinal, Orphaned, RootFinal};
+use orbital_finality::ReadError;
+use orbital_simulator::ForkOptions;
+
+const CENTER: NodeId = CENTERS[2];
+const LOG: LogId = LogId { center: CENTER, epoch: 0 };
+/// Shortly after an anchor.
+const FORK_HOURS: f64 = 4.02;
+const OTHER_COMMANDS: [(f64, NodeId, u16); 2] = [(4.1, CENTERS[0], 1), (6.0, CENTERS[1], 2)];
+
+fn create_fork_scenario(faulty_count: u8, end_hours: Option<f64>, commands: &[(f64, NodeId, u16)]) -> Scenario {
+    let kind = FaultKind::CenterFork { nodes: vec![CENTER], validators: list_validators(1..=faulty_count) };
+    create_scenario(commands, vec![create_fault(kind, FORK_HOURS, end_hours)])
+}
+
+fn start_simulation(scenario: &Scenario, fork: ForkOptions) -> Simulation {
+    Simulation::new(scenario, &SimulationOptions { fork, ..SimulationOptions::default() })
+}
+
+/// For 5 hours the honest validators stay apart, and only `branch` reaches a gateway.
+fn hide_other_branch(branch: Branch) -> ForkOptions {
+    let gateways = [Branch::First, Branch::Second].map(|other| (other != branch).then(Vec::new));
+    ForkOptions { partition_ms: Some(5 * 3_600_000), gateways, is_data_withheld: false }
+}
+
+fn log_on_both_branches(simulation: &mut Simulation) -> [EntryKey; 2] {
+    simulation.run_to_hour(FORK_HOURS + 0.01);
+    [(Branch::First, "first"), (Branch::Second, "second")]
+        .map(|(branch, text)| simulation.log_note(CENTER, branch, text))
+}
+
+#[test]
+fn convict_only_faulty_validators_and_resume_under_new_set() {
+    for faulty_count in 3..=7 {
+        let scenario = create_fork_scenario(faulty_count, Some(12.0), &[(20.0, CENTER, 1)]);
+        let mut simulation = start_simulation(&scenario, ForkOptions::default());
+        let branches = log_on_both_branches(&mut simulation);
+        let report = simulation.finish_without_violation();
+
+        let [fork] = &report.forks[..] else { panic!("{faulty_count} faulty validators gave {:?}", report.forks) };
+        assert!(fork.culprits.len() >= 3 && fork.culprits.iter().all(|culprit| culprit.0 <= faulty_count), "{fork:?}");
+        assert!(fork.detected_s < fork.resolved_s && fork.orphaned_count > 0, "{fork:?}");
+        let statuses = branches.map(|key| simulation.read_status(key).unwrap());
+        assert!(
+            statuses.contains(&Orphaned) && statuses.iter().all(|status| [Orphaned, RootFinal].contains(status)),
+            "{statuses:?}"
+        );
+        assert_eq!(simulation.get_client_head(CENTER).state.registry.get_current_log(CENTER).unwrap().epoch, 1);
+        assert_eq!(list_statuses(&report), [CommandStatus::Executed]);
+    }
+}
+
+#[test]
+fn orphan_both_branches_if_evidence_precedes_next_anchor() {
+    let options = ForkOptions { partition_ms: Some(120_000), ..ForkOptions::default() };
+    let mut simulation = start_simulation(&create_fork_scenario(3, None, &[(5.0, CENTER, 1)]), options);
+    simulation.run_to_hour(3.0);
+    let earlier = simulation.log_note(CENTER, Branch::First, "before the fork");
+    let branches = log_on_both_branches(&mut simulation);
+    assert_eq!(branches.map(|key| simulation.read_status(key)), [Some(GroundFinal); 2]);
+
+    simulation.run_to_hour(FORK_HOURS + 0.1);
+    for key in branches {
+        let statuses: Vec<_> =
+            simulation.read_entry(key).into_iter().flatten().map(|proof| proof.verdict.get_status()).collect();
+        assert_eq!(
+            statuses.iter().filter(|&&status| status == Contested).count(),
+            2,
+            "both honest validators of the branch"
+        );
+    }
+    let report = simulation.finish_without_violation();
+    assert_eq!(branches.map(|key| simulation.read_status(key)), [Some(Orphaned); 2]);
+    assert_eq!(simulation.read_status(earlier), Some(RootFinal));
+    assert_eq!(list_statuses(&report), [CommandStatus::Refused]);
+}
+
+#[test]
+fn keep_anchored_branch_and_never_execute_burn_of_other() {
+    for winner in [Branch::First, Branch::Second] {
+        // Commands with an even index go to the first branch.
+        let scenario = create_fork_scenario(3, None, &[(4.1, CENTER, 1), (4.1, CENTER, 2)]);
+        let mut simulation = start_simulation(&scenario, hide_other_branch(winner));
+        let mut branches = log_on_both_branches(&mut simulation);
+        let report = simulation.finish_without_violation();
+        let mut statuses = list_statuses(&report);
+        if winner == Branch::Second {
+            branches.reverse();
+            statuses.reverse();
+        }
+        assert_eq!(branches.map(|key| simulation.read_status(key)), [Some(RootFinal), Some(Orphaned)]);
+        assert_eq!(statuses, [CommandStatus::Executed, CommandStatus::Orphaned]);
+        assert_eq!(report.forks[0].culprits, list_validators(1..=3));
+    }
+}
+
+#[test]
+fn rule_once_if_branches_reach_different_satellites() {
+    // The two gateways have no WAN between them, so only satellites can compare what they hear.
+    let mut scenario = create_fork_scenario(3, None, &[(4.1, CENTER, 1), (4.1, CENTER, 2)]);
+    scenario.faults.push(create_fault(
+        FaultKind::WanPartition { sides: vec![vec![CENTERS[0]], vec![CENTERS[1]]] },
+        0.0,
+        None,
+    ));
+    scenario.faults.push(create_fault(FaultKind::StationByzantine { nodes: vec![CENTER] }, 0.0, None));
+    let gateways = [Some(vec![CENTERS[0]]), Some(vec![CENTERS[1]])];
+    let mut simulation =
+        start_simulation(&scenario, ForkOptions { partition_ms: None, gateways, is_data_withheld: false });
+    let branches = log_on_both_branches(&mut simulation);
+    let report = simulation.finish_without_violation();
+    assert!(report.forks[0].resolved_s.is_some());
+    assert!(branches.iter().any(|&key| simulation.read_status(key) == Some(Orphaned)));
+    assert!(report.count_commands(CommandStatus::Orphaned) >= 1);
+}
+
+#[test]
+fn detect_branch_that_only_client_has_seen() {
+    let mut simulation = start_simulation(&create_fork_scenario(5, None, &[]), hide_other_branch(Branch::First));
+    let [_, hidden] = log_on_both_branches(&mut simulation);
+    simulation.run_to_hour(6.0);
+    simulation.log_note(CENTER, Branch::First, "makes the first branch the longer one");
+    assert!(simulation.create_report().forks.is_empty());
+
+    simulation.show_receipt(LOG, Branch::Second).unwrap();
+    let report = simulation.finish_without_violation();
+    assert_eq!(report.forks[0].culprits, list_validators(1..=report.forks[0].culprits.len() as u8));
+    assert!(report.forks[0].detected_s.unwrap() < 6.1 * 3600.0 && report.forks[0].resolved_s.is_some());
+    assert_eq!(simulation.read_status(hidden), Some(Orphaned));
+}
+
+#[test]
+fn read_withheld_winner_as_unavailable_and_start_new_epoch_without_it() {
+    // With 6 faulty validators the only honest one is on the first branch.
+    let options = ForkOptions { is_data_withheld: true, ..hide_other_branch(Branch::Second) };
+    let mut simulation = start_simulation(&create_fork_scenario(6, Some(12.0), &[(20.0, CENTER, 1)]), options);
+    let [loser, _] = log_on_both_branches(&mut simulation);
+    let report = simulation.finish_without_violation();
+    assert_eq!(simulation.read_entry(loser).pop(), Some(Err(ReadError::Unavailable(loser.index))));
+    assert_eq!(list_statuses(&report), [CommandStatus::Executed]);
+}
+
+#[test]
+fn leave_other_centers_undisturbed() {
+    let with_fork = run_without_violation(&create_fork_scenario(3, None, &OTHER_COMMANDS));
+    let without_fork = run_without_violation(&create_scenario(&OTHER_COMMANDS, Vec::new()));
+    assert_eq!((with_fork.forks.len(), with_fork.view_change_count), (1, 0));
+    for (disturbed, undisturbed) in with_fork.commands.iter().zip(&without_fork.commands) {
+        let delay_s = disturbed.root_final_s.unwrap() - undisturbed.root_final_s.unwrap();
+        assert!(delay_s < 60.0, "command {} is delayed by {delay_s} s", disturbed.index);
+    }
+}
+
+#[test]
+fn never_fork_with_two_faulty_validators() {
+    let mut simulation = start_simulation(&create_scenario(&[(2.0, CENTER, 1)], Vec::new()), ForkOptions::default());
+    simulation.run_to_hour(1.0);
+    simulation.add_validator_twins(CENTER, &list_validators([1, 2])).unwrap();
+    for branch in [Branch::First, Branch::Second] {
+        simulation.submit_entry(CENTER, branch, Entry::OperatorAction { bytes: vec![branch as u8] }).unwrap();
+    }
+    let report = simulation.finish_without_violation();
+    assert_eq!((list_statuses(&report), report.forks.len()), (vec![CommandStatus::Executed], 0));
+}

@@ -1,0 +1,162 @@
+//! Governance operations, from submission to their effect on running nodes.
+
+use super::*;
+use CommandStatus::Executed;
+use orbital_fixtures::{TestFleet, create_stand_in_signer};
+use std::sync::Arc;
+
+const LATE_COMMAND: (f64, NodeId, u16) = (18.0, CENTERS[1], 1);
+
+/// Submits `actions` at hour 4, and checks that they take effect only once root-final, and that a proof from before
+/// still verifies and is still served.
+fn apply_operation(simulation: &mut Simulation, actions: Vec<GovernanceAction>) {
+    simulation.run_to_hour(0.5);
+    let entry = simulation.log_note(CENTERS[1], Branch::First, "before the operation");
+    simulation.run_to_hour(4.0);
+    let old_proof = simulation.read_entry(entry).remove(0).unwrap();
+    simulation.submit_governance(CENTERS[0], actions).unwrap();
+    simulation.run_to_hour(4.2);
+    assert!(!simulation.is_governance_final(), "no sweep takes less than 12 minutes");
+    simulation.run_to_hour(16.0);
+    assert!(simulation.is_governance_final());
+    let verifier = simulation.get_keys().create_verifier();
+    assert_eq!(old_proof.verify(&verifier).unwrap().status, EntryStatus::RootFinal);
+    assert_eq!(simulation.read_status(entry), Some(EntryStatus::RootFinal));
+}
+
+fn start_simulation(scenario: &Scenario) -> Simulation {
+    Simulation::new(scenario, &SimulationOptions::default())
+}
+
+fn take_down(satellites: &[u16], start_hours: f64) -> Fault {
+    create_fault(
+        FaultKind::SatelliteDown { nodes: satellites.iter().copied().map(NodeId).collect() },
+        start_hours,
+        None,
+    )
+}
+
+#[test]
+fn vote_and_execute_with_rotated_satellite_key() {
+    // After hour 17 the quorum needs the rotated satellite.
+    let mut simulation = start_simulation(&create_scenario(&[LATE_COMMAND], vec![take_down(&[4], 17.0)]));
+    let signer = create_stand_in_signer([1; 32]);
+    simulation.install_key(NodeId(1), Arc::clone(&signer));
+    apply_operation(
+        &mut simulation,
+        vec![GovernanceAction::SetSatellite { id: NodeId(1), keys: signer.get_node_keys() }],
+    );
+    let report = simulation.finish_without_violation();
+    assert!(report.commands[0].outcome_logged_s.is_some());
+    assert_eq!(simulation.get_client_head(CENTERS[0]).head.header.committee_epoch, 1);
+}
+
+#[test]
+fn count_added_satellite_toward_quorum() {
+    let mut scenario = create_scenario(&[(18.0, CENTERS[1], 5)], vec![take_down(&[1], 17.0)]);
+    (scenario.fleet.satellite_count, scenario.plan, scenario.actual) =
+        (5, create_plan(5, DURATION_HOURS), create_plan(5, DURATION_HOURS));
+    let configure_fleet = Arc::new(|spec: &mut FleetSpec| {
+        spec.satellite_count = 4;
+        spec.proposers.retain(|&proposer| proposer != NodeId(5) && proposer != NodeId(1));
+    });
+    let mut simulation =
+        Simulation::new(&scenario, &SimulationOptions { configure_fleet, ..SimulationOptions::default() });
+    let keys = simulation.get_keys().create_signer(KeyOwner::Satellite(NodeId(5))).get_node_keys();
+    apply_operation(&mut simulation, vec![GovernanceAction::SetSatellite { id: NodeId(5), keys }]);
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed]);
+}
+
+#[test]
+fn stop_counting_retired_satellite() {
+    let mut simulation = start_simulation(&create_scenario(&[LATE_COMMAND], vec![take_down(&[4], 3.9)]));
+    apply_operation(&mut simulation, vec![GovernanceAction::RetireSatellite { id: NodeId(4) }]);
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed]);
+    assert_eq!(simulation.get_client_head(CENTERS[0]).state.registry.committee.members.len(), 3);
+}
+
+#[test]
+fn relay_with_rotated_gateway_key() {
+    let fault = create_fault(
+        FaultKind::WanPartition { sides: vec![vec![CENTERS[1]], vec![CENTERS[0], CENTERS[2]]] },
+        17.0,
+        None,
+    );
+    let mut simulation = start_simulation(&create_scenario(&[LATE_COMMAND], vec![fault]));
+    let signer = create_stand_in_signer([1; 32]);
+    simulation.install_key(CENTERS[1], Arc::clone(&signer));
+    apply_operation(
+        &mut simulation,
+        vec![GovernanceAction::SetGateway { center: CENTERS[1], keys: signer.get_node_keys() }],
+    );
+    assert!(simulation.finish_without_violation().commands[0].outcome_logged_s.is_some());
+}
+
+#[test]
+fn replace_validators_without_losing_ground_final_entry() {
+    // The center's entries and commands continue throughout the change.
+    let commands: Vec<_> =
+        (0..40).map(|index| (3.5 + f64::from(index) * 0.1, CENTERS[1], 1)).chain([LATE_COMMAND]).collect();
+    let mut simulation = start_simulation(&create_scenario(&commands, Vec::new()));
+    let log = LogId { center: CENTERS[1], epoch: 0 };
+    let validators = simulation.get_keys().fleet.create_validator_set(LogId { epoch: 1, ..log }, 7);
+    apply_operation(&mut simulation, vec![GovernanceAction::ReplaceValidators { center: log.center, validators }]);
+    assert_eq!(simulation.log_note(log.center, Branch::First, "after the change").log.epoch, 1);
+    let report = simulation.finish_without_violation();
+    assert_eq!((report.count_commands(Executed), report.telemetry_never_final_count), (commands.len(), 0));
+    assert_eq!(simulation.get_client_head(log.center).state.chain.logs[&log].status, EpochStatus::Closed);
+}
+
+#[test]
+fn refuse_command_whose_approver_is_revoked() {
+    let mut simulation = start_simulation(&create_scenario(&[(1.0, CENTERS[1], 1), LATE_COMMAND], Vec::new()));
+    apply_operation(&mut simulation, vec![GovernanceAction::RevokePrincipal { id: FleetSpec::SECOND_OPERATOR }]);
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed, CommandStatus::RootFinal]);
+}
+
+#[test]
+fn classify_commands_by_new_hazard_table() {
+    let mut simulation = start_simulation(&create_scenario(&[], Vec::new()));
+    let send_housekeeping = |simulation: &mut Simulation, nonce: u128| {
+        let order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, nonce);
+        let command = simulation.get_keys().sign_command(order.clone(), &[FleetSpec::FIRST_OPERATOR]);
+        simulation.submit_entry(CENTERS[0], Branch::First, Entry::Command(Box::new(command))).unwrap();
+        order.compute_id()
+    };
+    let routine_command = send_housekeeping(&mut simulation, 1);
+    apply_operation(&mut simulation, vec![GovernanceAction::SetHazardTable { table: HazardTable::default() }]);
+    let hazardous_command = send_housekeeping(&mut simulation, 2);
+    simulation.finish_without_violation();
+    assert!(simulation.get_observer().was_executed(routine_command));
+    assert!(!simulation.get_observer().was_executed(hazardous_command));
+}
+
+#[test]
+fn carry_new_contact_plan_to_every_satellite() {
+    let mut scenario = create_scenario(&[LATE_COMMAND], Vec::new());
+    scenario.plan = create_plan(4, 17.0);
+    let mut simulation = start_simulation(&scenario);
+    let bytes = scenario.actual.encode();
+    let plan = BlobId::from_bytes(&bytes).unwrap();
+    simulation.run_to_hour(0.1);
+    simulation.upload_blob(CENTERS[0], bytes.clone());
+    let proposers = simulation.get_client_head(CENTERS[0]).state.registry.proposers.clone();
+    apply_operation(&mut simulation, vec![GovernanceAction::SetContactPlan { plan, proposers }]);
+    for satellite in scenario.fleet.get_satellites() {
+        assert_eq!(simulation.get_relay(satellite).unwrap().get_courier().read_blob(plan), Some(bytes.clone()));
+    }
+    let report = simulation.finish_without_violation();
+    assert_eq!((list_statuses(&report), report.view_change_count), (vec![Executed], 0));
+}
+
+#[test]
+fn ignore_operation_signed_with_replaced_governance_keys() {
+    let mut simulation = start_simulation(&create_scenario(&[LATE_COMMAND], Vec::new()));
+    let keys = GovernanceKeys { threshold: 1, keys: vec![create_stand_in_signer([1; 32]).get_ed25519_key()] };
+    apply_operation(&mut simulation, vec![GovernanceAction::SetGovernanceKeys { keys }]);
+    simulation
+        .submit_governance(CENTERS[0], vec![GovernanceAction::RevokePrincipal { id: FleetSpec::SECOND_OPERATOR }])
+        .unwrap();
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed]);
+    assert!(!simulation.is_governance_final());
+}
