@@ -33,6 +33,7 @@ impl TestCenter {
     pub fn create() -> Self {
         orbital_config::initialize_logging();
         let mut options = ClusterOptions::new(4, 1, Default::default(), true);
+        options.spec.principals.truncate(3);
         for client in CLIENTS {
             assert_eq!(options.spec.add_principal(format!("client-{client}"), vec![Role::Submitter]), client);
         }

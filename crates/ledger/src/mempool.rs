@@ -8,7 +8,7 @@ use std::{
 };
 
 /// Who handed a submission to this validator.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Origin {
     Client,
     Peer(ValidatorId),

@@ -2,10 +2,56 @@
 
 use crate::{Rejection, SharedSubmission, mempool::Origin};
 use orbital_bft::BlockId;
-use orbital_protocol::{CryptoContext, Hashed, LogId, Registry};
+use orbital_protocol::{CryptoContext, Hashed, LogId, PrincipalId, Registry};
+use std::collections::{BTreeMap, VecDeque};
 
 /// The weight of one job: about 120 single-entry submissions, beyond which a larger batch saves little per signature.
 pub(crate) const JOB_WEIGHT: usize = 128 << 10;
+
+/// The weight that one client contributes to a job per turn. Signatures of one key are cheaper in a batch.
+const TURN_WEIGHT: usize = 16 << 10;
+
+/// Submissions that wait for verification. Clients take turns, so that a busy one does not delay the others.
+#[derive(Default)]
+pub(crate) struct VerificationQueue {
+    /// By origin too, because a peer can name any client. No queue is empty.
+    queues: BTreeMap<(Origin, PrincipalId), VecDeque<SharedSubmission>>,
+    turns: VecDeque<(Origin, PrincipalId)>,
+}
+
+impl VerificationQueue {
+    pub fn push_submission(&mut self, origin: Origin, submission: SharedSubmission) {
+        let key = (origin, submission.get_client());
+        let queue = self.queues.entry(key).or_default();
+        if queue.is_empty() {
+            self.turns.push_back(key);
+        }
+        queue.push_back(submission);
+    }
+
+    /// Returns the submissions of one job with their origins, or `None` if nothing waits.
+    pub fn take_job(&mut self) -> Option<(Vec<Origin>, Vec<SharedSubmission>)> {
+        let (mut origins, mut submissions, mut weight) = (Vec::new(), Vec::new(), 0);
+        while weight < JOB_WEIGHT
+            && let Some(key) = self.turns.pop_front()
+        {
+            let queue = self.queues.get_mut(&key).expect("each turn has a queue");
+            let turn_end = weight + TURN_WEIGHT;
+            while weight < turn_end
+                && let Some(submission) = queue.pop_front()
+            {
+                weight += submission.get_weight();
+                origins.push(key.0);
+                submissions.push(submission);
+            }
+            match queue.is_empty() {
+                true => drop(self.queues.remove(&key)),
+                false => self.turns.push_back(key),
+            }
+        }
+        (!submissions.is_empty()).then_some((origins, submissions))
+    }
+}
 
 pub(crate) enum Purpose {
     /// Entry to the mempool, with the origin of each submission.

@@ -85,10 +85,10 @@ pub enum Request {
     /// validator waits up to `wait_ms` for one and then answers [`Refusal::NotFound`]. Repeating this request is a
     /// subscription that resumes by index and keeps no state in the validator.
     ReadEntries { log: LogId, start_index: u64, max_count: u32, wait_ms: u32 },
-    /// Answered by [`Response::Locations`]: every certified command, delivery and outcome entry about `command`, in
+    /// Answered by [`Response::Locations`]: every committed command, delivery and outcome entry about `command`, in
     /// all of the center's logs, oldest first.
     FindCommand { command: CommandId },
-    /// Answered by [`Response::Locations`]: certified entries with `Entry::is_control`, from `start_index`.
+    /// Answered by [`Response::Locations`]: committed entries with `Entry::is_control`, from `start_index`.
     ListControlEntries { log: LogId, start_index: u64, max_count: u32 },
     /// Asks the validator to compare a certificate with its own log. Answered by [`Response::Done`].
     ReportCertificate(Box<CheckpointCertificate>),
@@ -139,6 +139,12 @@ pub struct ValidatorStatus {
     /// The size of the log's anchor in its root head.
     pub root_final_size: u64,
     pub root_height: u64,
+    /// The size of the newest anchor that the center has certified, final or not.
+    pub anchored_size: u64,
+    /// Whether it has evidence that the log has forked.
+    pub is_forked: bool,
+    /// The free space of the file system that holds its data directory.
+    pub available_disk_bytes: Option<u64>,
 }
 
 /// Why a validator did not do what a client asked.

@@ -5,7 +5,7 @@ use crate::{
     node::{Node, run_blocking},
 };
 use orbital_net::{Frame, PeerConnection, PeerEvent, PeerKey, PeerOptions, RemotePeer, SendError, Service};
-use orbital_protocol::{FromGateway, NodeId, ToGateway};
+use orbital_protocol::{FromGateway, NodeId, Signer, ToGateway};
 use parking_lot::RwLock;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -15,9 +15,9 @@ const OPTIONS: PeerOptions = PeerOptions {
     max_redial_delay: Duration::from_millis(500),
 };
 
-/// By center, with the key that the dialer expects.
+/// By center, with the gateway's key and this validator's key that the dialer uses.
 #[derive(Default)]
-pub(crate) struct Gateways(RwLock<BTreeMap<NodeId, (PeerKey, PeerConnection)>>);
+pub(crate) struct Gateways(RwLock<BTreeMap<NodeId, ([PeerKey; 2], PeerConnection)>>);
 
 impl Gateways {
     /// Sends `message` to the gateway of `center`, or to all.
@@ -36,21 +36,22 @@ impl Gateways {
     }
 }
 
-/// Dials each configured gateway that has no dialer for its current key.
+/// Dials each configured gateway that has no dialer for the current keys.
 pub(crate) fn update_dialers(node: &Arc<Node>) {
-    let snapshot = node.get_snapshot();
+    let (snapshot, identity) = (node.get_snapshot(), node.get_identity());
     let mut dialers = node.gateways.0.write();
     for gateway in &node.config.gateways {
         let center = gateway.center;
         let Some(key) = snapshot.state.registry.centers.get(&center).map(|center| center.gateway.ed25519) else {
             continue;
         };
-        if dialers.get(&center).is_none_or(|(dialed_key, _)| *dialed_key != key) {
+        let keys = [key, identity.keys.get_ed25519_key()];
+        if dialers.get(&center).is_none_or(|(dialed_keys, _)| *dialed_keys != keys) {
             let (peer, node) = (RemotePeer { address: gateway.address, key }, node.clone());
-            let endpoint = node.endpoint.clone();
+            let endpoint = identity.endpoint.clone();
             let handle_event = move |event| handle_event(node.clone(), center, event);
             let connection = PeerConnection::spawn_dialer(endpoint, peer, Service::Anchoring, OPTIONS, handle_event);
-            dialers.insert(center, (key, connection));
+            dialers.insert(center, (keys, connection));
         }
     }
 }

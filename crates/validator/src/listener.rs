@@ -1,7 +1,7 @@
 //! Maps each incoming connection's key to a role and hands the connection to its service.
 
 use crate::{clients, consensus, maintenance, node::Node};
-use orbital_net::{Connection, PeerKey, Service};
+use orbital_net::{Connection, Endpoint, PeerKey, Service};
 use orbital_protocol::{PrincipalId, Registry};
 use std::sync::Arc;
 use tokio::net::TcpListener;
@@ -15,7 +15,8 @@ enum Caller {
 pub(crate) async fn accept_connections(node: Arc<Node>, listener: TcpListener) {
     let authorizing_node = node.clone();
     let authorize_peer = move |key: &PeerKey, service| identify_caller(&authorizing_node, key, service);
-    let endpoint = node.endpoint.clone();
+    let keys: Vec<_> = node.identities.iter().map(|identity| &*identity.keys).collect();
+    let endpoint = Endpoint::with_alternative_keys(&node.get_identity().keys, &keys, node.get_context().genesis_hash);
     let handle_connection = move |connection, caller| serve_connection(node.clone(), connection, caller);
     endpoint.serve_connections(listener, authorize_peer, handle_connection).await;
 }

@@ -5,20 +5,28 @@ use anyhow::ensure;
 use orbital_config::{MissionClock, ValidatorConfig};
 use orbital_net::{Connection, Endpoint};
 use orbital_protocol::{
-    CertificateError, CryptoContext, LogId, RootSnapshot, RootUpdate, RootVerifier, SecretKeys, StandardScheme,
+    CertificateError, CryptoContext, LogId, RootSnapshot, RootUpdate, RootVerifier, SecretKeys, Signer, StandardScheme,
+    ValidatorId,
 };
 use orbital_storage::Directory;
 use parking_lot::{Mutex, RwLock};
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 use tokio::sync::{Notify, watch};
+
+/// One of the process's keys. In a planned rotation the old key closes its epoch while the next one starts another.
+#[derive(Clone)]
+pub(crate) struct Identity {
+    pub keys: Arc<SecretKeys>,
+    pub endpoint: Endpoint,
+}
 
 pub(crate) struct Node {
     pub config: ValidatorConfig,
     pub directory: Directory,
-    pub keys: Arc<SecretKeys>,
+    /// `node.key`, then `node.next_key` if there is one.
+    pub identities: Vec<Identity>,
     pub clock: MissionClock,
     pub verifier: RootVerifier,
-    pub endpoint: Endpoint,
     wrapper: Option<ConnectionWrapper>,
     /// The runtime of the `service` threads.
     pub runtime: tokio::runtime::Handle,
@@ -44,15 +52,18 @@ impl Node {
     ) -> anyhow::Result<Self> {
         let genesis = config.node.read_genesis()?;
         ensure!(genesis.registry.centers.contains_key(&config.center), "genesis has no center {}", config.center);
-        let keys = Arc::new(config.node.read_secret_keys()?);
         let verifier = RootVerifier::new(&genesis, Arc::new(StandardScheme::default()));
+        let read_identity = |path: &PathBuf| {
+            let keys = Arc::new(orbital_config::read_secret_keys(path)?);
+            anyhow::Ok(Identity { endpoint: Endpoint::new(&keys, verifier.get_context().genesis_hash), keys })
+        };
+        let key_paths = [&config.node.key].into_iter().chain(&config.node.next_key);
         Ok(Self {
+            identities: key_paths.map(read_identity).collect::<Result<_, _>>()?,
             clock: config.node.read_clock()?,
             config,
             directory,
-            endpoint: Endpoint::new(&keys, verifier.get_context().genesis_hash),
             wrapper,
-            keys,
             verifier,
             runtime: tokio::runtime::Handle::current(),
             snapshot: watch::Sender::new(Arc::new(genesis.create_snapshot())),
@@ -74,6 +85,24 @@ impl Node {
 
     pub fn get_context(&self) -> &CryptoContext {
         self.verifier.get_context()
+    }
+
+    /// Returns the identity that is a validator of `log`, and its number there.
+    pub fn find_member(&self, log: LogId) -> Option<(ValidatorId, &Identity)> {
+        let snapshot = self.get_snapshot();
+        let validators = snapshot.state.registry.get_validators(log)?;
+        let find_id = |identity: &Identity| validators.find_validator(&identity.keys.get_ed25519_key());
+        self.identities.iter().find_map(|identity| Some((find_id(identity)?, identity)))
+    }
+
+    /// Returns the identity to dial with outside consensus: the one in the newest validator set that has any.
+    pub fn get_identity(&self) -> &Identity {
+        let center = self.config.center;
+        let newest_log = self.get_snapshot().state.registry.get_current_log(center);
+        let mut epochs = (0..=newest_log.map_or(0, |log| log.epoch)).rev();
+        epochs
+            .find_map(|epoch| self.find_member(LogId { center, epoch }))
+            .map_or(&self.identities[0], |member| member.1)
     }
 
     pub fn get_snapshot(&self) -> Arc<RootSnapshot> {

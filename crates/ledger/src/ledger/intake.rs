@@ -33,7 +33,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         if submission.get_sequence() < next_sequence {
             self.admission.mark_sequences_used(client, next_sequence, self.get_size());
         } else if !self.mempool.contains_submission(&submission) {
-            self.unverified.push_back((Origin::Client, submission));
+            self.unverified.push_submission(Origin::Client, submission);
         }
     }
 
@@ -74,21 +74,15 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                 && self.mempool.get_submission(client, sequence).is_none()
             {
                 self.unverified_weights.add_submission(Origin::Peer(sender), &submission);
-                self.unverified.push_back((Origin::Peer(sender), submission));
+                self.unverified.push_submission(Origin::Peer(sender), submission);
             }
         }
     }
 
     pub(super) fn start_admission_jobs(&mut self) {
-        while self.admission_job_count < MAX_ADMISSION_JOB_COUNT && !self.unverified.is_empty() {
-            let (mut origins, mut submissions, mut weight) = (Vec::new(), Vec::new(), 0);
-            while weight < JOB_WEIGHT
-                && let Some((origin, submission)) = self.unverified.pop_front()
-            {
-                weight += submission.get_weight();
-                origins.push(origin);
-                submissions.push(submission);
-            }
+        while self.admission_job_count < MAX_ADMISSION_JOB_COUNT
+            && let Some((origins, submissions)) = self.unverified.take_job()
+        {
             self.admission_job_count += 1;
             self.start_job(Purpose::Admission(origins), submissions);
         }
@@ -110,7 +104,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         self.admission_job_count -= 1;
         for ((origin, submission), verdict) in origins.into_iter().zip(submissions).zip(verdicts) {
             if *registry != self.registry {
-                self.unverified.push_back((origin, submission));
+                self.unverified.push_submission(origin, submission);
                 continue;
             }
             self.unverified_weights.remove_submission(origin, &submission);

@@ -10,10 +10,10 @@ use crate::{
     VerificationResult, WalRecord,
     admission::Admission,
     catch_up::Transfer,
-    mempool::{Mempool, Origin, PeerWeights},
+    mempool::{Mempool, PeerWeights},
     receipts::ShareCollector,
     tip::Tip,
-    verification::Purpose,
+    verification::{Purpose, VerificationQueue},
 };
 use orbital_bft::{BlockId, CommitteeKeys, Replica};
 use orbital_merkle::{MerkleError, SourceError};
@@ -88,7 +88,7 @@ pub struct Ledger<Log, Ticket> {
 
     admission: Admission<Ticket>,
     /// Bounded by `admission` for clients and by `unverified_weights` for peers.
-    unverified: VecDeque<(Origin, SharedSubmission)>,
+    unverified: VerificationQueue,
     unverified_weights: PeerWeights,
     admission_job_count: usize,
     mempool: Mempool,
@@ -155,7 +155,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             has_new_input: true,
             failure: None,
             admission: Admission::new(limits.max_waiting_weight),
-            unverified: VecDeque::new(),
+            unverified: VerificationQueue::default(),
             unverified_weights: PeerWeights::default(),
             admission_job_count: 0,
             mempool: Mempool::default(),

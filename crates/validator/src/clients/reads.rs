@@ -15,7 +15,7 @@ use orbital_net::ledger::{
     Request, Response, ValidatorStatus,
 };
 use orbital_protocol::{
-    CheckpointCertificate, CommandId, EntryProof, EntryStatus, ForkEvidence, Hash, LogId, LogView, PrincipalId,
+    CheckpointCertificate, CommandId, EntryProof, EntryStatus, EpochStatus, ForkEvidence, Hash, LogId, LogView, PrincipalId,
     ToGateway, ValidatorId, codec,
 };
 use orbital_storage::LogReader;
@@ -67,6 +67,7 @@ fn get_status(node: &Node) -> ValidatorStatus {
     let own_epoch = node.list_epochs().into_iter().rfind(|epoch| epoch.own_id.is_some());
     let epoch = own_epoch.unwrap_or_else(|| node.get_newest_epoch());
     let (prover, ledger) = (epoch.get_prover(), *epoch.ledger_status.lock());
+    let root_log = get_root_log(&epoch, &prover);
     ValidatorStatus {
         log: epoch.log,
         validator: epoch.own_id.unwrap_or(node.config.number),
@@ -74,8 +75,11 @@ fn get_status(node: &Node) -> ValidatorStatus {
         view: ledger.map_or(0, |status| status.view),
         leader: ledger.and_then(|status| status.leader).unwrap_or(ValidatorId(0)),
         size: epoch.get_active_branch().reader.get_size(),
-        root_final_size: get_root_log(&epoch, &prover).get_size(),
+        root_final_size: root_log.get_size(),
         root_height: prover.get_knowledge().snapshot.head.header.height,
+        anchored_size: epoch.anchored_size.load(Ordering::Relaxed),
+        is_forked: prover.get_knowledge().evidence.is_some() || matches!(root_log.status, EpochStatus::Forked { .. }),
+        available_disk_bytes: rustix::fs::statvfs(node.directory.get_path()).ok().map(|disk| disk.f_bavail * disk.f_frsize),
     }
 }
 
@@ -176,8 +180,10 @@ async fn read_entries(
     wait_for_receipt(&epoch, start_index.saturating_add(1), wait).await;
     require_current(&epoch).await?;
     run_blocking(move || {
-        let tree =
-            get_tree(&epoch)?.filter(|tree| start_index < tree.get_checkpoint().size).ok_or(Refusal::NotFound)?;
+        // A validator that has signed an entry's checkpoint must not deny the entry.
+        let is_pending = start_index < epoch.get_active_branch().reader.get_size() && epoch.get_prover().is_acknowledging();
+        let tree = get_tree(&epoch)?.filter(|tree| start_index < tree.get_checkpoint().size);
+        let tree = tree.ok_or(if is_pending { Refusal::Pending } else { Refusal::NotFound })?;
         let tree_size = tree.get_checkpoint().size;
         let end_index = tree_size.min(start_index + u64::from(max_count));
         // Records are about as large as their leaves, and 64 bytes cover a telemetry entry.
@@ -205,12 +211,10 @@ async fn find_command(node: &Node, command: CommandId) -> Result<Response, Refus
     let mut locations = Vec::new();
     for epoch in node.list_epochs() {
         let (sender, receiver) = oneshot::channel();
-        let certified_size = get_certified_size(&epoch);
         queue_input(&epoch, FinalityInput::FindCommand(command, sender))?;
         let history = receiver.await.map_err(|_| Refusal::NotReady)?;
         let indexes = [history.command_indexes, history.delivery_indexes, history.outcome_indexes].concat();
-        let indexes = indexes.into_iter().filter(|index| *index < certified_size);
-        locations.extend(indexes.map(|index| EntryLocation { log: epoch.log, index }));
+        locations.extend(indexes.into_iter().map(|index| EntryLocation { log: epoch.log, index }));
     }
     locations.sort();
     locations.truncate(MAX_LOCATION_COUNT as usize);
@@ -219,16 +223,11 @@ async fn find_command(node: &Node, command: CommandId) -> Result<Response, Refus
 
 async fn list_control_entries(epoch: Arc<Epoch>, start_index: u64, max_count: u32) -> Result<Response, Refusal> {
     require_current(&epoch).await?;
-    let (log, certified_size, reader) = (epoch.log, get_certified_size(&epoch), epoch.get_active_branch().reader);
+    let (log, reader) = (epoch.log, epoch.get_active_branch().reader);
     let leaves = run_blocking(move || reader.read_control_leaves(start_index, max_count as usize)).await;
     let indexes = leaves.map_err(describe_storage_failure)?.into_iter().map(|(index, _)| index);
-    let locations = indexes.filter(|index| *index < certified_size).map(|index| EntryLocation { log, index });
+    let locations = indexes.map(|index| EntryLocation { log, index });
     Ok(Response::Locations(locations.collect()))
-}
-
-/// Returns the size below which a receipt or the root's anchor covers every entry.
-fn get_certified_size(epoch: &Epoch) -> u64 {
-    epoch.get_active_branch().get_certified_size().max(get_root_log(epoch, &epoch.get_prover()).get_size())
 }
 
 fn queue_input(epoch: &Epoch, input: FinalityInput) -> Result<(), Refusal> {

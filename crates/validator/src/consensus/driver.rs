@@ -60,11 +60,11 @@ impl Driver {
         let max_clock_difference_ms =
             (defaults.max_clock_difference_ms as f64 * node.clock.get_speed().max(1.0)) as u64;
         let limits = Limits { max_clock_difference_ms, ..defaults };
-        let (context, signer) = (node.get_context().clone(), node.keys.clone());
+        let (context, signer) = (node.get_context().clone(), epoch.identity.keys.clone());
         let config = LedgerConfig { log: epoch.log, context, registry, signer, limits };
         let ledger = Ledger::new(Duration::ZERO, config, log, records, rand::random())?;
         Ok(Self {
-            mesh: Mesh::new(&node, epoch.log, ledger.get_own_id(), &validators, handle.inputs.clone()),
+            mesh: Mesh::new(&node, &epoch, ledger.get_own_id(), &validators, handle.inputs.clone()),
             lease: Lease::new(validators.members.len()),
             validator_count: validators.members.len(),
             node,

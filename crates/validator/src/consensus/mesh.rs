@@ -1,9 +1,9 @@
 //! The connections to the other validators of one epoch. Their sockets run on the consensus thread.
 
 use super::{Heartbeat, Hello, Input, PeerMessage};
-use crate::node::Node;
+use crate::{epoch::Epoch, node::Node};
 use anyhow::Context;
-use orbital_net::{Connection, Frame, FrameSender, RemotePeer, Service};
+use orbital_net::{Connection, Endpoint, Frame, FrameSender, RemotePeer, Service};
 use orbital_protocol::{LogId, ValidatorId, ValidatorSet};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::{
@@ -70,17 +70,24 @@ impl Mesh {
     /// Starts to dial each validator with a higher number that the configuration has an address for.
     pub fn new(
         node: &Arc<Node>,
-        log: LogId,
+        epoch: &Epoch,
         own_id: ValidatorId,
         validators: &ValidatorSet,
         inputs: mpsc::Sender<Input>,
     ) -> Self {
-        let hello = Hello { epoch: log.epoch, process_id: rand::random() };
+        let hello = Hello { epoch: epoch.log.epoch, process_id: rand::random() };
         for address in node.config.validators.iter().filter(|address| address.number > own_id) {
             let peer = address.number;
             if let Some(keys) = validators.get_keys(peer) {
                 let remote = RemotePeer { address: address.address, key: keys.ed25519 };
-                node.runtime.spawn(dial_peer(node.clone(), peer, remote, hello, inputs.clone()));
+                node.runtime.spawn(dial_peer(
+                    node.clone(),
+                    epoch.identity.endpoint.clone(),
+                    peer,
+                    remote,
+                    hello,
+                    inputs.clone(),
+                ));
             }
         }
         Self { peers: validators.members.iter().map(|_| Peer::default()).collect(), inputs, link_count: 0 }
@@ -156,9 +163,16 @@ impl Mesh {
 }
 
 /// Keeps one connection to `peer` until consensus stops. Handshakes run on the `service` threads.
-async fn dial_peer(node: Arc<Node>, peer: ValidatorId, remote: RemotePeer, hello: Hello, inputs: mpsc::Sender<Input>) {
+async fn dial_peer(
+    node: Arc<Node>,
+    endpoint: Endpoint,
+    peer: ValidatorId,
+    remote: RemotePeer,
+    hello: Hello,
+    inputs: mpsc::Sender<Input>,
+) {
     let run_connection = async || -> anyhow::Result<()> {
-        let connection = node.endpoint.connect_peer(&remote, Service::Consensus).await?;
+        let connection = endpoint.connect_peer(&remote, Service::Consensus).await?;
         let mut connection = node.wrap_connection(connection).await?;
         connection.writer.write_message(&hello).await?;
         let (closing_signal, closed) = oneshot::channel();

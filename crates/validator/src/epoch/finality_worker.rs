@@ -9,7 +9,7 @@ use orbital_protocol::{
 };
 use orbital_storage::{EntryLog, LogReader};
 use parking_lot::Mutex;
-use std::{sync::Arc, thread::JoinHandle, time::Duration};
+use std::{sync::{Arc, atomic::Ordering}, thread::JoinHandle, time::Duration};
 use tokio::sync::oneshot;
 
 const MAX_QUEUED_INPUT_COUNT: usize = 256;
@@ -103,7 +103,7 @@ struct Worker {
 impl Worker {
     fn new(node: Arc<Node>, epoch: Arc<Epoch>, start: LogStart) -> Result<Self, FinalityError> {
         let knowledge = epoch.get_prover().get_knowledge().clone();
-        let machine = Finality::new(node.verifier.clone(), node.keys.clone(), epoch.log, knowledge)?;
+        let machine = Finality::new(node.verifier.clone(), epoch.identity.keys.clone(), epoch.log, knowledge)?;
         Ok(Self { node, epoch, machine, start, replayed_size: Some(0) })
     }
 
@@ -183,6 +183,8 @@ impl Worker {
             }
             FinalityInput::Certificate(certificate) => self.machine.handle_certificate(view, certificate)?,
             FinalityInput::Evidence(evidence) => self.machine.handle_evidence(*evidence)?,
+            // An incomplete history would deny a committed command.
+            FinalityInput::FindCommand(..) if self.replayed_size.is_some() => {}
             FinalityInput::FindCommand(command, reply) => {
                 let _canceled = reply.send(self.machine.get_command_history(&command).cloned().unwrap_or_default());
             }
@@ -199,6 +201,7 @@ impl Worker {
                 Effect::ProverChanged => drop(self.epoch.prover.send_replace(self.machine.get_prover().clone())),
             }
         }
+        self.epoch.anchored_size.store(self.machine.get_anchored_size(), Ordering::Relaxed);
         let status = self.machine.get_branch_status();
         self.epoch.branch_status.send_if_modified(|published| std::mem::replace(published, status) != status);
     }

@@ -8,17 +8,21 @@ pub(crate) use finality_worker::{FinalityHandle, FinalityInput};
 pub(crate) use log_sync::LogSync;
 pub(crate) use store::{RecordReader, StoredLog};
 
-use crate::{clients::TreeCache, consensus::ConsensusHandle, node::Node};
+use crate::{
+    clients::TreeCache,
+    consensus::ConsensusHandle,
+    node::{Identity, Node},
+};
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_finality::{BranchStatus, Prover, RootKnowledge};
 use orbital_ledger::LedgerStatus;
-use orbital_protocol::{Checkpoint, LogId, Receipt, Signer, ValidatorId, codec};
+use orbital_protocol::{Checkpoint, LogId, Receipt, ValidatorId, codec};
 use orbital_storage::{Directory, EntryLog, LogOptions, LogReader, StateStore, StoredState};
 use parking_lot::{Mutex, RwLock};
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, atomic::AtomicBool},
+    sync::{Arc, atomic::{AtomicBool, AtomicU64}},
     thread::JoinHandle,
     time::Instant,
 };
@@ -72,8 +76,10 @@ impl Branch {
 
 pub(crate) struct Epoch {
     pub log: LogId,
-    /// `None` if this process's key is not in the log's validator set.
+    /// `None` if none of this process's keys is in the log's validator set.
     pub own_id: Option<ValidatorId>,
+    /// The key with `own_id`, or else any.
+    pub identity: Identity,
     pub directory: Directory,
     /// The log's writer. Consensus holds it while it runs.
     pub writer: Mutex<Option<EntryLog>>,
@@ -82,6 +88,8 @@ pub(crate) struct Epoch {
     pub orphaned_branches: RwLock<Vec<Branch>>,
     pub prover: watch::Sender<Arc<Prover>>,
     pub branch_status: watch::Sender<BranchStatus>,
+    /// The size of the newest certified anchor, final or not.
+    pub anchored_size: AtomicU64,
     /// Until when a quorum vouches that this validator's log and root head are current.
     pub lease_end: watch::Sender<Option<Instant>>,
     /// `None` while consensus does not run.
@@ -121,8 +129,8 @@ impl Epoch {
         node.adopt_snapshot(knowledge.snapshot.clone())
             .with_context(|| format!("the root head in {} is not from this genesis", directory.get_path().display()))?;
         let knowledge = RootKnowledge { snapshot: node.get_snapshot(), ..knowledge };
-        let validators = knowledge.snapshot.state.registry.get_validators(log);
-        let own_id = validators.and_then(|validators| validators.find_validator(&node.keys.get_ed25519_key()));
+        let member = node.find_member(log);
+        let (own_id, identity) = (member.map(|member| member.0), member.map_or(&node.identities[0], |member| member.1));
         let prover =
             Prover::new(node.get_context().genesis_hash, log, knowledge).context("the root head lacks the log")?;
         let (active_branch, orphaned_branches) = list_branches(&writer, &receipts);
@@ -135,12 +143,14 @@ impl Epoch {
         let epoch = Arc::new(Self {
             log,
             own_id,
+            identity: identity.clone(),
             directory,
             writer: Mutex::new(Some(writer)),
             active_branch: watch::Sender::new(active_branch),
             orphaned_branches: RwLock::new(orphaned_branches),
             prover: watch::Sender::new(Arc::new(prover)),
             branch_status: watch::Sender::new(BranchStatus::Behind),
+            anchored_size: AtomicU64::new(0),
             lease_end: watch::Sender::new(None),
             ledger_status: Mutex::new(None),
             is_disk_full: AtomicBool::new(false),

@@ -1,0 +1,136 @@
+//! A faulty leader: what followers refuse to vote for, and how they replace it.
+
+use crate::network::*;
+use orbital_bft::{Authenticator, Block, CommitteeKeys, Phase, Statement, Vote};
+use orbital_ledger::*;
+use orbital_protocol::*;
+use std::{sync::Arc, time::Duration};
+
+const LEADER: ValidatorId = ValidatorId(1);
+
+/// Makes the leader propose a changed block, with a valid vote of its own, in place of each of its blocks.
+fn change_proposals(network: &mut Network, change_block: impl Fn(&mut Block<Batch>) + 'static) {
+    let (context, signer) =
+        (network.fleet.context.clone(), network.fleet.create_signer(KeyOwner::Validator(LOG, LEADER)));
+    let instance = compute_consensus_instance(&context, LOG);
+    let keys = CommitteeKeys { context, signer, member_keys: Vec::new() };
+    network.filter = Box::new(move |sender, _, message| match message {
+        Message::Consensus(orbital_bft::Message::Proposal { view, mut block, .. }) if sender == LEADER => {
+            change_block(Arc::make_mut(&mut block));
+            let vote = Vote { phase: Phase::Prepare, view, block: block.compute_id() };
+            let signature = keys.sign_statement(&Statement::Vote { instance, vote });
+            Some(Message::Consensus(orbital_bft::Message::Proposal { view, block, signature }))
+        }
+        message => Some(message),
+    });
+}
+
+/// Returns whether the followers commit the leader's changed block for a client's second submission.
+fn is_change_accepted(create_change: impl FnOnce(&Network) -> Box<dyn Fn(&mut Block<Batch>)>) -> bool {
+    let mut network = Network::start(1);
+    network.submit_and_run(ValidatorId(2), network.create_submission(CLIENTS[0], 0, 8));
+    let change_block = create_change(&network);
+    change_proposals(&mut network, change_block);
+    network.submit_at(ValidatorId(2), network.create_submission(CLIENTS[0], 1, 8));
+    network.run_for(Duration::from_millis(50));
+    let is_accepted = network.get_status(ValidatorId(2)).size > 1;
+    network.run_for(Duration::from_secs(10));
+    assert!(
+        is_accepted || network.replies.iter().any(|reply| is_committed(&reply.outcome)),
+        "the leader was not replaced"
+    );
+    is_accepted
+}
+
+fn is_extra_submission_accepted(create_submission: impl FnOnce(&Network) -> SharedSubmission) -> bool {
+    is_change_accepted(|network| {
+        let submission = create_submission(network);
+        Box::new(move |block| {
+            block.position += submission.get_entry_count();
+            block.payload.submissions.push(submission.clone());
+        })
+    })
+}
+
+#[test]
+fn accept_changed_block_that_is_valid() {
+    assert!(is_extra_submission_accepted(|network| network.create_submission(CLIENTS[1], 0, 8)));
+}
+
+#[test]
+fn refuse_block_with_forged_signature() {
+    assert!(!is_extra_submission_accepted(|network| {
+        let mut forged = SignedSubmission::clone(&network.create_submission(CLIENTS[1], 0, 8));
+        forged.submission.entries.push(forged.submission.entries[0].clone());
+        SharedSubmission::new(forged)
+    }));
+}
+
+#[test]
+fn refuse_block_that_repeats_or_skips_sequence_number() {
+    for sequence in [0, 1, 3] {
+        assert!(!is_extra_submission_accepted(|network| network.create_submission(CLIENTS[0], sequence, 8)));
+    }
+}
+
+#[test]
+fn refuse_block_with_entry_outside_client_roles() {
+    assert!(!is_extra_submission_accepted(|network| network.sign_submission(CLIENTS[1], 0, vec![Entry::Closing])));
+}
+
+#[test]
+fn refuse_block_with_submission_for_another_epoch() {
+    assert!(!is_extra_submission_accepted(|network| {
+        let submission = network.create_submission(CLIENTS[1], 0, 8).submission.clone();
+        let signer = network.fleet.create_signer(KeyOwner::Principal(CLIENTS[1]));
+        let log = LogId { epoch: 1, ..LOG };
+        SharedSubmission::new(Submission { log, ..submission }.sign(&network.fleet.context, &*signer))
+    }));
+}
+
+#[test]
+fn refuse_closing_entry_in_open_epoch() {
+    let closing = SharedSubmission::new(SignedSubmission::create_closing(LOG));
+    assert!(!is_extra_submission_accepted(|_| closing.clone()));
+    assert!(!is_change_accepted(|_| Box::new(move |block| block.payload.submissions = vec![closing.clone()])));
+}
+
+#[test]
+fn refuse_block_with_wrong_position_or_time() {
+    assert!(!is_change_accepted(|_| Box::new(|block| block.position += 1)));
+    assert!(!is_change_accepted(|_| Box::new(|block| block.payload.time.0 += 60_000)));
+    assert!(!is_change_accepted(|_| Box::new(|block| block.payload.time.0 -= 10_000)));
+}
+
+#[test]
+fn replace_leader_that_censors_one_client_while_serving_others() {
+    let mut network = Network::start(2);
+    network.filter = Box::new(|_, recipient, message| match message {
+        Message::Forward(mut submissions) if recipient == LEADER => {
+            submissions.retain(|submission| submission.get_client() != CLIENTS[0]);
+            Some(Message::Forward(submissions))
+        }
+        message => Some(message),
+    });
+    network.submit_at(ValidatorId(5), network.create_submission(CLIENTS[0], 0, 8));
+    for sequence in 0..300 {
+        network.submit_at(ValidatorId(3), network.create_submission(CLIENTS[1], sequence, 8));
+        let end = network.now + Duration::from_millis(10);
+        network.run_for(Duration::from_millis(10));
+        network.now = end;
+    }
+    assert!(network.replies.iter().any(|reply| reply.ticket == ValidatorId(5) && is_committed(&reply.outcome)));
+    assert_eq!(network.get_status(ValidatorId(5)).view, 2);
+}
+
+#[test]
+fn keep_honest_leader_when_peer_shows_submissions_only_to_followers() {
+    let mut network = Network::start(3);
+    let submissions = vec![network.create_submission(CLIENTS[0], 0, 8), network.create_submission(CLIENTS[1], 5, 8)];
+    for id in &VALIDATORS[1..6] {
+        network
+            .update_ledger(*id, |ledger| ledger.handle_message(ValidatorId(7), Message::Forward(submissions.clone())));
+    }
+    network.run_until_idle();
+    assert_eq!((network.get_status(LEADER).view, network.get_status(LEADER).size), (1, 1));
+}

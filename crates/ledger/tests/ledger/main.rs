@@ -1,0 +1,6 @@
+//! Seven ledgers on virtual time.
+
+mod admission;
+mod blocks;
+mod faults;
+mod network;

@@ -1,0 +1,242 @@
+//! A reference driver: seven ledgers, a network with random delays, and disks that keep only what was synced.
+
+use orbital_fixtures::{MemoryLog, TestFleet};
+use orbital_ledger::{Outcome, *};
+use orbital_protocol::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::{collections::BTreeMap, time::Duration};
+
+pub const LOG: LogId = TestFleet::LOG;
+pub const CLIENTS: [PrincipalId; 3] = [PrincipalId(4), PrincipalId(5), PrincipalId(6)];
+pub const VALIDATORS: [ValidatorId; 7] =
+    [ValidatorId(1), ValidatorId(2), ValidatorId(3), ValidatorId(4), ValidatorId(5), ValidatorId(6), ValidatorId(7)];
+const MAX_RUN_TIME: Duration = Duration::from_secs(120);
+
+/// Alters or drops a message from the first validator to the second.
+pub type Filter = Box<dyn FnMut(ValidatorId, ValidatorId, Message) -> Option<Message>>;
+
+enum Event {
+    Message(ValidatorId, Message),
+    Verified(VerificationResult),
+    WalSynced(SyncId, usize),
+    LogSynced(MemoryLog),
+}
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    log: MemoryLog,
+    wal: Vec<WalRecord>,
+    synced_record_count: usize,
+}
+
+pub struct Network {
+    pub fleet: TestFleet,
+    pub random: ChaCha8Rng,
+    pub now: Duration,
+    pub filter: Filter,
+    pub loss: f64,
+    pub replies: Vec<Reply<ValidatorId>>,
+    pub chunk_count: usize,
+    pub disks: BTreeMap<ValidatorId, Disk>,
+    pub ledgers: BTreeMap<ValidatorId, Ledger<MemoryLog, ValidatorId>>,
+    /// By time and order of creation.
+    events: BTreeMap<(Duration, u64), (ValidatorId, Event)>,
+    event_count: u64,
+}
+
+impl Network {
+    /// Returns a center that has elected validator 1 and is idle.
+    pub fn start(seed: u64) -> Self {
+        let mut spec = FleetSpec::new(4, 1);
+        spec.principals.truncate(3);
+        for client in CLIENTS {
+            assert_eq!(spec.add_principal(client.to_string(), vec![Role::Submitter]), client);
+        }
+        let mut network = Self {
+            fleet: TestFleet::create_stand_in(&spec),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            now: Duration::from_secs(100),
+            filter: Box::new(|_, _, message| Some(message)),
+            loss: 0.0,
+            replies: Vec::new(),
+            chunk_count: 0,
+            disks: BTreeMap::new(),
+            ledgers: BTreeMap::new(),
+            events: BTreeMap::new(),
+            event_count: 0,
+        };
+        VALIDATORS.into_iter().for_each(|id| network.start_validator(id));
+        network.run_until_idle();
+        network
+    }
+
+    pub fn start_validator(&mut self, id: ValidatorId) {
+        let config = LedgerConfig {
+            log: LOG,
+            context: self.fleet.context.clone(),
+            registry: self.fleet.genesis.registry.clone(),
+            signer: self.fleet.create_signer(KeyOwner::Validator(LOG, id)),
+            limits: Limits::default(),
+        };
+        let Disk { log, wal, .. } = self.disks.entry(id).or_default().clone();
+        self.ledgers.insert(id, Ledger::new(self.now, config, log, wal, self.random.random()).unwrap());
+        self.update_ledger(id, |_| {});
+    }
+
+    /// Cuts the validator's power.
+    pub fn stop_validator(&mut self, id: ValidatorId) {
+        self.ledgers.remove(&id);
+        self.events.retain(|_, (recipient, _)| *recipient != id);
+        self.disks.entry(id).and_modify(|disk| disk.wal.truncate(disk.synced_record_count));
+    }
+
+    pub fn sign_submission(&self, client: PrincipalId, sequence: u64, entries: Vec<Entry>) -> SharedSubmission {
+        let signer = self.fleet.create_signer(KeyOwner::Principal(client));
+        SharedSubmission::new(Submission { log: LOG, client, sequence, entries }.sign(&self.fleet.context, &*signer))
+    }
+
+    /// Returns a submission of one entry of about `byte_count`.
+    pub fn create_submission(&self, client: PrincipalId, sequence: u64, byte_count: usize) -> SharedSubmission {
+        self.sign_submission(client, sequence, vec![Entry::OperatorAction { bytes: vec![1; byte_count] }])
+    }
+
+    pub fn submit_at(&mut self, id: ValidatorId, submission: SharedSubmission) {
+        self.update_ledger(id, |ledger| ledger.handle_submission(id, submission));
+    }
+
+    /// Submits, and returns the outcome once the center is idle again.
+    pub fn submit_and_run(&mut self, id: ValidatorId, submission: SharedSubmission) -> Outcome {
+        self.replies.clear();
+        self.submit_at(id, submission);
+        self.run_until_idle();
+        assert_eq!(self.replies.len(), 1);
+        self.replies.remove(0).outcome
+    }
+
+    pub fn get_status(&self, id: ValidatorId) -> LedgerStatus {
+        self.ledgers[&id].get_status()
+    }
+
+    pub fn get_mission_time(&self) -> MissionTime {
+        MissionTime::ZERO + self.now
+    }
+
+    pub fn run_until_idle(&mut self) {
+        assert!(self.run_for(MAX_RUN_TIME), "the center is still busy after {MAX_RUN_TIME:?}");
+    }
+
+    /// Returns true, possibly early, once nothing is left to do.
+    pub fn run_for(&mut self, duration: Duration) -> bool {
+        let end = self.now + duration;
+        loop {
+            let timer = self.ledgers.iter().filter_map(|(id, ledger)| Some((ledger.get_deadline()?, *id))).min();
+            let event_time = self.events.first_key_value().map(|((time, _), _)| *time);
+            let Some(time) = event_time.into_iter().chain(timer.map(|(time, _)| time)).min() else { return true };
+            self.now = time.clamp(self.now, end);
+            if time > end {
+                return false;
+            }
+            match (event_time == Some(time), timer) {
+                (false, Some((_, id))) => self.update_ledger(id, |_| {}),
+                _ => {
+                    let (id, event) = self.events.pop_first().unwrap().1;
+                    self.deliver_event(id, event);
+                }
+            }
+        }
+    }
+
+    /// Applies `input` to a running ledger and carries out the effects.
+    pub fn update_ledger(&mut self, id: ValidatorId, input: impl FnOnce(&mut Ledger<MemoryLog, ValidatorId>)) {
+        let Some(mut ledger) = self.ledgers.remove(&id) else { return };
+        ledger.set_time(self.now, self.get_mission_time());
+        input(&mut ledger);
+        while let Some(effect) = ledger.poll_effect().unwrap() {
+            let disk = self.disks.get_mut(&id).unwrap();
+            match effect {
+                Effect::Send { recipient, message } => self.send_message(id, recipient, message),
+                Effect::Broadcast(message) => {
+                    for recipient in VALIDATORS.into_iter().filter(|recipient| *recipient != id) {
+                        self.send_message(id, recipient, message.clone());
+                    }
+                }
+                Effect::AppendWal(record) => disk.wal.push(record),
+                Effect::SyncWal(sync_id) => {
+                    let record_count = disk.wal.len();
+                    self.schedule_event(id, Event::WalSynced(sync_id, record_count));
+                }
+                Effect::SyncLog => self.schedule_event(id, Event::LogSynced(ledger.get_log().clone())),
+                Effect::Verify(job) => self.schedule_event(id, Event::Verified(job.verify_submissions())),
+                Effect::ServeChunk { recipient, request } => {
+                    self.chunk_count += 1;
+                    self.send_message(
+                        id,
+                        recipient,
+                        Message::Chunk(Box::new(request.read_chunk(ledger.get_log()).unwrap())),
+                    );
+                }
+                Effect::Certified(receipt) => {
+                    let validators = self.fleet.genesis.registry.get_validators(LOG).unwrap();
+                    receipt.verify(&self.fleet.context, validators).unwrap();
+                }
+                Effect::Conflict(receipt) => panic!("validator {id} contradicts {receipt:?}"),
+                Effect::Appended(_) => {}
+                Effect::Reply(reply) => self.replies.push(reply),
+            }
+        }
+        self.ledgers.insert(id, ledger);
+    }
+
+    /// Checks that every running validator has the same log, and that it holds each acknowledged submission where its
+    /// receipt says.
+    pub fn check_logs(&self) {
+        let log = self.ledgers.values().next().unwrap().get_log();
+        for (id, other) in &self.ledgers {
+            assert!(other.get_log().list_submissions().eq(log.list_submissions()), "the log of validator {id} differs");
+        }
+        let records: BTreeMap<_, _> = log.list_submissions().map(|(index, time, item)| (index, (time, item))).collect();
+        for reply in &self.replies {
+            if let Outcome::Committed { receipt, placement } = &reply.outcome {
+                assert_eq!(records[&placement.first_index], (placement.time, &reply.submission));
+                assert_eq!(Checkpoint::read(log, LOG, receipt.checkpoint.size), Ok(receipt.checkpoint));
+                assert!(placement.first_index + reply.submission.get_entry_count() <= receipt.checkpoint.size);
+            }
+        }
+    }
+
+    fn send_message(&mut self, sender: ValidatorId, recipient: ValidatorId, message: Message) {
+        if !self.random.random_bool(self.loss)
+            && let Some(message) = (self.filter)(sender, recipient, message)
+        {
+            self.schedule_event(recipient, Event::Message(sender, message));
+        }
+    }
+
+    fn schedule_event(&mut self, id: ValidatorId, event: Event) {
+        self.event_count += 1;
+        let delay = Duration::from_micros(self.random.random_range(100..1_000));
+        self.events.insert((self.now + delay, self.event_count), (id, event));
+    }
+
+    fn deliver_event(&mut self, id: ValidatorId, event: Event) {
+        let disk = self.disks.entry(id).or_default();
+        match event {
+            Event::Message(sender, message) => self.update_ledger(id, |ledger| ledger.handle_message(sender, message)),
+            Event::Verified(result) => self.update_ledger(id, |ledger| ledger.handle_verified(result)),
+            Event::WalSynced(sync_id, record_count) => {
+                disk.synced_record_count = disk.synced_record_count.max(record_count);
+                self.update_ledger(id, |ledger| ledger.handle_wal_synced(sync_id));
+            }
+            Event::LogSynced(log) => {
+                disk.log = std::cmp::max_by_key(std::mem::take(&mut disk.log), log, LogView::get_size);
+                let size = disk.log.get_size();
+                self.update_ledger(id, |ledger| ledger.handle_log_synced(size));
+            }
+        }
+    }
+}
+
+pub fn is_committed(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Committed { .. })
+}
