@@ -15,8 +15,8 @@ use orbital_net::ledger::{
     Request, Response, ValidatorStatus,
 };
 use orbital_protocol::{
-    CheckpointCertificate, CommandId, EntryProof, EntryStatus, EpochStatus, ForkEvidence, Hash, LogId, LogView, PrincipalId,
-    ToGateway, ValidatorId, codec,
+    CheckpointCertificate, CommandId, EntryProof, EntryStatus, EpochStatus, ForkEvidence, Hash, LogId, LogView,
+    PrincipalId, ToGateway, ValidatorId, codec,
 };
 use orbital_storage::LogReader;
 use std::{
@@ -79,7 +79,9 @@ fn get_status(node: &Node) -> ValidatorStatus {
         root_height: prover.get_knowledge().snapshot.head.header.height,
         anchored_size: epoch.anchored_size.load(Ordering::Relaxed),
         is_forked: prover.get_knowledge().evidence.is_some() || matches!(root_log.status, EpochStatus::Forked { .. }),
-        available_disk_bytes: rustix::fs::statvfs(node.directory.get_path()).ok().map(|disk| disk.f_bavail * disk.f_frsize),
+        available_disk_bytes: rustix::fs::statvfs(node.directory.get_path())
+            .ok()
+            .map(|disk| disk.f_bavail * disk.f_frsize),
     }
 }
 
@@ -181,7 +183,8 @@ async fn read_entries(
     require_current(&epoch).await?;
     run_blocking(move || {
         // A validator that has signed an entry's checkpoint must not deny the entry.
-        let is_pending = start_index < epoch.get_active_branch().reader.get_size() && epoch.get_prover().is_acknowledging();
+        let is_pending =
+            start_index < epoch.get_active_branch().reader.get_size() && epoch.get_prover().is_acknowledging();
         let tree = get_tree(&epoch)?.filter(|tree| start_index < tree.get_checkpoint().size);
         let tree = tree.ok_or(if is_pending { Refusal::Pending } else { Refusal::NotFound })?;
         let tree_size = tree.get_checkpoint().size;

@@ -9,7 +9,11 @@ use orbital_protocol::{
 };
 use orbital_storage::{EntryLog, LogReader};
 use parking_lot::Mutex;
-use std::{sync::{Arc, atomic::Ordering}, thread::JoinHandle, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    thread::JoinHandle,
+    time::Duration,
+};
 use tokio::sync::oneshot;
 
 const MAX_QUEUED_INPUT_COUNT: usize = 256;

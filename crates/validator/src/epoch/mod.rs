@@ -22,7 +22,10 @@ use orbital_storage::{Directory, EntryLog, LogOptions, LogReader, StateStore, St
 use parking_lot::{Mutex, RwLock};
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, atomic::{AtomicBool, AtomicU64}},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64},
+    },
     thread::JoinHandle,
     time::Instant,
 };

@@ -26,7 +26,9 @@ impl Peer {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             // The process at this address may hold the key of any epoch.
-            None => self.node.get_identity().endpoint.connect_address(self.address.address, None, Service::CatchUp).await?,
+            None => {
+                self.node.get_identity().endpoint.connect_address(self.address.address, None, Service::CatchUp).await?
+            }
         };
         let key = connection.peer_key;
         ensure!(identify_validator(&self.node, &key).is_some(), "key {key} is not a validator of the center");
