@@ -6,7 +6,9 @@ use crate::derive::*;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum LockRule {
-    /// A view's first block carries a quorum's reports of their locks, and extends the highest.
+    /// A view's first block carries a quorum's reports of their locks, and extends the highest. No hidden lock can
+    /// cost a view, but every view change takes one more sweep and drops the blocks in flight, so it is not the
+    /// default. Choose it if Byzantine proposers are likelier than outages (`journal/root-lock-rule.md`).
     Reports,
     /// A satellite votes against its lock only on a prepare certificate from a higher view.
     Unlock,
@@ -38,8 +40,8 @@ impl Default for Parameters {
             anchor_delay_ms: 10_000,
             max_command_validity_ms: 30 * 86_400_000,
             block_window: 256,
-            lock_rule: LockRule::Reports,
-            has_sequencer: false,
+            lock_rule: LockRule::Unlock,
+            has_sequencer: true,
             has_wan: true,
         }
     }

@@ -112,7 +112,7 @@ pub(crate) fn verify_groups(
     context.scheme.verify_bls_aggregate(groups, signature).then_some(()).ok_or(CertificateError::InvalidSignature)
 }
 
-/// Returns the value for [`Registry::proposers`]: the satellites, those first that finalize a center's entry soonest
+/// Returns the value for [`Registry::proposers`]: gateways and satellites, those first that finalize a center's entry soonest
 /// under `plan`. `seed` breaks ties.
 pub fn order_proposers(
     plan: &ContactPlan,
@@ -153,7 +153,20 @@ pub fn order_proposers(
     };
     let mut order = satellites.to_vec();
     sort_candidates(&mut order, false);
-    sort_candidates(&mut order[..satellites.len().min(MEASURED_SATELLITE_COUNT)], true);
-    let _ = MAX_GATEWAY_RUN;
+    order.splice(0..0, centers.iter().copied());
+    let measured_count = order.len().min(centers.len() + MEASURED_SATELLITE_COUNT);
+    sort_candidates(&mut order[..measured_count], true);
+    limit_gateway_runs(order)
+}
+
+/// Moves satellites forward, so that the root never depends on a long run of gateways.
+fn limit_gateway_runs(mut order: Vec<NodeId>) -> Vec<NodeId> {
+    for end in MAX_GATEWAY_RUN..order.len() {
+        if order[end - MAX_GATEWAY_RUN..=end].iter().all(|node| node.is_center())
+            && let Some(offset) = order[end..].iter().position(|node| node.is_satellite())
+        {
+            order[end..=end + offset].rotate_right(1);
+        }
+    }
     order
 }
