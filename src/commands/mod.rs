@@ -12,6 +12,7 @@ mod emulator;
 mod gateway;
 mod get;
 mod log;
+mod mission_gate;
 mod plan;
 mod satellite;
 mod scenario;
@@ -38,6 +39,7 @@ pub enum Command {
     Gateway(gateway::Arguments),
     Get(get::Arguments),
     Log(log::Arguments),
+    MissionGate(mission_gate::Arguments),
     Plan(plan::Arguments),
     Satellite(satellite::Arguments),
     Scenario(scenario::Arguments),
@@ -63,6 +65,7 @@ impl Command {
             Self::Gateway(arguments) => gateway::run_command(arguments),
             Self::Get(arguments) => get::run_command(arguments),
             Self::Log(arguments) => log::run_command(arguments),
+            Self::MissionGate(arguments) => mission_gate::run_command(arguments),
             Self::Plan(arguments) => plan::run_command(arguments),
             Self::Satellite(arguments) => satellite::run_command(arguments),
             Self::Scenario(arguments) => scenario::run_command(arguments),

@@ -1,0 +1,182 @@
+//! `gate.toml`.
+
+use orbital_config::{ConfigFile, FormatVersion};
+use orbital_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+/// The ports of one gate. Whoever may send to one of them acts as the gate's principal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GateConfig {
+    pub version: FormatVersion,
+    #[serde(default, rename = "command")]
+    pub command_ports: Vec<CommandPort>,
+    #[serde(default, rename = "telemetry")]
+    pub telemetry_ports: Vec<TelemetryPort>,
+}
+
+/// A socket of the gate, written as `{ udp = "127.0.0.1:10025" }`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Endpoint {
+    /// As an input, the gate receives at this address. As an output, it sends to it.
+    Udp(SocketAddr),
+    /// The gate accepts connections at this address.
+    TcpServer(SocketAddr),
+    /// The gate connects to this address, and reconnects.
+    TcpClient(SocketAddr),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommandPort {
+    /// The target of every telecommand of this port.
+    pub satellite: NodeId,
+    pub input: Endpoint,
+    /// The hosts that may send. Empty: this machine only.
+    #[serde(default)]
+    pub allowed_hosts: Vec<IpAddr>,
+    /// Accepts UDP from other machines. Off by default, because a UDP source address can be forged; turn it on only
+    /// if the network drops forged addresses. See `journal/mission-control-gate.md`.
+    #[serde(default)]
+    pub allow_remote_udp: bool,
+    /// The validity window of each command, in mission seconds from its arrival.
+    #[serde(default = "get_default_validity_s")]
+    pub valid_for_s: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TelemetryPort {
+    /// The origin of every packet of this port.
+    pub satellite: NodeId,
+    pub input: Endpoint,
+    /// Where the packets are passed on to, unchanged.
+    pub output: Option<Endpoint>,
+    /// The hosts that may send to `input` or connect to `output`. Empty: this machine only.
+    #[serde(default)]
+    pub allowed_hosts: Vec<IpAddr>,
+}
+
+fn get_default_validity_s() -> u32 {
+    48 * 3600
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Udp(address) => write!(formatter, "udp {address}"),
+            Self::TcpServer(address) => write!(formatter, "tcp_server {address}"),
+            Self::TcpClient(address) => write!(formatter, "tcp_client {address}"),
+        }
+    }
+}
+
+pub(crate) fn is_host_allowed(allowed_hosts: &[IpAddr], source: SocketAddr) -> bool {
+    let host = source.ip().to_canonical();
+    if allowed_hosts.is_empty() {
+        host.is_loopback()
+    } else {
+        allowed_hosts.iter().any(|allowed| allowed.to_canonical() == host)
+    }
+}
+
+/// An address that other machines can reach, with no host allowed to use it, is a mistake.
+fn check_listener(address: SocketAddr, allowed_hosts: &[IpAddr]) -> Result<(), String> {
+    if address.ip().is_loopback() || !allowed_hosts.is_empty() {
+        return Ok(());
+    }
+    Err(format!("{address} is not a loopback address, so allowed_hosts must list the hosts that may use it"))
+}
+
+fn check_input(input: Endpoint, allowed_hosts: &[IpAddr]) -> Result<(), String> {
+    match input {
+        Endpoint::Udp(address) | Endpoint::TcpServer(address) => check_listener(address, allowed_hosts),
+        Endpoint::TcpClient(_) => Ok(()),
+    }
+}
+
+impl ConfigFile for GateConfig {
+    fn get_paths(&mut self) -> Vec<&mut PathBuf> {
+        Vec::new()
+    }
+
+    fn validate_fields(&self) -> Result<(), String> {
+        if self.command_ports.is_empty() && self.telemetry_ports.is_empty() {
+            return Err("the file has no [[command]] and no [[telemetry]] table".to_owned());
+        }
+        for port in &self.command_ports {
+            check_input(port.input, &port.allowed_hosts)?;
+            if matches!(port.input, Endpoint::Udp(address) if !address.ip().is_loopback()) && !port.allow_remote_udp {
+                return Err(format!(
+                    "{} would take commands from other machines, whose UDP source address can be forged; use \
+                     tcp_server or a tunnel to a loopback address, or set allow_remote_udp = true",
+                    port.input
+                ));
+            }
+        }
+        for port in &self.telemetry_ports {
+            check_input(port.input, &port.allowed_hosts)?;
+            if let Some(Endpoint::TcpServer(address)) = port.output {
+                check_listener(address, &port.allowed_hosts)?;
+            }
+            // An output that reaches an input of the gate would log one packet forever, or uplink it.
+            let inputs = self.telemetry_ports.iter().map(|port| port.input);
+            let mut inputs = inputs.chain(self.command_ports.iter().map(|port| port.input));
+            if let Some(output) = port.output.filter(|&output| inputs.any(|input| does_output_reach(output, input))) {
+                return Err(format!("output {output} is also an input of the gate"));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn does_output_reach(output: Endpoint, input: Endpoint) -> bool {
+    let ((Endpoint::Udp(target), Endpoint::Udp(listener))
+    | (Endpoint::TcpClient(target), Endpoint::TcpServer(listener))) = (output, input)
+    else {
+        return false;
+    };
+    target == listener
+        || (target.port() == listener.port() && listener.ip().is_unspecified() && target.ip().is_loopback())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn validate_text(tables: &str) -> Result<(), String> {
+        toml::from_str::<GateConfig>(&format!("version = 1\n{tables}")).unwrap().validate_fields()
+    }
+
+    #[test]
+    fn require_explicit_consent_for_remote_sources() {
+        let (tcp, udp) = (r#"{ tcp_server = "0.0.0.0:1" }"#, r#"{ udp = "0.0.0.0:1" }"#);
+        let hosts = r#"allowed_hosts = ["192.0.2.1"]"#;
+        let validate_port =
+            |input: &str, keys: &str| validate_text(&format!("[[command]]\nsatellite = 1\ninput = {input}\n{keys}"));
+        assert_eq!(validate_port(r#"{ udp = "127.0.0.1:1" }"#, ""), Ok(()));
+        assert!(validate_port(tcp, "").unwrap_err().contains("allowed_hosts"));
+        assert_eq!(validate_port(tcp, hosts), Ok(()));
+        assert!(validate_port(udp, hosts).unwrap_err().contains("allow_remote_udp"));
+        assert_eq!(validate_port(udp, &format!("{hosts}\nallow_remote_udp = true")), Ok(()));
+    }
+
+    #[test]
+    fn reject_output_that_loops_back() {
+        let table =
+            "[[telemetry]]\nsatellite = 1\ninput = { udp = \"127.0.0.1:1\" }\noutput = { udp = \"127.0.0.1:1\" }";
+        assert!(validate_text(table).unwrap_err().contains("also an input"));
+    }
+
+    #[test]
+    fn allow_only_listed_hosts_or_else_loopback() {
+        let [local, remote, mapped] =
+            ["127.0.0.1:1", "192.0.2.1:1", "[::ffff:192.0.2.1]:1"].map(|text| text.parse().unwrap());
+        assert!(is_host_allowed(&[], local) && !is_host_allowed(&[], remote));
+        assert!(is_host_allowed(&[remote.ip()], mapped) && !is_host_allowed(&[remote.ip()], local));
+    }
+}

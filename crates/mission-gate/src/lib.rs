@@ -1,0 +1,17 @@
+//! The mission control gate: a mission control system sends it bare CCSDS space packets over UDP or TCP, as it would
+//! send them to an antenna.
+//!
+//! Each telecommand becomes a command that the gate's key signs as its operator. The ledger then delivers a routine
+//! one, and holds a hazardous one for a second operator and the root. Each telemetry packet is passed on, and its
+//! digest is logged. A packet names neither its sender nor its spacecraft, so the port that receives it decides both;
+//! see [`GateConfig`] and `docs/mission-control.md`.
+
+mod config;
+mod forwarder;
+mod gate;
+mod input;
+mod recorder;
+
+pub use config::{CommandPort, Endpoint, GateConfig, TelemetryPort};
+pub use gate::MissionGate;
+pub use recorder::GateEvent;

@@ -1,0 +1,70 @@
+//! `orbital mission-gate`: the gate between a mission control system and the ledger.
+
+use super::client_session::{ClientArguments, ClientSession};
+use orbital_config::ConfigFile;
+use orbital_mission_gate::{GateConfig, GateEvent, MissionGate};
+use orbital_protocol::CommandClass;
+use std::io::Write;
+use std::path::PathBuf;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Take bare CCSDS packets over UDP and TCP: issue each telecommand, and log a digest of each telemetry packet.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The gate.toml that lists the ports.
+    #[arg(long)]
+    config: PathBuf,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    orbital_config::initialize_logging();
+    let config = GateConfig::read_file(&arguments.config)?;
+    arguments.client.run_session(async |session| {
+        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let gate = MissionGate::bind_ports(config, &session.client, session.center, session.profile.read_clock()?).await?;
+        let config = gate.get_config();
+        print_line(session, &serde_json::json!({"event": "listening", "ports": config}), &format_ports(&config));
+        let shutdown = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
+        gate.serve_ports(shutdown, &|event| print_line(session, event, &format_event(event))).await
+    })
+}
+
+/// Prints one JSON object per line with --json. A closed output does not stop the gate.
+fn print_line(session: &ClientSession, value: &impl serde::Serialize, text: &str) {
+    let json = serde_json::to_string(value).ok().filter(|_| session.is_json);
+    let _output_is_closed = writeln!(std::io::stdout(), "{}", json.as_deref().unwrap_or(text));
+}
+
+fn format_ports(config: &GateConfig) -> String {
+    let commands = config.command_ports.iter().map(|port| format!("commands for satellite {}: {}", port.satellite, port.input));
+    let telemetry = config.telemetry_ports.iter().map(|port| {
+        let output = port.output.map(|output| format!(", passed on to {output}")).unwrap_or_default();
+        format!("telemetry of satellite {}: {}{output}", port.satellite, port.input)
+    });
+    commands.chain(telemetry).collect::<Vec<_>>().join("\n")
+}
+
+fn format_event(event: &GateEvent) -> String {
+    match event {
+        GateEvent::CommandLogged { id, satellite, class: CommandClass::Routine, .. } => {
+            format!("routine command {id} is logged and goes to satellite {satellite} at its next pass")
+        }
+        GateEvent::CommandLogged { id, satellite, class: CommandClass::Hazardous, .. } => {
+            format!("hazardous command for satellite {satellite} is held; a second operator must run: orbital command approve {id}")
+        }
+        GateEvent::CommandFailed { id, satellite, reason, .. } => {
+            format!("FAILED: command {id} for satellite {satellite}: {reason}")
+        }
+        GateEvent::CommandsDropped { packet_count } => format!("DROPPED: {packet_count} telecommands, because the queue was full"),
+        GateEvent::TelemetryDropped { packet_count } => {
+            format!("DROPPED: the digests of {packet_count} telemetry packets, because the queue was full")
+        }
+    }
+}
