@@ -179,7 +179,8 @@ impl BundleSource<'_> {
             return self.receipt.filter(|receipt| index < receipt.checkpoint.size).map(|_| EntryStatus::GroundFinal);
         }
         let record = self.prover.knowledge.matching_record.as_ref()?;
-        (index < record.record.checkpoint.size).then_some(EntryStatus::RootFinal)
+        // A log that was restored from a backup can be shorter than the stored record.
+        (index + 1..=self.view.get_size()).contains(&record.record.checkpoint.size).then_some(EntryStatus::RootFinal)
     }
 
     fn read_bundle(&self, index: u64, status: EntryStatus) -> Result<CommandBundle, MerkleError> {

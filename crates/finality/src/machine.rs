@@ -80,6 +80,8 @@ pub struct Finality {
     receipt: Option<Receipt>,
     anchors: AnchorPool,
     round: Option<Round>,
+    /// Whether the last head from any gateway was older than the known one.
+    is_gateway_behind: bool,
     detector: ForkDetector,
     commands: CommandTracker,
     governance: BTreeMap<(u64, Hash), SignedGovernance>,
@@ -112,6 +114,7 @@ impl Finality {
             receipt: None,
             anchors,
             round: None,
+            is_gateway_behind: false,
             detector: ForkDetector::default(),
             commands: CommandTracker::default(),
             governance: BTreeMap::new(),
@@ -313,7 +316,14 @@ impl Finality {
     ) -> Result<(), FinalityError> {
         match message {
             FromGateway::Head(update) => {
-                self.handle_snapshot(view, now, Arc::new(update.into_snapshot(self.get_snapshot())))
+                let snapshot = Arc::new(update.into_snapshot(self.get_snapshot()));
+                let is_behind = self.get_snapshot().is_newer_than(&snapshot);
+                self.handle_snapshot(view, now, snapshot)?;
+                // A gateway on an old head, after a lost disk for example, cannot use anchors on top of a newer one.
+                if std::mem::replace(&mut self.is_gateway_behind, is_behind) && !is_behind {
+                    self.send_anchors(view, 0, usize::MAX)?;
+                }
+                Ok(())
             }
             FromGateway::Evidence(evidence) => self.handle_evidence(*evidence),
             FromGateway::Certificate(certificate) => self.handle_certificate(view, certificate),

@@ -105,3 +105,20 @@ fn send_merged_anchor_on_each_new_final_anchor() {
     let next = branch.finalize_anchors(&snapshot);
     assert_eq!(next.state.chain.logs[&LOG].get_size(), branch.nodes[0].machine.get_anchored_size());
 }
+
+#[test]
+fn send_anchors_again_when_wiped_gateway_has_caught_up() {
+    let fleet = create_fleet();
+    let genesis = fleet.genesis.create_snapshot();
+    let mut branch = Branch::new(&fleet, &ALL);
+    branch.commit_action(601, "first");
+    let snapshot = branch.finalize_anchors(&genesis);
+    branch.receive_snapshot(&snapshot);
+    branch.commit_action(1201, "second");
+    for (head, expected_count) in [(&snapshot, 0), (&genesis, 0), (&snapshot, 1)] {
+        branch.gateway_messages.clear();
+        let message = FromGateway::Head(Box::new(head.create_update(None)));
+        branch.apply_input(|machine, log, now| machine.handle_gateway_message(log, now, message.clone()));
+        assert_eq!(branch.list_anchors().len(), expected_count);
+    }
+}
