@@ -21,6 +21,8 @@ mod telemetry;
 mod validator;
 mod governance;
 mod key;
+mod serve;
+mod token;
 mod verify;
 mod workload;
 
@@ -48,6 +50,8 @@ pub enum Command {
     Validator(validator::Arguments),
     Governance(governance::Arguments),
     Key(key::Arguments),
+    Serve(serve::Arguments),
+    Token(token::Arguments),
     Verify(verify::Arguments),
     Workload(workload::Arguments),
 }
@@ -74,6 +78,8 @@ impl Command {
             Self::Validator(arguments) => validator::run_command(arguments),
             Self::Governance(arguments) => governance::run_command(arguments),
             Self::Key(arguments) => key::run_command(arguments),
+            Self::Serve(arguments) => serve::run_command(arguments),
+            Self::Token(arguments) => token::run_command(arguments),
             Self::Verify(arguments) => verify::run_command(arguments),
             Self::Workload(arguments) => workload::run_command(arguments),
         }

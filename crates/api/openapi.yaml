@@ -1,0 +1,302 @@
+openapi: 3.1.0
+info:
+  title: Orbital
+  version: "1"
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+  description: >-
+    Submit, read and follow the entries of an Orbital ledger. Clients sign their own submissions and can verify every
+    proof from genesis. All times are mission milliseconds.
+servers: [{ url: / }]
+security: [{ token: [] }]
+
+paths:
+  /health:
+    get:
+      operationId: getHealth
+      summary: Whether the server's home center can acknowledge entries.
+      security: []
+      responses:
+        "200": { description: It can., content: { text/plain: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: The overview as Prometheus metrics.
+      responses:
+        "200": { description: The metrics., content: { application/openmetrics-text: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/overview:
+    get:
+      operationId: getOverview
+      summary: The root head, each center's progress, and forks. Refreshed once a second.
+      responses:
+        "200": { description: The overview., content: { application/json: { schema: { $ref: "#/components/schemas/Overview" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/registry:
+    get:
+      operationId: getRegistry
+      summary: The keys and tables of the newest root head, laid out as in the genesis file.
+      responses:
+        "200":
+          description: The registry.
+          content: { application/json: { schema: { type: object, required: [committee, centers, principals, hazard_table] } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/passes:
+    get:
+      operationId: listPasses
+      summary: The planned contacts that overlap an interval; at most 20,000.
+      parameters:
+        - { name: from_ms, in: query, required: true, schema: { $ref: "#/components/schemas/Count" } }
+        - { name: to_ms, in: query, required: true, schema: { $ref: "#/components/schemas/Count" } }
+      responses:
+        "200":
+          description: One item per direction, in order of start.
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Pass" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/blobs:
+    post:
+      operationId: uploadBlob
+      summary: Upload a software image of at most 8 MiB to the gateways. Needs the operator role.
+      requestBody: { required: true, content: { application/octet-stream: {} } }
+      responses:
+        "200":
+          description: What a software load names the image by.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [digest, size]
+                properties: { digest: { $ref: "#/components/schemas/Hash" }, size: { $ref: "#/components/schemas/Count" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/sequence:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    get:
+      operationId: getNextSequence
+      summary: The epoch and sequence number for the caller's next submission.
+      responses:
+        "200":
+          description: The numbers.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, sequence]
+                properties: { epoch: { $ref: "#/components/schemas/Count" }, sequence: { $ref: "#/components/schemas/Count" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/entries:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    get:
+      operationId: searchEntries
+      summary: Find the entries that satisfy every given filter.
+      parameters: &search
+        - { name: kind, in: query, schema: { $ref: "#/components/schemas/EntryKind" } }
+        - { name: satellite, in: query, schema: { $ref: "#/components/schemas/Node" } }
+        - { name: client, in: query, description: The principal that submitted the entry., schema: { type: integer, minimum: 0, maximum: 4294967295 } }
+        - { name: from_ms, in: query, description: Inclusive., schema: { $ref: "#/components/schemas/Count" } }
+        - { name: to_ms, in: query, description: Exclusive., schema: { $ref: "#/components/schemas/Count" } }
+        - { name: packet_digest, in: query, description: The SHA-256 of a packet or image., schema: { $ref: "#/components/schemas/Hash" } }
+        - { name: cursor, in: query, description: Results come after this position., schema: { $ref: "#/components/schemas/Position" } }
+        - { name: order, in: query, schema: { enum: [ascending, descending], default: descending } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Page"
+                properties: { items: { type: array, items: { $ref: "#/components/schemas/Entry" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: submitEntries
+      summary: Log a signed submission. Repeating the request returns the first result.
+      requestBody: { $ref: "#/components/requestBodies/Submission" }
+      responses: &submitted
+        "200": { description: The submission's last entry., content: { application/json: { schema: { $ref: "#/components/schemas/ProvenEntry" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/entries/{position}:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    get:
+      operationId: getEntry
+      summary: One entry with its status and proof.
+      parameters:
+        - { name: position, in: path, required: true, schema: { $ref: "#/components/schemas/Position" } }
+        - { name: leaf_hash, in: query, description: Selects the entry of a branch that lost., schema: { $ref: "#/components/schemas/Hash" } }
+        - { name: wait_s, in: query, description: Wall seconds to wait for root-final or orphaned., schema: { type: integer, minimum: 0, maximum: 60, default: 0 } }
+      responses:
+        "200": { description: The entry., content: { application/json: { schema: { $ref: "#/components/schemas/ProvenEntry" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/events:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    get:
+      operationId: subscribeEntries
+      summary: Follow the matching entries in log order, from the cursor or the beginning.
+      description: >-
+        Server-sent events. An `entry` event holds an Entry, and its id resumes the stream without a gap through the
+        header Last-Event-ID or the parameter `cursor`. An `orphaned` event holds the Position from which entries of
+        that epoch have lost a fork. An `error` event holds an Error and ends the stream. `order` and `limit` have no effect.
+      parameters: *search
+      responses:
+        "200": { description: The stream., content: { text/event-stream: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/commands:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    get:
+      operationId: listCommands
+      summary: The commands that have an issuing or approving entry on this page of the search.
+      parameters: *search
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Page"
+                properties: { items: { type: array, items: { $ref: "#/components/schemas/Command" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: issueCommand
+      summary: Log a submission of one command with an operator's signature.
+      requestBody: { $ref: "#/components/requestBodies/Submission" }
+      responses: *submitted
+  /v1/centers/{center}/commands/{id}:
+    parameters: [{ $ref: "#/components/parameters/Center" }, { $ref: "#/components/parameters/Command" }]
+    get:
+      operationId: getCommand
+      summary: What has become of a command, and when it should be root-final and uplinked.
+      responses:
+        "200": { description: The command., content: { application/json: { schema: { $ref: "#/components/schemas/Command" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/commands/{id}/approvals:
+    parameters: [{ $ref: "#/components/parameters/Center" }, { $ref: "#/components/parameters/Command" }]
+    post:
+      operationId: approveCommand
+      summary: Log a submission of the command with the operator's and an approver's signatures.
+      requestBody: { $ref: "#/components/requestBodies/Submission" }
+      responses: *submitted
+  /v1/centers/{center}/commands/{id}/cancellations:
+    parameters: [{ $ref: "#/components/parameters/Center" }, { $ref: "#/components/parameters/Command" }]
+    post:
+      operationId: cancelCommand
+      summary: Log a submission of the command's cancellation. It holds only once the target has signed `cancelled`.
+      requestBody: { $ref: "#/components/requestBodies/Submission" }
+      responses: *submitted
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: "`orbital token` prints one." }
+  parameters:
+    Center: { name: center, in: path, required: true, schema: { $ref: "#/components/schemas/Node" } }
+    Command: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Hash" } }
+  requestBodies:
+    Submission:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [submission_hex]
+            additionalProperties: false
+            properties:
+              submission_hex: { type: string, contentEncoding: base16, description: The encoded submission of the caller and its signature. }
+  responses:
+    Error: { description: The request failed., content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
+  schemas:
+    Count: { type: integer, minimum: 0 }
+    Node: { type: integer, minimum: 1, maximum: 65535, description: A satellite from 1 or a center from 1001. }
+    Hash: { type: string, pattern: "^[0-9a-fA-F]{64}$" }
+    Position: { type: string, pattern: "^[0-9]+:[0-9]+$", description: "EPOCH:INDEX" }
+    Status: { enum: [ground-final, root-final, contested, orphaned] }
+    EntryKind: { enum: [telemetry, command-record, operator-action, command, delivery, outcome, governance, closing] }
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code:
+          description: After `retry`, repeat the identical request; a submission may or may not have been logged.
+          enum: [invalid-request, unauthorized, forbidden, not-found, retry, sequence-gap, sequence-conflict, epoch-closed,
+                 forked, orphaned, unavailable, too-late, conflicting-heads]
+        message: { type: string }
+    Page:
+      type: object
+      required: [items, next_cursor, indexed_until]
+      properties:
+        next_cursor: { oneOf: [{ $ref: "#/components/schemas/Position" }, { type: "null" }] }
+        indexed_until: { $ref: "#/components/schemas/Position", description: Later entries are not searchable yet. }
+    Entry:
+      type: object
+      required: [center, position, status, leaf]
+      properties:
+        center: { $ref: "#/components/schemas/Node" }
+        position: { $ref: "#/components/schemas/Position" }
+        status: { $ref: "#/components/schemas/Status" }
+        leaf:
+          type: object
+          required: [time_ms, client, sequence, position, entry]
+          properties:
+            time_ms: { $ref: "#/components/schemas/Count" }
+            client: { $ref: "#/components/schemas/Count" }
+            sequence: { $ref: "#/components/schemas/Count" }
+            position: { $ref: "#/components/schemas/Count", description: The entry's index within its submission. }
+            entry: { type: object, required: [kind], properties: { kind: { $ref: "#/components/schemas/EntryKind" } } }
+    ProvenEntry:
+      $ref: "#/components/schemas/Entry"
+      required: [proof]
+      properties:
+        proof:
+          type: object
+          description: A proof file for `orbital verify`.
+          required: [format_version, genesis_hash, entry_hex, index, tree_size, root_hex, inclusion_hex, verdict, root_record, handovers]
+    Command:
+      type: object
+      required: [id, stage, class, command, location, status, deliveries, outcomes]
+      properties:
+        id: { $ref: "#/components/schemas/Hash" }
+        stage:
+          description: From `accepted` on, the value is one that the target has signed.
+          enum: [awaiting-approval, awaiting-root, awaiting-uplink, uplinked, window-ended, contested, orphaned, accepted,
+                 executed, failed, expired, cancelled, cancelled-too-late, wrong-incarnation, predecessor-failed, unauthorized]
+        class: { enum: [routine, hazardous] }
+        command: { type: object, required: [order, signatures] }
+        location: { type: object, required: [log, index] }
+        status: { $ref: "#/components/schemas/Status" }
+        deliveries: { type: array, items: { type: object, required: [command, event, time] } }
+        outcomes: { type: array, items: { type: object, required: [command, center, satellite, kind, time] } }
+        forecast:
+          description: A gateway's unproven estimate, for a command that is under way. A time is null if the plan never allows it.
+          type: [object, "null"]
+          required: [root_final_ms, uplink_ms, misses_window]
+          properties:
+            root_final_ms: { type: [integer, "null"] }
+            uplink_ms: { type: [integer, "null"] }
+            misses_window: { type: boolean }
+    Pass:
+      type: object
+      required: [start_ms, end_ms, sender, receiver, bytes_per_s]
+      additionalProperties: { $ref: "#/components/schemas/Count" }
+    Overview:
+      type: object
+      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, centers, forks]
+      properties:
+        time_ms: { $ref: "#/components/schemas/Count" }
+        clock_speed: { type: number, description: Mission seconds per wall second. }
+        genesis_hash: { $ref: "#/components/schemas/Hash" }
+        head: { type: object, required: [committee_epoch, view, height, hash] }
+        satellites: { type: array, items: { type: object, required: [satellite, incarnation] } }
+        quorum_size: { $ref: "#/components/schemas/Count" }
+        centers:
+          type: array
+          items:
+            type: object
+            required: [center, epoch, size, root_final_size, indexed_size, root_lag_ms, is_accepting, validator_count, validators, gateway]
+            properties:
+              root_lag_ms: { type: [integer, "null"], description: The age of the oldest entry that is not root-final. }
+              validators: { type: array, description: The unproven reports of those that answer., items: { type: object } }
+              gateway: { type: [object, "null"], description: The gateway's unproven report. }
+        forks:
+          type: array
+          items:
+            type: object
+            required: [center, epoch, is_ruled, culprits, root_final_size, branches]
+            properties:
+              branches: { type: array, items: { type: object, required: [size, root, signers] } }

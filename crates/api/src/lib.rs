@@ -1,0 +1,17 @@
+//! The HTTP API, its metrics and the web console.
+//!
+//! The server is an ordinary verifying client of the ledger, with a key that can read and relay but not author. Users
+//! sign their own submissions and can verify every proof, so a compromised server can withhold or delay, but not forge.
+
+mod error;
+mod indexer;
+mod metrics;
+mod overview;
+mod position;
+mod routes;
+mod server;
+mod state;
+mod token;
+
+pub use server::{Server, ServerError, ServerOptions, TlsFiles};
+pub use token::{AccessToken, TokenError};

@@ -1,0 +1,102 @@
+//! The overview in the OpenMetrics text format.
+
+use crate::overview::{CenterOverview, Overview};
+use orbital_client::ValidatorStatus;
+use orbital_net::gateway::GatewayStatus;
+use prometheus_client::{
+    metrics::{family::Family, gauge::Gauge},
+    registry::Registry,
+};
+use std::sync::atomic::AtomicU64;
+
+pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// A satellite whose newest vote is further below the final head counts as silent: about a day at the default cadence.
+const MAX_VOTE_LAG: u64 = 96;
+
+type Labels = Vec<(&'static str, String)>;
+/// A name, a description and the value for one source, if it has one.
+type Metric<Source> = (&'static str, &'static str, fn(&Source) -> Option<u64>);
+
+const FLEET_METRICS: &[Metric<Overview>] = &[
+    ("root_height", "Height of the newest final root block", |overview| Some(overview.head.height)),
+    ("root_view_rank", "Proposer rank of that block; 0 is the sequencer", |overview| {
+        Some(overview.head.view.rank.into())
+    }),
+    ("root_quorum_size", "Satellites needed to finalize a block", |overview| Some(overview.quorum_size as u64)),
+    ("forks_pending", "Forks on which the root has not ruled", |overview| {
+        Some(overview.forks.iter().filter(|fork| !fork.is_ruled).count() as u64)
+    }),
+    ("forks_ruled", "Epochs that the root closed on evidence", |overview| {
+        Some(overview.forks.iter().filter(|fork| fork.is_ruled).count() as u64)
+    }),
+];
+
+const CENTER_METRICS: &[Metric<CenterOverview>] = &[
+    ("center_accepting", "1 if the center can acknowledge entries", |center| Some(center.is_accepting.into())),
+    ("center_entries", "Entries in the current epoch", |center| Some(center.size)),
+    ("center_root_final_entries", "Root-final entries in the current epoch", |center| Some(center.root_final_size)),
+    ("center_indexed_entries", "Searchable entries in the current epoch", |center| Some(center.indexed_size)),
+    ("center_root_lag_seconds", "Mission age of the oldest entry that is not root-final", |center| {
+        Some(center.root_lag_ms? / 1000)
+    }),
+    ("center_validators", "Validators in the current epoch", |center| Some(center.validator_count as u64)),
+    ("center_ready_validators", "Validators that report being ready", |center| {
+        Some(center.validators.iter().filter(|status| status.is_ready).count() as u64)
+    }),
+    ("gateway_up", "1 if the gateway answers", |center| Some(center.gateway.is_some().into())),
+];
+
+const GATEWAY_METRICS: &[Metric<GatewayStatus>] = &[
+    ("gateway_blocks_in_flight", "Root blocks that are not final yet", |gateway| {
+        Some(gateway.blocks_in_flight.len() as u64)
+    }),
+    ("gateway_voting_satellites", "Satellites whose newest vote is recent", |gateway| {
+        let heights = gateway.satellite_last_vote_heights.iter().map(|(_, height)| height);
+        Some(heights.filter(|height| gateway.root_height.saturating_sub(**height) <= MAX_VOTE_LAG).count() as u64)
+    }),
+    ("gateway_pending_commands", "Commands without a terminal outcome", |gateway| {
+        Some(gateway.pending_command_count.into())
+    }),
+    ("gateway_unlogged_entries", "Uplinks and outcomes that no ledger has confirmed", |gateway| {
+        Some(gateway.unlogged_entry_count.into())
+    }),
+];
+
+const VALIDATOR_METRICS: &[Metric<ValidatorStatus>] = &[
+    ("validator_entries", "Entries that the validator has committed", |status| Some(status.size)),
+    ("validator_view", "Ground consensus view", |status| Some(status.view)),
+];
+
+pub(crate) fn format_metrics(overview: &Overview) -> String {
+    let label_center = |center: &CenterOverview| vec![("center", center.center.to_string())];
+    let centers: Vec<_> = overview.centers.iter().map(|center| (label_center(center), center)).collect();
+    let gateways: Vec<_> =
+        centers.iter().filter_map(|(labels, center)| Some((labels.clone(), center.gateway.as_ref()?))).collect();
+    let mut validators = Vec::new();
+    for (labels, center) in &centers {
+        let label_validator =
+            |status: &ValidatorStatus| [&labels[..], &[("validator", status.validator.to_string())]].concat();
+        validators.extend(center.validators.iter().map(|status| (label_validator(status), status)));
+    }
+    let mut registry = Registry::with_prefix("orbital");
+    register_metrics(&mut registry, FLEET_METRICS, &[(Vec::new(), overview)]);
+    register_metrics(&mut registry, CENTER_METRICS, &centers);
+    register_metrics(&mut registry, GATEWAY_METRICS, &gateways);
+    register_metrics(&mut registry, VALIDATOR_METRICS, &validators);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string does not fail");
+    text
+}
+
+fn register_metrics<Source>(registry: &mut Registry, metrics: &[Metric<Source>], sources: &[(Labels, &Source)]) {
+    for (name, description, get_value) in metrics {
+        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+        for (labels, source) in sources {
+            if let Some(value) = get_value(source) {
+                family.get_or_create(labels).set(value as f64);
+            }
+        }
+        registry.register(*name, *description, family);
+    }
+}

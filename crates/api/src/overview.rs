@@ -1,0 +1,167 @@
+//! The state of the fleet, collected once a second for the console, the metrics and the health check.
+
+use crate::state::ServerState;
+use futures::future::join_all;
+use orbital_client::{Client, EntryLocation, ValidatorStatus};
+use orbital_net::gateway::GatewayStatus;
+use orbital_protocol::*;
+use serde::Serialize;
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Overview {
+    pub time_ms: MissionTime,
+    /// Mission seconds per wall second.
+    pub clock_speed: f64,
+    pub genesis_hash: Hash,
+    pub head: BlockId,
+    pub satellites: Vec<SatelliteOverview>,
+    pub quorum_size: usize,
+    pub centers: Vec<CenterOverview>,
+    pub forks: Vec<ForkOverview>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct SatelliteOverview {
+    pub satellite: NodeId,
+    pub incarnation: u32,
+}
+
+/// `size`, `validators` and `gateway` are the nodes' own, unproven reports.
+#[derive(Debug, Serialize)]
+pub(crate) struct CenterOverview {
+    pub center: NodeId,
+    pub epoch: u32,
+    pub size: u64,
+    pub root_final_size: u64,
+    pub indexed_size: u64,
+    /// The age of the oldest entry that is not root-final; 0 if there is none, and `None` if it cannot be read.
+    pub root_lag_ms: Option<u64>,
+    pub is_accepting: bool,
+    pub validator_count: usize,
+    /// Those that answered.
+    pub validators: Vec<ValidatorStatus>,
+    pub gateway: Option<GatewayStatus>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct ForkOverview {
+    pub center: NodeId,
+    pub epoch: u32,
+    /// Whether the root has closed the epoch.
+    pub is_ruled: bool,
+    pub culprits: Vec<ValidatorId>,
+    pub root_final_size: u64,
+    pub branches: Vec<BranchOverview>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct BranchOverview {
+    pub size: u64,
+    pub root: Hash,
+    pub signers: Vec<ValidatorId>,
+}
+
+pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
+    loop {
+        let centers = join_all(state.centers.iter().map(|center| collect_center(&state, *center))).await;
+        let head = state.client.get_session().get_head();
+        let logs = head.state.chain.logs.keys().filter(|log| state.centers.contains(&log.center));
+        let forks = join_all(logs.map(|log| collect_fork(&state.client, &head, *log))).await;
+        let committee = &head.state.registry.committee;
+        let describe_satellite = |member: &Satellite| SatelliteOverview {
+            satellite: member.id,
+            incarnation: head.state.get_incarnation(member.id),
+        };
+        state.overview.send_replace(Some(Arc::new(Overview {
+            time_ms: state.clock.get_time(),
+            clock_speed: state.clock.get_speed(),
+            genesis_hash: state.client.get_session().get_context().genesis_hash,
+            head: head.head.header.compute_id(),
+            satellites: committee.members.iter().map(describe_satellite).collect(),
+            quorum_size: committee.get_quorum_size(),
+            centers: centers.into_iter().flatten().collect(),
+            forks: forks.into_iter().flatten().collect(),
+        })));
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+    }
+}
+
+async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOverview> {
+    let client = &state.client;
+    let (statuses, gateway) = tokio::join!(
+        client.get_validator_statuses(center, STATUS_TIMEOUT),
+        timeout(STATUS_TIMEOUT, client.get_gateway_status(center)),
+    );
+    let validators: Vec<_> = statuses.ok()?.into_iter().filter_map(|(_, status)| status.ok()).collect();
+    if validators.iter().any(|status| status.root_height > client.get_session().get_head().head.header.height) {
+        let _unreachable_center = timeout(STATUS_TIMEOUT, client.refresh_head(center)).await;
+    }
+    let head = client.get_session().get_head();
+    let log = head.state.registry.get_current_log(center)?;
+    let (validator_set, log_state) = (head.state.registry.get_validators(log)?, head.state.chain.logs.get(&log)?);
+    let indexers: Vec<_> =
+        (0..=log.epoch).filter_map(|epoch| state.get_indexer(LogId { center, epoch }).ok()).collect();
+
+    // The median is the size of an honest validator, or between two of them.
+    let mut sizes: Vec<_> =
+        validators.iter().filter(|status| status.log == log && status.is_ready).map(|status| status.size).collect();
+    sizes.sort_unstable();
+    let root_final_size = log_state.get_size();
+    let size = sizes.get(sizes.len() / 2).map_or(root_final_size, |size| root_final_size.max(*size));
+    let root_lag_ms = if size == root_final_size && !sizes.is_empty() {
+        Some(0)
+    } else {
+        // Reading the entry with its proof also brings the evidence, if the center has forked.
+        let oldest =
+            timeout(STATUS_TIMEOUT, client.get_entry(EntryLocation { log, index: root_final_size }, None)).await;
+        oldest.ok().and_then(Result::ok).map(|oldest| state.clock.get_time().get_ms_since(oldest.entry.leaf.time))
+    };
+    Some(CenterOverview {
+        center,
+        epoch: log.epoch,
+        size,
+        root_final_size,
+        indexed_size: indexers.last().map_or(0, |indexer| indexer.index.get_size()),
+        root_lag_ms,
+        is_accepting: sizes.len() >= validator_set.get_quorum_size()
+            && log_state.status.is_active()
+            && client.get_session().get_evidence(log).is_none(),
+        validator_count: validator_set.members.len(),
+        validators,
+        gateway: gateway.ok().and_then(Result::ok),
+    })
+}
+
+async fn collect_fork(client: &Client, head: &RootSnapshot, log: LogId) -> Option<ForkOverview> {
+    let (log_state, validators) = (head.state.chain.logs.get(&log)?, head.state.registry.get_validators(log)?);
+    let context = client.get_session().get_context();
+    let evidence = client.get_session().get_evidence(log);
+    let (is_ruled, culprits) = match &log_state.status {
+        EpochStatus::Forked { culprits } => (true, culprits.clone()),
+        _ => (false, evidence.as_ref()?.verify(context, validators).ok()?),
+    };
+    let root_final_size = log_state.get_size();
+    let certificates = match evidence {
+        Some(evidence) => vec![evidence.smaller.clone(), evidence.larger.clone()],
+        // A server that started after the ruling shows the final anchor and the branch that was cut off above it.
+        None => {
+            let orphan =
+                timeout(STATUS_TIMEOUT, client.get_entry(EntryLocation { log, index: root_final_size }, None)).await;
+            let orphan = orphan.ok().and_then(Result::ok);
+            let lost =
+                orphan.and_then(|orphan| Some(orphan.proof.verdict.get_ground_certificate()?.certificate.clone()));
+            log_state.certificate.clone().map(CheckpointCertificate::Anchor).into_iter().chain(lost).collect()
+        }
+    };
+    let describe_branch = |certificate: &CheckpointCertificate| {
+        let Checkpoint { size, root, .. } = *certificate.get_checkpoint();
+        Some(BranchOverview { size, root, signers: certificate.verify(context, validators).ok()? })
+    };
+    let branches = certificates.iter().filter_map(describe_branch).collect();
+    Some(ForkOverview { center: log.center, epoch: log.epoch, is_ruled, culprits, root_final_size, branches })
+}

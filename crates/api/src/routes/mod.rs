@@ -1,0 +1,113 @@
+//! The routes, and authentication for all of them except the health check and the static files.
+
+mod commands;
+mod entries;
+mod fleet;
+mod submissions;
+
+use crate::{
+    AccessToken, TokenError,
+    error::{ApiError, ApiResult},
+    state::ServerState,
+};
+use axum::{
+    Router,
+    extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request, State},
+    http::{StatusCode, header},
+    middleware::{self, Next},
+    response::Response,
+    routing::{MethodRouter, get, post},
+};
+use orbital_protocol::{MAX_BLOB_BYTES, MAX_SUBMISSION_BYTES, PrincipalId};
+use std::sync::Arc;
+
+/// The console loads only its own files, and talks only to this server.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'none'; base-uri 'none'";
+/// A largest submission in hex, and its envelope.
+const MAX_JSON_BYTES: usize = 2 * MAX_SUBMISSION_BYTES + 4096;
+
+type SharedState = State<Arc<ServerState>>;
+
+/// The authenticated principal.
+#[derive(Clone, Copy)]
+struct Caller(PrincipalId);
+
+// These extractors differ from axum's only in that they reject with an `ApiError`.
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Path), rejection(ApiError))]
+struct Path<T>(T);
+
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Query), rejection(ApiError))]
+struct Query<T>(T);
+
+#[derive(FromRequest)]
+#[from_request(via(axum::Json), rejection(ApiError))]
+struct JsonBody<T>(T);
+
+pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
+    Router::new()
+        .route("/metrics", get(fleet::get_metrics))
+        .route("/v1/overview", get(fleet::get_overview))
+        .route("/v1/registry", get(fleet::get_registry))
+        .route("/v1/passes", get(fleet::list_passes))
+        .route("/v1/blobs", post(submissions::upload_blob).layer(DefaultBodyLimit::max(MAX_BLOB_BYTES as usize)))
+        .route("/v1/centers/{center}/sequence", get(submissions::get_next_sequence))
+        .route("/v1/centers/{center}/entries", get(entries::search_entries).post(submissions::submit_entries))
+        .route("/v1/centers/{center}/entries/{position}", get(entries::get_entry))
+        .route("/v1/centers/{center}/events", get(entries::subscribe_entries))
+        .route("/v1/centers/{center}/commands", get(commands::list_commands).post(commands::issue_command))
+        .route("/v1/centers/{center}/commands/{id}", get(commands::get_command))
+        .route("/v1/centers/{center}/commands/{id}/approvals", post(commands::approve_command))
+        .route("/v1/centers/{center}/commands/{id}/cancellations", post(commands::cancel_command))
+        .route_layer(middleware::from_fn_with_state(Arc::clone(&state), admit_request))
+        .route("/health", get(fleet::get_health))
+        .route("/openapi.yaml", serve_file("application/yaml", include_str!("../../openapi.yaml")))
+        .route("/", serve_file("text/html; charset=utf-8", include_str!("../../console/index.html")))
+        .route("/console.css", serve_file("text/css", include_str!("../../console/console.css")))
+        .route("/console.js", serve_file("text/javascript", include_str!("../../console/console.js")))
+        .route("/panels.js", serve_file("text/javascript", include_str!("../../console/panels.js")))
+        .route("/dom.js", serve_file("text/javascript", include_str!("../../console/dom.js")))
+        .fallback(async || ApiError::from_not_found("no such path; /openapi.yaml lists the API"))
+        .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+        .with_state(state)
+}
+
+fn serve_file(content_type: &'static str, text: &'static str) -> MethodRouter<Arc<ServerState>> {
+    let headers = [
+        (header::CONTENT_TYPE, content_type),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-cache"),
+    ];
+    get(async move || (headers, text))
+}
+
+async fn admit_request(State(state): SharedState, mut request: Request, next: Next) -> ApiResult<Response> {
+    let token = parse_token(&request).map_err(convert_token_error)?;
+    let caller = verify_token(&state, &token)?;
+    let _permit = state
+        .request_permits
+        .try_acquire()
+        .map_err(|_| ApiError::from_temporary_failure("too many concurrent requests"))?;
+    request.extensions_mut().insert(caller);
+    request.extensions_mut().insert(token);
+    Ok(next.run(request).await)
+}
+
+fn parse_token(request: &Request) -> Result<AccessToken, TokenError> {
+    let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match value.and_then(|value| value.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => token.trim().parse(),
+        _ => Err(TokenError::Malformed),
+    }
+}
+
+fn verify_token(state: &ServerState, token: &AccessToken) -> ApiResult<Caller> {
+    let session = state.client.get_session();
+    token.verify(session.get_context(), &session.get_head().state.registry).map(Caller).map_err(convert_token_error)
+}
+
+fn convert_token_error(error: TokenError) -> ApiError {
+    ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", error)
+}

@@ -1,0 +1,71 @@
+//! What all requests share.
+
+use crate::{
+    error::{ApiError, ApiResult},
+    indexer::Indexer,
+    overview::Overview,
+};
+use orbital_client::{Client, CommandReport};
+use orbital_config::MissionClock;
+use orbital_contact_plan::ContactPlan;
+use orbital_protocol::{BlobId, CommandId, LogId, NodeId};
+use parking_lot::Mutex;
+use std::{
+    collections::{HashMap, hash_map},
+    path::PathBuf,
+    sync::Arc,
+};
+use tokio::sync::{Semaphore, watch};
+
+pub(crate) struct ServerState {
+    pub client: Client,
+    pub clock: MissionClock,
+    /// The center whose health is the server's.
+    pub home_center: NodeId,
+    /// The centers for which the profile has addresses.
+    pub centers: Vec<NodeId>,
+    pub index_directory: PathBuf,
+    pub indexers: Mutex<HashMap<LogId, Arc<Indexer>>>,
+    pub overview: watch::Sender<Option<Arc<Overview>>>,
+    pub plan: Mutex<Option<(BlobId, Arc<ContactPlan>)>>,
+    /// Reports that can no longer change.
+    pub finished_commands: Mutex<HashMap<(NodeId, CommandId), CommandReport>>,
+    pub request_permits: Semaphore,
+    pub subscription_permits: Arc<Semaphore>,
+}
+
+impl ServerState {
+    pub fn get_current_log(&self, center: NodeId) -> ApiResult<LogId> {
+        if !self.centers.contains(&center) {
+            return Err(ApiError::from_not_found(format!("this server has no address for center {center}")));
+        }
+        Ok(self.client.get_session().get_current_log(center)?)
+    }
+
+    /// Starts the indexer of `log` on first use.
+    pub fn get_indexer(&self, log: LogId) -> ApiResult<Arc<Indexer>> {
+        Ok(Arc::clone(match self.indexers.lock().entry(log) {
+            hash_map::Entry::Occupied(entry) => entry.into_mut(),
+            hash_map::Entry::Vacant(entry) => {
+                entry.insert(Indexer::start(self.client.clone(), &self.index_directory, log)?)
+            }
+        }))
+    }
+
+    pub async fn get_overview(&self) -> Arc<Overview> {
+        let mut receiver = self.overview.subscribe();
+        let overview = receiver.wait_for(Option::is_some).await.ok().and_then(|overview| overview.clone());
+        overview.expect("the state owns the sender")
+    }
+
+    /// Returns the plan that the root head names, from any gateway.
+    pub async fn get_contact_plan(&self) -> ApiResult<Arc<ContactPlan>> {
+        let id = self.client.get_session().get_head().state.registry.contact_plan;
+        if let Some((_, plan)) = self.plan.lock().clone().filter(|(cached_id, _)| *cached_id == id) {
+            return Ok(plan);
+        }
+        let plan = Arc::new(self.client.get_contact_plan().await?);
+        *self.plan.lock() = Some((id, Arc::clone(&plan)));
+        Ok(plan)
+    }
+}

@@ -1,0 +1,25 @@
+"""A client for the Orbital ledger that signs its own submissions and verifies every proof itself."""
+
+from .client import ApiError, Client, CommandStatus, OrphanedError
+from .entries import Entry, Position, VerifiedEntry, create_command_record, create_operator_action, create_telemetry
+from .errors import ProofError
+from .genesis import Genesis
+from .keys import SecretKey
+from .proof import Verifier
+
+__all__ = [
+    "ApiError",
+    "Client",
+    "CommandStatus",
+    "Entry",
+    "Genesis",
+    "OrphanedError",
+    "Position",
+    "ProofError",
+    "SecretKey",
+    "VerifiedEntry",
+    "Verifier",
+    "create_command_record",
+    "create_operator_action",
+    "create_telemetry",
+]

@@ -1,0 +1,66 @@
+"""Entries and their positions."""
+
+import hashlib
+from dataclasses import dataclass, field
+from typing import Any, Literal, NamedTuple, Self
+
+from .borsh import U16, U32, U64
+from .schemas import COMMAND_ORDER, hash_value
+
+# An entry in its JSON form: "kind" and that kind's fields, with bytes in hexadecimal.
+Entry = dict[str, Any]
+Status = Literal["ground-final", "root-final", "contested", "orphaned"]
+
+
+class Position(NamedTuple):
+    """Where an entry is in a center's logs."""
+
+    epoch: int
+    entry_index: int
+
+    @classmethod
+    def parse_text(cls, text: str) -> Self:
+        epoch, index = text.split(":")
+        return cls(int(epoch), int(index))
+
+    def __str__(self) -> str:
+        return f"{self.epoch}:{self.entry_index}"
+
+
+@dataclass(frozen=True)
+class VerifiedEntry:
+    """Every field comes from a proof that has been verified from genesis."""
+
+    status: Status
+    center: int
+    position: Position
+    time_ms: int
+    client: int
+    sequence: int
+    entry: Entry
+    leaf_hash: str
+    # The committee epoch and height of the root head under which the status holds.
+    head: tuple[int, int]
+    # What `orbital verify` accepts, once saved as JSON.
+    proof: dict[str, Any] = field(repr=False)
+
+
+def create_telemetry(satellite: int, packet: bytes) -> Entry:
+    return {"kind": "telemetry", "satellite": satellite, "digest": hashlib.sha256(packet).hexdigest()}
+
+
+def create_command_record(satellite: int, packet: bytes) -> Entry:
+    return {"kind": "command-record", "satellite": satellite, "bytes": packet.hex()}
+
+
+def create_operator_action(text: str) -> Entry:
+    return {"kind": "operator-action", "bytes": text.encode().hex()}
+
+
+def hash_order(order: dict[str, Any]) -> bytes:
+    return hash_value("command", COMMAND_ORDER.encode(order))
+
+
+def compute_command_id(order: dict[str, Any]) -> str:
+    target = U16.encode(order["satellite"]) + U32.encode(order["incarnation"]) + U64.encode(order["not_after"])
+    return hash_value("command-id", target + hash_order(order)).hex()

@@ -1,0 +1,111 @@
+"""The HTTP API itself: its description, authentication and errors."""
+
+import ssl
+import subprocess
+
+import httpx
+import jsonschema
+import pytest
+import yaml
+from conftest import CENTER, HOUSEKEEPING, wait_until
+
+from orbital_ledger import ApiError, Position, create_operator_action
+
+
+@pytest.fixture(scope="module")
+def specification(deployment):
+    return yaml.safe_load(httpx.get(f"{deployment.url}/openapi.yaml").text)
+
+
+def validate_body(specification, schema, body):
+    jsonschema.validate(body, schema | {"components": specification["components"]})
+
+
+def test_match_openapi_document(deployment, operator, specification):
+    command_id = operator.issue_command(4, HOUSEKEEPING)
+    wait_until(lambda: operator.get_command(command_id).outcome)
+    http = deployment.open_http("auditor")
+    for template, operations in specification["paths"].items():
+        schema = (
+            operations.get("get", {}).get("responses", {}).get("200", {}).get("content", {}).get("application/json")
+        )
+        if schema:
+            parameters = {"from_ms": 0, "to_ms": 3_600_000} if template == "/v1/passes" else {}
+            response = http.get(template.format(center=CENTER, position="0:0", id=command_id), params=parameters)
+            assert response.status_code == 200 and response.json(), template
+            validate_body(specification, schema["schema"], response.json())
+    for item in http.get(f"/v1/centers/{CENTER}/entries").json()["items"]:
+        position = Position.parse_text(item["position"])
+        assert operator.get_entry(position).entry == item["leaf"]["entry"]
+
+
+def test_require_token_everywhere_but_health(deployment, operator, specification):
+    forged = operator.create_token()[:-2] + ("00" if operator.create_token()[-2:] != "00" else "11")
+    for template, operations in specification["paths"].items():
+        url = deployment.url + template.format(center=CENTER, position="0:0", id="0" * 64)
+        for method in operations.keys() - {"parameters"}:
+            for token in (None, "garbage", forged, operator.create_token(-1)):
+                response = httpx.request(method, url, headers={"Authorization": f"Bearer {token}"} if token else {})
+                assert response.status_code == (200 if template == "/health" else 401), (method, template)
+
+
+def test_enforce_roles(deployment):
+    for name in ("auditor", "relay"):
+        with pytest.raises(ApiError, match="forbidden"):
+            deployment.create_client(name).submit_entries([create_operator_action("not permitted")])
+    with pytest.raises(ApiError, match="forbidden"):
+        deployment.create_client("submitter-1").issue_command(1, HOUSEKEEPING)
+    assert deployment.open_http("submitter-1").post("/v1/blobs", content=b"image").status_code == 403
+
+
+def test_log_repeated_submission_once_and_only_for_its_author(deployment, operator):
+    requests = []
+    operator._http.event_hooks["request"].append(requests.append)
+    first = operator.submit_entries([create_operator_action("once")])
+    options = {"content": requests[-1].content, "headers": {"Content-Type": "application/json"}}
+    assert deployment.open_http("operator-1").post(requests[-1].url, **options).json()["position"] == str(
+        first.position
+    )
+    assert deployment.open_http("operator-2").post(requests[-1].url, **options).status_code == 403
+
+
+@pytest.mark.parametrize(
+    ("path", "status_code", "text"),
+    [
+        ("1001/entries/7", 400, "EPOCH:INDEX"),
+        ("1001/entries/0:999999999", 404, "no entry"),
+        ("1001/entries/9:0", 404, "no entry"),
+        ("1001/entries?limit=0", 400, "limit"),
+        ("1001/entries?kind=burn", 400, "telemetry"),
+        ("1001/entries?satelite=1", 400, "satelite"),
+        ("1002/entries", 404, "1002"),
+        ("1001/commands/" + "0" * 64, 404, "has not logged"),
+    ],
+)
+def test_name_cause_of_bad_request(deployment, specification, path, status_code, text):
+    response = deployment.open_http("auditor").get(f"/v1/centers/{path}")
+    assert response.status_code == status_code and text in response.json()["message"], response.text
+    validate_body(specification, {"$ref": "#/components/schemas/Error"}, response.json())
+
+
+def test_require_tls_beyond_loopback(deployment):
+    assert "needs a TLS certificate" in deployment.run_orbital("serve", "--listen", "0.0.0.0:0", check=False).stderr
+    request = "req -x509 -newkey ed25519 -nodes -subj /CN=orbital -addext subjectAltName=IP:127.0.0.1"
+    command = ["openssl", *request.split(), "-keyout", "tls.key", "-out", "tls.crt"]
+    subprocess.run(command, cwd=deployment.directory, check=True, capture_output=True)
+    files = (
+        "--tls-certificate",
+        "tls.crt",
+        "--tls-key",
+        "tls.key",
+        "--profile",
+        "cluster/clients/auditor/profile.toml",
+    )
+    server, url = deployment.start_server("--listen", "127.0.0.1:0", *files)
+    try:
+        tls = ssl.create_default_context(cafile=deployment.directory / "tls.crt")
+        assert url.startswith("https://")
+        assert deployment.create_client("auditor", url, tls=tls).get_overview()["centers"][0]["center"] == CENTER
+    finally:
+        server.kill()
+        server.communicate()

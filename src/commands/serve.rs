@@ -1,0 +1,33 @@
+//! `orbital serve`: the HTTP API and the web console.
+
+use orbital_api::{Server, ServerOptions, TlsFiles};
+use orbital_config::{ClientProfile, ConfigFile};
+use std::{net::SocketAddr, path::PathBuf};
+
+/// Serve the HTTP API, the metrics and the web console.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The server's own client profile. Its key needs the relay role.
+    #[arg(long, default_value = "cluster/clients/relay/profile.toml")]
+    profile: PathBuf,
+    /// Any address other than loopback needs TLS.
+    #[arg(long, default_value = "127.0.0.1:8470")]
+    listen: SocketAddr,
+    /// A PEM certificate chain.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The certificate's PEM private key.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+}
+
+pub fn run_command(Arguments { profile, listen, tls_certificate, tls_key }: Arguments) -> anyhow::Result<()> {
+    orbital_config::initialize_logging();
+    let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key });
+    let options = ServerOptions { profile: ClientProfile::read_file(&profile)?, listen, tls };
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let server = Server::bind(options).await?;
+        println!("Serving on {}", server.get_url());
+        Ok(server.serve_requests().await?)
+    })
+}

@@ -1,0 +1,24 @@
+//! `orbital token`: a bearer token for the HTTP API.
+
+use super::client_session::ClientArguments;
+use orbital_api::AccessToken;
+use std::time::Duration;
+
+/// Print a token with which this principal reads through the HTTP API or signs in to the console.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How long the token is valid, in wall time.
+    #[arg(long, default_value = "12h", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    arguments.client.run_session(async |session| {
+        let keys = orbital_config::read_secret_keys(&session.profile.key)?;
+        let context = session.client.get_session().get_context();
+        let token = AccessToken::create(context, &keys, session.client.get_principal()?, arguments.valid_for);
+        session.print_result(&serde_json::json!({"token": token.to_string()}), token)
+    })
+}
