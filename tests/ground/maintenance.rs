@@ -74,8 +74,14 @@ fn replace_log(center: &mut TestCenter, number: u8, records: &[LogRecord]) -> Lo
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn repair_flipped_bits_in_every_file_under_load() {
     let center = TestCenter::start_processes().await;
-    let expected_records = commit_records(&center, 30, 4000).await;
-    let load = Load::start(&center, create_digests);
+    let load = Load::start(
+        &center,
+        |number| if number % 50 == 0 { create_large_entry(number) } else { create_digests(number) },
+    );
+    let expected_records = wait_for_value("three spans are synced", async || {
+        read_stored_records(&center, 4).filter(|records| codec::get_encoded_size(records) > 3 << 20)
+    })
+    .await;
     let mut flips = Vec::new();
     for (name, offset) in
         [("records", 100), ("records", 2_500_000), ("tree", 20), ("marks", 9), ("snapshots", 50), ("spans", 17)]
