@@ -16,6 +16,8 @@ use tokio_util::task::AbortOnDropHandle;
 /// A validator that responds but gives no receipt is left after this many timeouts. It may be censoring the client,
 /// and the next validator's wait adds to the evidence against a censoring leader.
 const MAX_RESPONSIVE_TIMEOUT_COUNT: u32 = 5;
+/// Before the first receipt the latency is unknown, and a saturated center may need most of a second.
+const MAX_INITIAL_TIMEOUT_COUNT: u32 = 20;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(2);
 
@@ -35,6 +37,14 @@ impl AdaptiveTimeout {
 
     pub fn get_timeout(&self) -> Duration {
         self.minimum.max(self.latency * 2) * (1 << self.expiry_count.min(MAX_BACKOFF_EXPONENT))
+    }
+
+    fn get_max_expiry_count(&self) -> u32 {
+        if self.latency.is_zero() && self.expiry_count == 0 {
+            MAX_INITIAL_TIMEOUT_COUNT
+        } else {
+            MAX_RESPONSIVE_TIMEOUT_COUNT
+        }
     }
 
     fn record_latency(&mut self, latency: Duration) {
@@ -148,7 +158,7 @@ impl<'a> SubmitConnection<'a> {
         }
         self.expiry_count += 1;
         let is_silent = self.expiry_count > 1 && self.is_probe_unanswered;
-        if is_silent || self.expiry_count >= MAX_RESPONSIVE_TIMEOUT_COUNT {
+        if is_silent || self.expiry_count >= self.timeout.get_max_expiry_count() {
             let timeout_ms = (self.timeout.get_timeout() * self.expiry_count).as_millis();
             self.timeout.expiry_count += 1;
             let failures = format!("validator {}: no receipt", self.slot.address.number);

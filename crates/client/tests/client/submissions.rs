@@ -2,7 +2,7 @@
 
 use crate::mock::*;
 use futures::future::try_join_all;
-use orbital_client::{Client, ClientError, Refusal, SubmitLimits};
+use orbital_client::{Client, ClientError, Refusal, SubmitLimits, Timeouts};
 use orbital_merkle::CompactRange;
 use orbital_net::ledger::{ClientMessage, Response, ServerMessage};
 use orbital_protocol::*;
@@ -39,7 +39,8 @@ async fn log_pipelined_submissions_in_call_order() {
 async fn log_once_when_receipts_are_withheld() {
     let fleet = MockFleet::start_fleet();
     fleet.set_behavior([HOME], withhold_receipts(true));
-    let client = fleet.create_client(OPERATOR);
+    let client = fleet
+        .create_client_with(OPERATOR, Timeouts { failover: Timeouts::default().failover, ..MockFleet::get_timeouts() });
     assert_eq!(submit_each(&client, 0..5).await.unwrap(), [0, 1, 2, 3, 4]);
     assert_eq!(fleet.list_entries(LOG), create_entries(0..5));
     assert!(client.get_session().get_statistics().failover_count > 0);
