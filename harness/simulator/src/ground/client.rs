@@ -57,6 +57,25 @@ impl Item {
     }
 }
 
+/// The image of a logged software load.
+pub(crate) struct Image {
+    center: NodeId,
+    command: CommandId,
+    bytes: Vec<u8>,
+}
+
+impl Image {
+    fn upload_image(&self, context: &mut Context, gateway: NodeId) {
+        if context.are_centers_linked(self.center, gateway) {
+            context.schedule_delivery(
+                self.center,
+                gateway,
+                SpaceEvent::BlobUploaded { gateway, bytes: self.bytes.clone() },
+            );
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Session {
     /// Bounded by the scenario's submissions and the gateways' own queues.
@@ -304,7 +323,7 @@ impl Ground {
         }
     }
 
-    fn complete_item(&self, context: &mut Context, validator: InstanceId, item: Item, index: u64, leaf: &Leaf) {
+    fn complete_item(&mut self, context: &mut Context, validator: InstanceId, item: Item, index: u64, leaf: &Leaf) {
         let center = validator.log.center;
         match item.origin {
             Origin::Background => {}
@@ -319,11 +338,18 @@ impl Ground {
                 context.schedule_delivery(center, gateway, SpaceEvent::EntryLogged { gateway, request_id });
             }
         }
-        if let Some(image) = item.image {
+        if let (Some(bytes), Entry::Command(command)) = (item.image, &item.entry) {
+            self.images.push(Image { center, command: command.order.compute_id(), bytes });
             for gateway in context.list_linked_centers(center) {
-                context.schedule_delivery(center, gateway, SpaceEvent::BlobUploaded { gateway, bytes: image.clone() });
+                self.images[self.images.len() - 1].upload_image(context, gateway);
             }
         }
+    }
+
+    /// An image exists only where it was uploaded, so operators upload it again to a gateway that has restarted.
+    pub(super) fn upload_images_again(&mut self, context: &mut Context, gateway: NodeId) {
+        self.images.retain(|image| !context.observer.was_executed(image.command));
+        self.images.iter().for_each(|image| image.upload_image(context, gateway));
     }
 
     /// Moves the items of a log that accepts no more to the center's newer epoch, or else refuses them. A command

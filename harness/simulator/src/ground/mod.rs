@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::space::SpaceEvent;
 use crate::{DiskState, SimulationOptions};
 use anyhow::Context as _;
-use client::{Session, SessionId};
+use client::{Image, Session, SessionId};
 use fork::Fork;
 use orbital_protocol::*;
 use orbital_scenario::ScheduledSubmission;
@@ -67,6 +67,7 @@ pub(crate) struct Ground {
     client_heads: BTreeMap<NodeId, Arc<RootSnapshot>>,
     client_verifier: RootVerifier,
     sessions: BTreeMap<SessionId, Session>,
+    images: Vec<Image>,
     forks: BTreeMap<LogId, Fork>,
     governance_sequence: u64,
     backups: BTreeMap<InstanceId, Disk>,
@@ -83,6 +84,7 @@ impl Ground {
             client_heads: context.scenario.fleet.get_centers().map(|center| (center, Arc::clone(&genesis))).collect(),
             client_verifier: context.keys.create_verifier(),
             sessions: BTreeMap::new(),
+            images: Vec::new(),
             forks: BTreeMap::new(),
             governance_sequence: 0,
             backups: BTreeMap::new(),
@@ -263,6 +265,7 @@ impl Ground {
 
     /// Makes the validators connect again to a gateway that has restarted.
     fn reconnect_gateway(&mut self, context: &mut Context, gateway: NodeId) -> anyhow::Result<()> {
+        self.upload_images_again(context, gateway);
         self.gateway_connections.retain(|(_, other)| *other != gateway);
         self.update_gateway_connections(context)
     }
