@@ -23,7 +23,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let config = GateConfig::read_file(&arguments.config)?;
     arguments.client.run_session(async |session| {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let gate = MissionGate::bind_ports(config, &session.client, session.center, session.profile.read_clock()?).await?;
+        let gate =
+            MissionGate::bind_ports(config, &session.client, session.center, session.profile.read_clock()?).await?;
         let config = gate.get_config();
         print_line(session, &serde_json::json!({"event": "listening", "ports": config}), &format_ports(&config));
         let shutdown = async {
@@ -43,7 +44,8 @@ fn print_line(session: &ClientSession, value: &impl serde::Serialize, text: &str
 }
 
 fn format_ports(config: &GateConfig) -> String {
-    let commands = config.command_ports.iter().map(|port| format!("commands for satellite {}: {}", port.satellite, port.input));
+    let commands =
+        config.command_ports.iter().map(|port| format!("commands for satellite {}: {}", port.satellite, port.input));
     let telemetry = config.telemetry_ports.iter().map(|port| {
         let output = port.output.map(|output| format!(", passed on to {output}")).unwrap_or_default();
         format!("telemetry of satellite {}: {}{output}", port.satellite, port.input)
@@ -57,12 +59,16 @@ fn format_event(event: &GateEvent) -> String {
             format!("routine command {id} is logged and goes to satellite {satellite} at its next pass")
         }
         GateEvent::CommandLogged { id, satellite, class: CommandClass::Hazardous, .. } => {
-            format!("hazardous command for satellite {satellite} is held; a second operator must run: orbital command approve {id}")
+            format!(
+                "hazardous command for satellite {satellite} is held; a second operator must run: orbital command approve {id}"
+            )
         }
         GateEvent::CommandFailed { id, satellite, reason, .. } => {
             format!("FAILED: command {id} for satellite {satellite}: {reason}")
         }
-        GateEvent::CommandsDropped { packet_count } => format!("DROPPED: {packet_count} telecommands, because the queue was full"),
+        GateEvent::CommandsDropped { packet_count } => {
+            format!("DROPPED: {packet_count} telecommands, because the queue was full")
+        }
         GateEvent::TelemetryDropped { packet_count } => {
             format!("DROPPED: the digests of {packet_count} telemetry packets, because the queue was full")
         }

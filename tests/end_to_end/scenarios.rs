@@ -1,85 +1,14 @@
-//! The whole system on real processes, with a fleet that is small enough for 2 cores.
-//!
-//! Each test runs until its condition holds, within a plan that is many times longer than necessary. A slow machine
-//! misses passes and takes longer, but gets the same result.
+//! Each fault kind, a governance run, and the `scenario run` command.
 
+use crate::{CENTERS, create_scenario, lock_machine, start_testbed};
 use orbital_cluster::{ProcessId, wait_until};
-use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_protocol::{EpochStatus, GovernanceAction, LogId, MissionTime, NodeId, RootSnapshot, ValidatorId};
-use orbital_scenario::{CommandKind, CommandStatus, FleetSize, GroundNetwork, Report, Scenario, ScenarioCommand};
-use orbital_testbed::{RunOptions, Testbed};
-use orbital_workload::Workload;
+use orbital_scenario::{CommandStatus, Report};
+use orbital_testbed::Testbed;
 use std::path::Path;
 use std::process::Command;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
-
-const SPEED: f64 = 200.0;
-const PLAN_DURATION_S: u64 = 60_000;
-const CENTERS: [NodeId; 2] = [NodeId(1001), NodeId(1002)];
-const WORKLOAD: &str = r#"
-    duration_s = 10
-    center_count = 2
-    rate = 100
-    client_count = 2
-    read_rate = 5
-    entry = [{ kind = "telemetry", weight = 1.0, payload_bytes = [32, 32], batch_size = [1, 32] }]
-"#;
-
-/// Runs one cluster at a time.
-fn lock_machine() -> MutexGuard<'static, ()> {
-    static MACHINE: Mutex<()> = Mutex::new(());
-    MACHINE.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
-}
-
-/// Every 200 s, each of 4 satellites has a pass of 150 s, over the two centers in turn. `commands` are (time in
-/// seconds, center, satellite), and `faults` is TOML.
-fn create_scenario(commands: &[(u64, u16, u16)], faults: &str) -> Scenario {
-    let passes = (0..PLAN_DURATION_S / 200).flat_map(|round| (1..=4).map(move |satellite| (round, satellite)));
-    let plan = ContactPlan::new(passes.flat_map(|(round, satellite): (u64, u16)| {
-        let start = MissionTime::from_seconds(round * 200 + u64::from(satellite) * 50);
-        let nodes = [NodeId(satellite), CENTERS[(round as usize + usize::from(satellite)) % 2]];
-        [(nodes[0], nodes[1]), (nodes[1], nodes[0])].map(|(sender, receiver)| Contact {
-            start,
-            end: start.add_ms(150_000),
-            sender,
-            receiver,
-            bytes_per_s: 2_000,
-        })
-    }));
-    let commands =
-        commands.iter().zip(CommandKind::ALL.into_iter().cycle()).map(|(&(time_s, center, satellite), kind)| {
-            let submit_time = MissionTime::from_seconds(time_s);
-            ScenarioCommand { submit_time, center: NodeId(center), satellite: NodeId(satellite), kind }
-        });
-    Scenario {
-        fleet: FleetSize { satellite_count: 4, center_count: 2 },
-        duration: MissionTime::from_seconds(PLAN_DURATION_S),
-        seed: 1,
-        actual: plan.clone(),
-        plan,
-        commands: commands.collect(),
-        link: orbital_config::LinkConditions { delay_ms: 20, loss: 0.05, bit_error_rate: 1e-6 },
-        ground: GroundNetwork::default(),
-        faults: toml::from_str::<toml::Table>(&format!("faults = [{faults}]")).unwrap()["faults"]
-            .clone()
-            .try_into()
-            .unwrap(),
-    }
-}
-
-fn start_testbed(scenario: &Scenario) -> Testbed {
-    orbital_config::initialize_logging();
-    let options = RunOptions {
-        executable: env!("CARGO_BIN_EXE_orbital").into(),
-        speed: SPEED,
-        workload: Some(Workload::parse_text(WORKLOAD).unwrap()),
-        directory: std::env::var_os("ORBITAL_KEEP_DIRECTORY").map(Into::into),
-    };
-    let mut testbed = Testbed::start_cluster(scenario, &options).unwrap();
-    testbed.schedule_submissions();
-    testbed
-}
 
 fn get_head(testbed: &Testbed, center: NodeId) -> Arc<RootSnapshot> {
     testbed.get_client(center).get_session().get_head()
@@ -162,7 +91,6 @@ fn convict_forking_validators_and_resume_in_next_epoch() {
 }
 
 #[test]
-#[ignore = "validators do not read next_key yet"]
 fn rotate_keys_and_replace_validators_without_losing_entries() {
     let _lock = lock_machine();
     let mut testbed = start_testbed(&create_scenario(&[(100, 1001, 1)], ""));
