@@ -1,7 +1,7 @@
 //! The payload of a ground block.
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use orbital_protocol::{Hash, MissionTime, PrincipalId, SignedSubmission, codec};
+use orbital_protocol::{Hash, MissionTime, PrincipalId, SignedSubmission, ValidatorId, codec};
 use std::{borrow::Borrow, ops::Deref, sync::Arc};
 
 /// The weight of a submission beyond its bytes. It makes one limit bound both bytes and signature checks.
@@ -90,6 +90,25 @@ pub struct Batch {
     /// The time of every leaf of the batch.
     pub time: MissionTime,
     pub submissions: Vec<SharedSubmission>,
+    /// The validators whose clients wait for this batch, as far as the leader knows. They get the checkpoint shares at
+    /// once, and the others with the next vote. A wrong value costs only a delay.
+    pub waiting_validators: ValidatorMask,
+}
+
+/// A set of validators.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ValidatorMask(u16);
+
+impl ValidatorMask {
+    pub const ALL: Self = Self(u16::MAX);
+
+    pub fn insert_validator(&mut self, validator: ValidatorId) {
+        self.0 |= 1 << validator.get_index();
+    }
+
+    pub fn contains_validator(self, validator: ValidatorId) -> bool {
+        self.0 >> validator.get_index() & 1 == 1
+    }
 }
 
 impl Batch {
@@ -105,7 +124,7 @@ impl Batch {
 impl orbital_bft::Payload for Batch {
     fn compute_digest(&self) -> orbital_bft::Digest {
         let hashes: Vec<_> = self.submissions.iter().map(|submission| submission.0.hash).collect();
-        codec::hash_value("orbital/1/batch", &(self.time, hashes)).0
+        codec::hash_value("orbital/1/batch", &(self.time, hashes, self.waiting_validators)).0
     }
 
     /// Counts the decoded entries as well as the encoding.

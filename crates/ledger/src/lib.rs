@@ -27,7 +27,7 @@ mod receipts;
 mod tip;
 mod verification;
 
-pub use batch::{Batch, SharedSubmission};
+pub use batch::{Batch, SharedSubmission, ValidatorMask};
 pub use catch_up::{Chunk, ChunkRequest};
 pub use config::{LedgerConfig, Limits};
 pub use effect::{Effect, Outcome, Placement, Rejection, Reply};

@@ -99,6 +99,10 @@ impl Mempool {
         self.get_submission(submission.get_client(), submission.get_sequence()) == Some(submission)
     }
 
+    pub fn get_origin(&self, submission: &SharedSubmission) -> Option<Origin> {
+        Some(self.queues.get(&submission.get_client())?.items.get(&submission.get_sequence())?.origin)
+    }
+
     pub fn get_missing_sequence(&self, client: PrincipalId) -> Option<u64> {
         Some(self.queues.get(&client)?.missing_sequence)
     }

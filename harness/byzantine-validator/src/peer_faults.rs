@@ -150,7 +150,8 @@ mod tests {
             let deceived_peers = peers.iter().filter(|peer| {
                 let mut faults = PeerFaults::new(adversary.clone(), 0, &peer.ed25519).unwrap();
                 let parent = bft::Certificate::create_genesis(&faults.config).vote.block;
-                let payload = Batch { time: MissionTime::ZERO, submissions: Vec::new() };
+                let payload =
+                    Batch { time: MissionTime::ZERO, submissions: Vec::new(), waiting_validators: Default::default() };
                 let block = Arc::new(Block { parent, position: 0, payload });
                 let real_vote = Vote { phase: Phase::Prepare, view: 1, block: block.compute_id() };
                 let proposal = bft::Message::Proposal { view: 1, block, signature: faults.sign_vote(real_vote) };

@@ -1,25 +1,44 @@
 //! Signs checkpoints and turns the validators' shares into receipts.
 
 use super::{Ledger, LedgerError};
-use crate::{Effect, LedgerLog, Message, Share};
+use crate::{Effect, LedgerLog, Message, Share, ValidatorMask};
 use orbital_merkle::compute_root;
 use orbital_protocol::{Hash, Receipt, ValidatorId};
 use std::{sync::Arc, time::Duration};
 
 /// While no client waits, one receipt per interval is verified instead of one per block.
 const IDLE_CERTIFICATION_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a share that no client waits for may wait for the next vote.
+const MAX_SHARE_DELAY: Duration = Duration::from_millis(5);
 
 impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
-    pub(super) fn publish_share(&mut self, size: u64, root: Hash) {
+    pub(super) fn publish_share(&mut self, size: u64, root: Hash, waiting_validators: ValidatorMask) {
         let share = self.shares.sign_checkpoint(size, root);
         self.handle_share(self.own_id, share);
-        self.effects.push_back(Effect::Broadcast(Message::Share(share)));
+        let own_id = self.own_id;
+        for peer in (0..self.validator_count).map(ValidatorId::from_index).filter(|peer| *peer != own_id) {
+            if waiting_validators.contains_validator(peer) {
+                self.send_message(peer, Message::Share(share));
+            } else {
+                self.deferred_shares.push((peer, share));
+                self.send_shares_at.get_or_insert(self.now + MAX_SHARE_DELAY);
+            }
+        }
+    }
+
+    /// A share that leaves together with a vote costs neither side a system call or a wake-up.
+    pub(super) fn send_deferred_shares(&mut self) {
+        self.send_shares_at = None;
+        let shares = self.deferred_shares.drain(..);
+        self.effects
+            .extend(shares.map(|(recipient, share)| Effect::Send { recipient, message: Message::Share(share) }));
     }
 
     /// Signs the state that a restart or a transfer has reached without a commit.
     pub(super) fn sign_durable_checkpoint(&mut self) -> Result<(), LedgerError> {
         if self.durable_size > self.get_certified_size() {
-            self.publish_share(self.durable_size, compute_root(self.log.get_view(), self.durable_size)?);
+            let root = compute_root(self.log.get_view(), self.durable_size)?;
+            self.publish_share(self.durable_size, root, ValidatorMask::ALL);
             self.request_shares_at = Some(self.now);
         }
         Ok(())
@@ -63,6 +82,9 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     }
 
     pub(super) fn certify_log(&mut self) {
+        if self.is_due(self.send_shares_at) {
+            self.send_deferred_shares();
+        }
         if self.is_due(self.certify_at) || (self.has_new_shares && self.admission.needs_receipt()) {
             self.has_new_shares = false;
             self.certify_at = self.certify_at.filter(|deadline| *deadline > self.now);

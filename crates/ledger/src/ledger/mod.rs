@@ -6,7 +6,7 @@ mod ordering;
 mod transfer;
 
 use crate::{
-    Batch, Effect, LedgerConfig, LedgerLog, Limits, Message, Mode, Rejection, SharedSubmission, SyncId,
+    Batch, Effect, LedgerConfig, LedgerLog, Limits, Message, Mode, Rejection, Share, SharedSubmission, SyncId,
     VerificationResult, WalRecord,
     admission::Admission,
     catch_up::Transfer,
@@ -110,6 +110,8 @@ pub struct Ledger<Log, Ticket> {
     /// This validator signs checkpoints up to this size: they are in the write-ahead log or in the synced entry log.
     durable_size: u64,
     receipt: Option<Arc<Receipt>>,
+    deferred_shares: Vec<(ValidatorId, Share)>,
+    send_shares_at: Option<Duration>,
     has_new_shares: bool,
     /// When to verify shares although no client waits for them.
     certify_at: Option<Duration>,
@@ -168,6 +170,8 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             deferred_closing: None,
             durable_size,
             receipt: None,
+            deferred_shares: Vec::new(),
+            send_shares_at: None,
             has_new_shares: false,
             certify_at: None,
             request_shares_at: None,
@@ -267,7 +271,8 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     /// Returns when [`Self::set_time`] and [`Self::poll_effect`] are next due, if no input arrives before.
     pub fn get_deadline(&self) -> Option<Duration> {
         let retry_transfer_at = self.transfer.as_ref().map(|transfer| transfer.retry_at);
-        let own_deadlines = [self.inspect_mempool_at, self.certify_at, self.request_shares_at, retry_transfer_at];
+        let own_deadlines =
+            [self.inspect_mempool_at, self.send_shares_at, self.certify_at, self.request_shares_at, retry_transfer_at];
         own_deadlines.into_iter().chain([self.replica.get_deadline()]).flatten().min()
     }
 

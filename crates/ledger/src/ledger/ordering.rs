@@ -2,8 +2,9 @@
 
 use super::{Ledger, LedgerError};
 use crate::{
-    AppendedBatch, Batch, Effect, LedgerLog, Message, Placement, Rejection, SharedSubmission,
+    AppendedBatch, Batch, Effect, LedgerLog, Message, Placement, Rejection, SharedSubmission, ValidatorMask,
     batch::LOADED_BATCH_WEIGHT,
+    mempool::Origin,
     tip::Tip,
     verification::{JOB_WEIGHT, Purpose, split_by_weight},
 };
@@ -22,6 +23,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                 }
                 ConsensusEffect::Broadcast(message) => {
                     self.effects.push_back(Effect::Broadcast(Message::Consensus(message)));
+                    self.send_deferred_shares();
                 }
                 ConsensusEffect::Append(record) => self.effects.push_back(Effect::AppendWal(record)),
                 ConsensusEffect::Sync(sync_id) => self.effects.push_back(Effect::SyncWal(sync_id)),
@@ -55,7 +57,11 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             if submissions.is_empty() {
                 return;
             }
-            let batch = Batch { time: self.mission_time.max(tip.time), submissions };
+            let mut waiting_validators = ValidatorMask::default();
+            for origin in submissions.iter().filter_map(|submission| self.mempool.get_origin(submission)) {
+                waiting_validators.insert_validator(if let Origin::Peer(peer) = origin { peer } else { self.own_id });
+            }
+            let batch = Batch { time: self.mission_time.max(tip.time), submissions, waiting_validators };
             let position = tip.compute_position(&self.log, &batch);
             let Ok(id) = self.replica.propose(self.now, batch.clone(), position) else { return };
             tip.apply_batch(id, &batch);
@@ -140,7 +146,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         }
         // Consensus commits only blocks that are durable, and only on top of a durable position.
         self.durable_size = appended.size;
-        self.publish_share(appended.size, appended.root);
+        self.publish_share(appended.size, appended.root, batch.waiting_validators);
         self.announce_append(appended);
         Ok(())
     }
