@@ -34,6 +34,15 @@ pub enum StorageError {
     InvalidRecords(#[from] RecordError),
     #[error("entries {start}..{end} have no intact snapshot between them; restore the log from peers")]
     Unrepairable { start: u64, end: u64 },
+    /// Retryable.
+    #[error("cannot access {path}: {source}")]
+    Archive { path: PathBuf, source: io::Error },
+    #[error("the records of {path} were moved to an archive, and no archive is configured")]
+    ArchiveMissing { path: PathBuf },
+    #[error("fork_index {fork_index} lies among archived entries, which are root-final")]
+    ForkBelowArchive { fork_index: u64 },
+    #[error(transparent)]
+    Tree(#[from] MerkleError),
     #[error("I/O on {path} failed: {source}")]
     Io { path: PathBuf, source: io::Error },
 }
@@ -70,7 +79,7 @@ impl From<StorageError> for MerkleError {
 impl StorageError {
     /// Whether the same call may succeed later without a restart.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::DiskFull { .. } | Self::WalFull { .. })
+        matches!(self, Self::DiskFull { .. } | Self::WalFull { .. } | Self::Archive { .. })
     }
 
     pub(crate) fn from_io(path: &Path, source: io::Error) -> Self {

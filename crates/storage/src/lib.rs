@@ -8,6 +8,7 @@
 //!
 //! All I/O goes through the [`disk::Disk`] trait, so that tests can inject faults.
 
+pub mod archive;
 mod checksum;
 mod directory;
 pub mod disk;

@@ -5,7 +5,7 @@ use super::encoder::{Increment, LogFormat, LogState, Position};
 use super::format::{LOCATION_ITEM_BYTES, Location, LogRecord, StreamKind, decode_item, decode_records};
 use super::manifest::Manifest;
 use super::page::PageCache;
-use super::stream::{Extent, Stream, StreamLayout};
+use super::stream::{ColdPrefix, Extent, Stream, StreamLayout};
 use super::tip::Tip;
 use crate::disk::Caching;
 use crate::{Directory, StorageError};
@@ -13,12 +13,15 @@ use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 const MAX_SUSPECT_COUNT: usize = 64;
 
 pub(super) struct Branch {
     pub format: LogFormat,
     pub tip: RwLock<Tip>,
+    /// Shared by all branches of the log.
+    pub cold_records: Arc<ColdPrefix>,
     pub pages: PageCache,
     /// Where reads found corruption. The scrubber visits these first.
     pub suspects: Mutex<BTreeSet<(StreamKind, u64)>>,
@@ -32,6 +35,7 @@ impl Branch {
         manifest: &Manifest,
         branch_number: usize,
         options: &LogOptions,
+        cold_records: &Arc<ColdPrefix>,
     ) -> Result<Self, StorageError> {
         let (format, record) = (manifest.format, &manifest.branches[branch_number]);
         let open_stream = |kind: StreamKind| {
@@ -40,17 +44,18 @@ impl Branch {
                 start_offset: branch.start_offsets[kind as usize],
             });
             // Records are most of the bytes and are rarely read twice; the other streams profit from the page cache.
-            let (caching, retained_bytes) = match kind {
-                StreamKind::Records => (Caching::Direct, options.recent_record_bytes),
-                _ => (Caching::Buffered, 0),
+            let (caching, retained_bytes, cold_prefix) = match kind {
+                StreamKind::Records => (Caching::Direct, options.recent_record_bytes, cold_records.clone()),
+                _ => (Caching::Buffered, 0, Arc::default()),
             };
             let (name, segment_bytes, extents) = (kind.get_name(), format.segment_bytes, extents.collect());
-            let layout = StreamLayout { name, caching, segment_bytes, retained_bytes, extents };
+            let layout = StreamLayout { cold_prefix, name, caching, segment_bytes, retained_bytes, extents };
             Stream::open(directory, layout, record.state.position.get_length(kind))
         };
         Ok(Self {
             format,
             tip: RwLock::new(Tip::new(&record.state, record.marker.clone(), options.recent_leaf_count)),
+            cold_records: cold_records.clone(),
             pages: PageCache::default(),
             suspects: Mutex::default(),
             streams: StreamKind::ALL.into_iter().map(open_stream).collect::<Result<_, _>>()?,

@@ -137,6 +137,11 @@ pub fn decode_records(bytes: &[u8], offset: u64) -> (Vec<LogRecord>, usize) {
     (records, decoded_bytes)
 }
 
+/// Size of `record` in the record stream.
+pub fn get_record_bytes(record: &LogRecord) -> u64 {
+    (LENGTH_PREFIX_BYTES + orbital_protocol::codec::get_encoded_size(record) + CHECKSUM_BYTES) as u64
+}
+
 /// Offset in the tree stream of the [`Location`] of a group. The first `n` groups complete `2n - popcount(n)` nodes.
 pub(super) fn get_group_offset(group_index: u64) -> u64 {
     group_index * LOCATION_ITEM_BYTES + (2 * group_index - u64::from(group_index.count_ones())) * NODE_ITEM_BYTES

@@ -8,6 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Manifest {
     pub format: LogFormat,
+    /// The record segments below this offset have been deleted, and are read from the archive.
+    pub released_offset: u64,
     /// Each branch forks from the one before it. The last is active, and the others have been set aside.
     pub branches: Vec<BranchRecord>,
 }

@@ -6,9 +6,11 @@
 //! | [`LogSyncer`] | background | writes and syncs the buffers, then commits the manifest |
 //! | [`LogReader`] | any | entries, tree nodes and lookups |
 //! | [`Scrubber`] | background | rehashes stored entries and repairs damage |
+//! | [`Archiver`] | background | copies root-final records to an object store and frees local segments |
 //!
 //! An append is not durable until the next sync. The caller keeps its own write-ahead log until then.
 
+mod archiver;
 mod branch;
 mod encoder;
 mod format;
@@ -16,11 +18,13 @@ mod manifest;
 mod page;
 mod reader;
 mod scrubber;
+mod span;
 mod stream;
 mod syncer;
 mod tip;
 
-pub use format::{LogRecord, decode_records};
+pub use archiver::{ArchiveProgress, Archiver};
+pub use format::{LogRecord, decode_records, get_record_bytes};
 pub use reader::LogReader;
 pub use scrubber::{Damage, ScrubOutcome, Scrubber};
 pub use syncer::{DurablePosition, LogSyncer};
@@ -37,6 +41,7 @@ use orbital_protocol::{Checkpoint, Leaf, LogId, MissionTime, PrincipalId, Signed
 use parking_lot::Mutex;
 use std::borrow::Borrow;
 use std::sync::Arc;
+use stream::ColdPrefix;
 use syncer::{DurableLog, SharedLog};
 
 const MANIFEST_NAME: &str = "manifest";
@@ -66,7 +71,7 @@ impl Default for LogOptions {
             max_unwritten_bytes: 64 << 20,
             mark_bytes: 32 << 10,
             span_bytes: 1 << 20,
-            segment_bytes: 1 << 30,
+            segment_bytes: 256 << 20,
         }
     }
 }
@@ -107,13 +112,15 @@ impl EntryLog {
             let segment_bytes = options.segment_bytes.max(1).next_multiple_of(PAGE_BYTES as u64);
             let format =
                 LogFormat { log, mark_bytes: options.mark_bytes, span_bytes: options.span_bytes, segment_bytes };
-            Manifest { format, branches: vec![BranchRecord::default()] }
+            Manifest { format, released_offset: 0, branches: vec![BranchRecord::default()] }
         });
         if manifest.format.log != log {
             let path = directory.get_path().into();
             return Err(StorageError::WrongLog { path, log: manifest.format.log, expected_log: log });
         }
-        let (branch, orphaned_branches) = open_branches(directory, &manifest, &options)?;
+        let (branch, orphaned_branches) = open_branches(directory, &manifest, &options, &Arc::default())?;
+        // A crash may have come between the release of a segment and its deletion.
+        branch.get_stream(StreamKind::Records).remove_released_segment()?;
         let state = manifest.get_active_branch().state.clone();
         let durable = Mutex::new(DurableLog { store, manifest, active_branch: branch.clone() });
         let shared = Arc::new(SharedLog { directory: directory.clone(), poison: PoisonFlag::default(), durable });
@@ -215,8 +222,12 @@ impl EntryLog {
         self.shared.sync_active_branch(durable)?;
         let mut manifest = durable.manifest.clone();
         let start_offsets = state.position.stream_lengths;
+        if state.position.get_length(StreamKind::Records) < manifest.released_offset {
+            return Err(StorageError::ForkBelowArchive { fork_index });
+        }
         manifest.branches.push(BranchRecord { fork_index, start_offsets, state: state.clone(), marker: Vec::new() });
-        let (branch, orphaned_branches) = open_branches(&self.shared.directory, &manifest, &self.options)?;
+        let (branch, orphaned_branches) =
+            open_branches(&self.shared.directory, &manifest, &self.options, &self.branch.cold_records)?;
         self.shared.guard_write(|| durable.write_manifest(manifest))?;
         durable.active_branch = branch.clone();
         (self.branch, self.state, self.orphaned_branches) = (branch, state, orphaned_branches);
@@ -273,7 +284,7 @@ impl LogReader {
         let Some(manifest) = decode_manifest(directory, StateStore::read_state(directory, MANIFEST_NAME)?)? else {
             return Ok(None);
         };
-        Ok(Some(Self { branch: open_branches(directory, &manifest, &LogOptions::default())?.0 }))
+        Ok(Some(Self { branch: open_branches(directory, &manifest, &LogOptions::default(), &Arc::default())?.0 }))
     }
 }
 
@@ -296,8 +307,11 @@ fn open_branches(
     directory: &Directory,
     manifest: &Manifest,
     options: &LogOptions,
+    cold_records: &Arc<ColdPrefix>,
 ) -> Result<(Arc<Branch>, Vec<OrphanedBranch>), StorageError> {
-    let open_branch = |branch_number| Branch::open(directory, manifest, branch_number, options).map(Arc::new);
+    cold_records.released_offset.store(manifest.released_offset, std::sync::atomic::Ordering::Release);
+    let open_branch =
+        |branch_number| Branch::open(directory, manifest, branch_number, options, cold_records).map(Arc::new);
     let orphaned_branches = manifest.branches.iter().skip(1).enumerate().map(|(branch_number, successor)| {
         Ok(OrphanedBranch {
             fork_index: successor.fork_index,

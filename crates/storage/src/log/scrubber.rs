@@ -6,15 +6,13 @@
 
 use super::LogSyncer;
 use super::branch::Branch;
-use super::encoder::{Increment, LogState};
+use super::encoder::Increment;
 use super::format::{LogRecord, StreamKind, decode_records};
+use super::span::Span;
 use super::syncer::SharedLog;
-use crate::{RecordError, StorageError};
+use crate::StorageError;
 use std::ops::Range;
 use std::sync::Arc;
-
-/// Corrupt snapshots merge adjacent spans. A merged span is held in memory up to this size.
-const MAX_SPAN_BYTES: u64 = 64 << 20;
 
 /// The result of checking one span.
 #[derive(Debug)]
@@ -34,19 +32,7 @@ pub struct Damage(Span);
 impl Damage {
     /// The entries to fetch. Both ends are record boundaries.
     pub fn get_indexes(&self) -> Range<u64> {
-        self.0.start.position.get_size()..self.0.end.position.get_size()
-    }
-}
-
-#[derive(Debug)]
-struct Span {
-    start: LogState,
-    end: LogState,
-}
-
-impl Span {
-    fn get_range(&self, kind: StreamKind) -> Range<u64> {
-        self.start.position.get_length(kind)..self.end.position.get_length(kind)
+        self.0.get_indexes()
     }
 }
 
@@ -87,14 +73,16 @@ impl Scrubber {
         let durable = self.shared.durable.lock().manifest.branches[self.branch_number].state.clone();
         let suspect = self.branch.suspects.lock().pop_first();
         let span = match suspect {
-            Some((kind, offset)) => {
-                let start = self.branch.search_snapshots(|state| state.position.get_length(kind) <= offset)?;
-                self.load_span(start.position.get_snapshot_count(), &durable)?.0
-            }
+            Some((kind, offset)) => self.branch.find_span(kind, offset, &durable)?,
             None => {
-                let (span, end_span_count) = self.load_span(self.span_count, &durable)?;
-                self.span_count = end_span_count.unwrap_or(0);
-                if end_span_count.is_none() {
+                let mut span = self.branch.load_span(self.span_count, &durable)?;
+                // Rereading archived records on every pass would cost more than the object store's own checks.
+                let released_offset = self.branch.cold_records.get_released_offset();
+                if span.get_range(StreamKind::Records).end < released_offset {
+                    span = self.branch.find_span(StreamKind::Records, released_offset, &durable)?;
+                }
+                self.span_count = span.end_span_count.unwrap_or(0);
+                if span.end_span_count.is_none() {
                     self.pass_count += 1;
                     self.shared.guard_write(|| self.shared.durable.lock().store.scrub_copies())?;
                 }
@@ -111,31 +99,16 @@ impl Scrubber {
     /// Overwrites a damaged span with `records`, durably, if they lead to the frontier stored after the span.
     /// The tree does not cover signatures; the caller vouches for them. A crash leaves the span no worse than before.
     pub fn repair_damage(&self, damage: &Damage, records: &[LogRecord]) -> Result<(), StorageError> {
-        let increment = self.encode_span(&damage.0, records)?;
+        let increment = damage.0.encode_records(&self.branch.format, records)?;
         self.rewrite_span(&damage.0, &increment).map(drop)
-    }
-
-    /// Returns the smallest span between intact snapshots that follows `span_count` spans, and the span count at its
-    /// end, or `None` if it ends at `durable`.
-    fn load_span(&self, span_count: u64, durable: &LogState) -> Result<(Span, Option<u64>), StorageError> {
-        let durable_count = durable.position.get_snapshot_count();
-        let span_count = span_count.min(durable_count);
-        let start = self.branch.find_intact_snapshot((0..=span_count).rev())?.unwrap_or_default().1;
-        Ok(match self.branch.find_intact_snapshot(span_count + 1..=durable_count)? {
-            Some((end_span_count, end)) => (Span { start, end }, Some(end_span_count)),
-            None => (Span { start, end: durable.clone() }, None),
-        })
     }
 
     fn check_span(&self, span: Span) -> Result<ScrubOutcome, StorageError> {
         let range = span.get_range(StreamKind::Records);
-        let Some(byte_count) = range.end.checked_sub(range.start).filter(|count| *count <= MAX_SPAN_BYTES) else {
-            self.forget_suspects(&span);
-            let Range { start, end } = Damage(span).get_indexes();
-            return Err(StorageError::Unrepairable { start, end });
-        };
+        span.check_size().inspect_err(|_| self.forget_suspects(&span))?;
+        let byte_count = range.end - range.start;
         let stored = self.branch.get_stream(StreamKind::Records).read_stored_bytes(range.clone())?;
-        let Ok(increment) = self.encode_span(&span, &decode_records(&stored, range.start).0) else {
+        let Ok(increment) = span.encode_records(&self.branch.format, &decode_records(&stored, range.start).0) else {
             return Ok(ScrubOutcome::Damaged(Box::new(Damage(span))));
         };
         Ok(if self.rewrite_span(&span, &increment)? {
@@ -143,15 +116,6 @@ impl Scrubber {
         } else {
             ScrubOutcome::Intact { byte_count }
         })
-    }
-
-    fn encode_span(&self, span: &Span, records: &[LogRecord]) -> Result<Increment, RecordError> {
-        let mut state = span.start.clone();
-        let increment = state.encode_records(&self.branch.format, records)?;
-        match state.position == span.end.position {
-            true => Ok(increment),
-            false => Err(RecordError::RootMismatch { size: span.end.position.get_size() }),
-        }
     }
 
     /// Writes the streams whose bytes differ from `increment`, on disk or in memory. Returns whether any did.

@@ -2,6 +2,7 @@
 //!
 //! Appending only copies to memory. Another thread writes and syncs, and readers hold a lock only to copy bytes.
 
+use crate::archive::LogArchive;
 use crate::directory::File;
 use crate::disk::{Caching, PAGE_BYTES};
 use crate::{Directory, StorageError};
@@ -9,7 +10,8 @@ use parking_lot::{Mutex, RwLock};
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// Largest single write. A write-ahead log on the same disk queues behind it.
@@ -23,7 +25,22 @@ pub(super) struct Extent {
     pub start_offset: u64,
 }
 
+/// The prefix of a stream that is no longer in local files.
+#[derive(Default)]
+pub(super) struct ColdPrefix {
+    pub archive: OnceLock<LogArchive>,
+    /// A multiple of the segment size.
+    pub released_offset: AtomicU64,
+}
+
+impl ColdPrefix {
+    pub fn get_released_offset(&self) -> u64 {
+        self.released_offset.load(Ordering::Acquire)
+    }
+}
+
 pub(super) struct StreamLayout {
+    pub cold_prefix: Arc<ColdPrefix>,
     pub name: &'static str,
     pub caching: Caching,
     pub segment_bytes: u64,
@@ -121,9 +138,18 @@ impl Stream {
     pub fn read_stored_bytes(&self, range: Range<u64>) -> Result<Vec<u8>, StorageError> {
         let mut bytes = Vec::new();
         for (name, part) in self.split_by_file(range.clone()) {
-            if let Some(file) = self.find_file(&name)? {
-                let piece = file.read_at(part.start % self.layout.segment_bytes, (part.end - part.start) as usize)?;
-                if bytes.is_empty() { bytes = piece } else { bytes.extend_from_slice(&piece) }
+            // A segment is released before it is deleted, so in this order one of the two lookups succeeds.
+            let piece = match (self.find_file(&name)?, self.find_archive(part.start)?) {
+                (_, Some(archive)) => archive.read_record_bytes(part.clone())?,
+                (Some(file), _) => {
+                    file.read_at(part.start % self.layout.segment_bytes, (part.end - part.start) as usize)?
+                }
+                (None, None) => Vec::new(),
+            };
+            if bytes.is_empty() {
+                bytes = piece
+            } else {
+                bytes.extend_from_slice(&piece)
             }
             bytes.resize((part.end - range.start) as usize, 0);
         }
@@ -170,6 +196,11 @@ impl Stream {
         let mut dirty_files = self.dirty_files.lock();
         let range = offset..offset + bytes.len() as u64;
         for (name, part) in self.split_by_file(range.clone()) {
+            let replacement = &bytes[(part.start - offset) as usize..(part.end - offset) as usize];
+            if let Some(archive) = self.find_archive(part.start)? {
+                archive.overwrite_record_bytes(part.start, replacement)?;
+                continue;
+            }
             // A cached handle may refer to a file that has been deleted.
             self.open_files.lock().remove(&name);
             let file = self.open_dirty_file(&mut dirty_files, name)?;
@@ -177,7 +208,6 @@ impl Stream {
             let length = (part.end - start).next_multiple_of(PAGE_BYTES as u64) as usize;
             let mut pages = file.read_at(start % self.layout.segment_bytes, length)?;
             pages.resize(length, 0);
-            let replacement = &bytes[(part.start - offset) as usize..(part.end - offset) as usize];
             pages[(part.start - start) as usize..][..replacement.len()].copy_from_slice(replacement);
             file.write_at(start % self.layout.segment_bytes, &pages)?;
         }
@@ -193,6 +223,17 @@ impl Stream {
     pub fn sync_files(&self) -> Result<(), StorageError> {
         let files = std::mem::take(&mut *self.dirty_files.lock());
         files.values().try_for_each(|file| file.sync_data())
+    }
+
+    /// Deletes the file of the newest released segment, if it still exists.
+    pub fn remove_released_segment(&self) -> Result<(), StorageError> {
+        let Some(offset) = self.layout.cold_prefix.get_released_offset().checked_sub(1) else { return Ok(()) };
+        let name = self.get_file_name(offset);
+        if self.find_file(&name)?.is_some() {
+            self.directory.remove_file(&name)?;
+        }
+        self.open_files.lock().remove(&name);
+        Ok(())
     }
 
     /// The error for a failed integrity check at stream offset `offset`.
@@ -217,6 +258,16 @@ impl Stream {
             range.start = end;
         }
         parts
+    }
+
+    /// Returns the archive if the segment at `offset` has been released.
+    fn find_archive(&self, offset: u64) -> Result<Option<&LogArchive>, StorageError> {
+        if offset >= self.layout.cold_prefix.get_released_offset() {
+            return Ok(None);
+        }
+        let create_error =
+            || StorageError::ArchiveMissing { path: self.directory.get_path().join(self.get_file_name(offset)) };
+        self.layout.cold_prefix.archive.get().map(Some).ok_or_else(create_error)
     }
 
     fn find_file(&self, name: &str) -> Result<Option<Arc<File>>, StorageError> {

@@ -60,7 +60,7 @@ fn keep_known_disk_format() {
     log.append_batch(MissionTime(5), &batch, b"marker").unwrap();
     log.get_syncer().sync_log().unwrap();
     let digest = Hash::compute(&Vec::from_iter(disk.read_files().into_values().flatten()));
-    assert_eq!(digest.to_string(), "82b9d1995496488e67b3a0178a5175d3ea0519c4eabb039ab2f5ee59cf42c796");
+    assert_eq!(digest.to_string(), "647b7ea7d6f8a5e3bc961ad4bf5b3cbae3f8c550f36bb6d9ce2d750a3077e21a");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use rand::RngExt;
 use std::path::{Path, PathBuf};
 
 /// Runs one pass, repairs from `peer`, and returns the number of spans that were not intact.
-fn scrub_log(log: &EntryLog, peer: &mut HonestPeer) -> Result<usize, StorageError> {
+pub fn scrub_log(log: &EntryLog, peer: &mut HonestPeer) -> Result<usize, StorageError> {
     let mut scrubber = log.get_syncer().create_scrubber(0.0);
     let mut damaged_count = 0;
     while scrubber.get_pass_count() == 0 {
@@ -23,10 +23,6 @@ fn scrub_log(log: &EntryLog, peer: &mut HonestPeer) -> Result<usize, StorageErro
         damaged_count += 1;
     }
     Ok(damaged_count)
-}
-
-fn create_peer(model: &Model) -> HonestPeer {
-    HonestPeer(create_log(&FaultyDisk::new(0), model).get_reader())
 }
 
 /// Flips bits in randomly chosen stream files, before their zero padding.

@@ -8,7 +8,7 @@ use orbital_storage::transfer::*;
 use rand::RngExt;
 
 /// Returns a log that first differs from `original` at `fork_index`, and has at least `min_size` entries.
-fn create_fork(original: &Model, fork_index: u64, min_size: u64) -> Model {
+pub fn create_fork(original: &Model, fork_index: u64, min_size: u64) -> Model {
     let mut fork = original.clone();
     fork.records.retain(|record| record.first_index <= fork_index);
     let record = fork.records.last_mut().unwrap();
@@ -18,11 +18,7 @@ fn create_fork(original: &Model, fork_index: u64, min_size: u64) -> Model {
     fork
 }
 
-fn create_peer(model: &Model) -> HonestPeer {
-    HonestPeer(create_log(&FaultyDisk::new(0), model).get_reader())
-}
-
-fn fetch_branch(log: &mut EntryLog, peer: &mut impl LogPeer, winner: &Checkpoint) -> Result<(), TransferError> {
+pub fn fetch_branch(log: &mut EntryLog, peer: &mut impl LogPeer, winner: &Checkpoint) -> Result<(), TransferError> {
     while log.get_size() < winner.size {
         append_chunk(log, &request_chunk(peer, log.get_size(), winner.size)?, winner, b"")?;
     }

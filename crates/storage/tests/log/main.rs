@@ -1,6 +1,7 @@
 //! Tests of the entry log against an independent model.
 
 mod append;
+mod archive;
 mod corruption;
 mod crash;
 mod fork;

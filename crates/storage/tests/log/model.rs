@@ -34,6 +34,10 @@ pub fn create_log(disk: &FaultyDisk, model: &Model) -> EntryLog {
     log
 }
 
+pub fn create_peer(model: &Model) -> HonestPeer {
+    HonestPeer(create_log(&FaultyDisk::new(0), model).get_reader())
+}
+
 pub struct HonestPeer(pub LogReader);
 
 impl LogPeer for HonestPeer {

@@ -1,0 +1,183 @@
+//! Copies root-final records to a [`LogArchive`], and frees local segments whose copy has been verified.
+//!
+//! Only records leave the disk. The tree and the indexes, about 1% of a log, stay.
+
+use super::format::{StreamKind, decode_records, get_record_bytes};
+use super::{LogReader, LogSyncer};
+use crate::StorageError;
+use crate::archive::{ArchiveHead, LogArchive, PART_BYTES, get_part_name};
+use orbital_protocol::{Checkpoint, LogView, MAX_SUBMISSION_BYTES, RootSnapshot};
+use std::sync::atomic::Ordering;
+
+/// The result of one step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ArchiveProgress {
+    /// Call again.
+    Unfinished,
+    /// Nothing is left to do for now.
+    Finished,
+    /// The log does not hold the anchor: it is catching up, or it is on a losing branch.
+    MissingAnchor,
+}
+
+/// Each call does a few megabytes of work. After an error the same call may be repeated.
+pub struct Archiver {
+    reader: LogReader,
+    archive: LogArchive,
+    head: Option<ArchiveHead>,
+    /// The record bytes below this offset are uploaded and never change.
+    uploaded_offset: u64,
+    /// The archive's copy of the spans below this record offset has been rehashed.
+    verified_offset: u64,
+}
+
+impl Archiver {
+    /// Continues after the archive's head. Create a new archiver when `reader`'s branch is set aside.
+    pub fn open(reader: LogReader, archive: LogArchive) -> Result<Self, StorageError> {
+        let (head, expected_log) = (archive.read_head()?, reader.get_log_id());
+        if let Some(head) = head.as_ref().filter(|head| head.log != expected_log) {
+            return Err(StorageError::WrongLog { path: archive.get_path("head"), log: head.log, expected_log });
+        }
+        let uploaded_offset = head.as_ref().map_or(0, |head| head.last_record_offset);
+        let verified_offset = reader.branch.cold_records.get_released_offset();
+        Ok(Self { reader, archive, head, uploaded_offset, verified_offset })
+    }
+
+    /// Uploads the next part of the records that `snapshot`, which must be verified, anchors, and last the head.
+    pub fn upload_records(&mut self, snapshot: &RootSnapshot) -> Result<ArchiveProgress, StorageError> {
+        let log = self.reader.get_log_id();
+        let Some(state) = snapshot.state.chain.logs.get(&log) else { return Ok(ArchiveProgress::MissingAnchor) };
+        let is_current = |head: &ArchiveHead| {
+            !snapshot.is_newer_than(&head.snapshot) || head.snapshot.state.chain.logs.get(&log) == Some(state)
+        };
+        if self.head.as_ref().is_some_and(is_current) {
+            return Ok(ArchiveProgress::Finished);
+        }
+        let anchor = state.get_checkpoint(log);
+        if !self.reader.holds_checkpoint(&anchor)? {
+            return Ok(ArchiveProgress::MissingAnchor);
+        }
+        let (last_record_offset, end_offset) = self.locate_last_record(&anchor)?;
+        let mut offset = self.uploaded_offset;
+        while offset < end_offset {
+            offset = self.upload_part(offset / PART_BYTES, end_offset)?;
+            if offset <= last_record_offset {
+                self.uploaded_offset = offset;
+                return Ok(ArchiveProgress::Unfinished);
+            }
+        }
+        let head = ArchiveHead { log, snapshot: snapshot.clone(), last_record_offset, end_offset };
+        self.archive.write_head(&head)?;
+        (self.head, self.uploaded_offset) = (Some(head), last_record_offset);
+        Ok(ArchiveProgress::Finished)
+    }
+
+    /// Works toward deleting the oldest local segment, provided that `retained_bytes` of newer records remain.
+    ///
+    /// The segment is first downloaded and rehashed against the local tree, span by span. A span that fails is uploaded
+    /// again and reported as corrupt. The log must have this archive [attached](LogReader::attach_archive).
+    pub fn release_segment(
+        &mut self,
+        syncer: &LogSyncer,
+        retained_bytes: u64,
+    ) -> Result<ArchiveProgress, StorageError> {
+        let (shared, branch) = (&syncer.0, &self.reader.branch);
+        let Some(head) = &self.head else { return Ok(ArchiveProgress::Finished) };
+        let manifest = shared.durable.lock().manifest.clone();
+        let durable = &manifest.get_active_branch().state;
+        // A branch that was set aside needs its own bytes, which are in the same files as the common prefix.
+        let fork_offsets =
+            manifest.branches.iter().skip(1).map(|fork| fork.start_offsets[StreamKind::Records as usize]);
+        let limit = fork_offsets
+            .fold(durable.position.get_length(StreamKind::Records).saturating_sub(retained_bytes), u64::min);
+        let segment_end = manifest.released_offset + branch.format.segment_bytes;
+        if segment_end > limit.min(head.last_record_offset) {
+            return Ok(ArchiveProgress::Finished);
+        }
+        if self.verified_offset >= segment_end {
+            let durable = &mut *shared.durable.lock();
+            let manifest = super::Manifest { released_offset: segment_end, ..durable.manifest.clone() };
+            shared.guard_write(|| durable.write_manifest(manifest))?;
+            branch.cold_records.released_offset.store(segment_end, Ordering::Release);
+            branch.get_stream(StreamKind::Records).remove_released_segment()?;
+            return Ok(ArchiveProgress::Unfinished);
+        }
+
+        let span = branch.find_span(StreamKind::Records, self.verified_offset, durable)?;
+        let range = span.get_range(StreamKind::Records);
+        if range.end > head.end_offset {
+            return Ok(ArchiveProgress::Finished);
+        }
+        span.check_size()?;
+        let records = decode_records(&self.archive.read_record_bytes(range.clone())?, range.start).0;
+        if span.encode_records(&branch.format, &records).is_ok() {
+            self.verified_offset = range.end;
+            return Ok(ArchiveProgress::Unfinished);
+        }
+        // Only a log that holds the archived anchor may overwrite the archive.
+        if !head.get_anchor().map_or(Ok(false), |anchor| self.reader.holds_checkpoint(&anchor))? {
+            return Ok(ArchiveProgress::MissingAnchor);
+        }
+        for part_number in range.start / PART_BYTES..range.end.div_ceil(PART_BYTES) {
+            self.upload_part(part_number, head.end_offset.max(self.uploaded_offset))?;
+        }
+        let path = self.archive.get_path(&get_part_name(range.start / PART_BYTES));
+        Err(StorageError::Corrupt { path, offset: range.start % PART_BYTES })
+    }
+
+    /// Returns the start and end offsets of the record that holds the last entry of `anchor`.
+    fn locate_last_record(&self, anchor: &Checkpoint) -> Result<(u64, u64), StorageError> {
+        let Some(index) = anchor.size.checked_sub(1) else { return Ok((0, 0)) };
+        let page_range = self.reader.branch.locate_page(index)?.record_range;
+        let records = self.reader.branch.read_record_range(page_range.clone(), 0)?;
+        let sizes = records.iter().take_while(|record| record.first_index <= index).map(get_record_bytes);
+        Ok(sizes.fold((0, page_range.start), |(_, start), size| (start, start + size)))
+    }
+
+    /// Uploads one part, up to `end_offset`, if the checksums of its records hold. Returns the offset after it.
+    fn upload_part(&self, part_number: u64, end_offset: u64) -> Result<u64, StorageError> {
+        let branch = &self.reader.branch;
+        let part = part_number * PART_BYTES..end_offset.min((part_number + 1) * PART_BYTES);
+        // Checksums cover whole records, so the read starts at a known record boundary and ends after the part.
+        let snapshot = branch.search_snapshots(|state| state.position.get_length(StreamKind::Records) <= part.start)?;
+        let start = snapshot.position.get_length(StreamKind::Records);
+        let end = self.reader.get_record_stream_length().min(part.end + 2 * MAX_SUBMISSION_BYTES as u64);
+        let bytes = self.reader.read_record_bytes(start..end)?;
+        let intact_end = start + decode_records(&bytes, start).1 as u64;
+        if intact_end < part.end {
+            return Err(branch.report_corruption(StreamKind::Records, intact_end));
+        }
+        self.archive
+            .write_part(part_number, bytes[(part.start - start) as usize..(part.end - start) as usize].to_vec())?;
+        Ok(part.end)
+    }
+}
+
+impl LogReader {
+    /// Tells the log, with all its readers and branches, where its released segments are. Later calls have no effect.
+    pub fn attach_archive(&self, archive: LogArchive) {
+        let _already_attached = self.branch.cold_records.archive.set(archive);
+    }
+
+    /// Record bytes below this offset are in the archive only.
+    pub fn get_released_offset(&self) -> u64 {
+        self.branch.cold_records.get_released_offset()
+    }
+
+    pub fn get_record_stream_length(&self) -> u64 {
+        self.branch.tip.read().position.get_length(StreamKind::Records)
+    }
+
+    /// Reads from the record stream *without* checking it. Pass the bytes to [`decode_records`].
+    pub fn read_record_bytes(&self, range: std::ops::Range<u64>) -> Result<Vec<u8>, StorageError> {
+        self.branch.get_stream(StreamKind::Records).read_bytes(range)
+    }
+
+    /// Whether the first `checkpoint.size` entries have `checkpoint.root`.
+    pub fn holds_checkpoint(&self, checkpoint: &Checkpoint) -> Result<bool, StorageError> {
+        if checkpoint.size > self.get_size() {
+            return Ok(false);
+        }
+        Ok(Checkpoint::read(self, self.get_log_id(), checkpoint.size)? == *checkpoint)
+    }
+}

@@ -1,0 +1,200 @@
+use crate::corruption::scrub_log;
+use crate::fork::{create_fork, fetch_branch};
+use crate::model::*;
+use orbital_faulty_disk::FaultyDisk;
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+use orbital_storage::archive::{LogArchive, ObjectStore};
+use orbital_storage::log::{ArchiveProgress, Archiver, decode_records};
+use orbital_storage::{EntryLog, LogRecord, StorageError};
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+
+#[derive(Default)]
+struct MemoryStore {
+    objects: Mutex<BTreeMap<String, Vec<u8>>>,
+    is_down: AtomicBool,
+}
+
+impl MemoryStore {
+    fn check_reachable(&self) -> io::Result<()> {
+        if self.is_down.load(Ordering::Relaxed) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
+    }
+
+    fn flip_bit(&self, offset: usize) {
+        self.objects.lock().get_mut("epoch-0/records-00000000").unwrap()[offset] ^= 1;
+    }
+}
+
+impl ObjectStore for MemoryStore {
+    fn get_location(&self) -> &str {
+        "memory"
+    }
+
+    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
+        self.check_reachable()?;
+        let Range { start, end } = range.unwrap_or(0..u64::MAX);
+        let get_slice =
+            |bytes: &Vec<u8>| bytes[bytes.len().min(start as usize)..bytes.len().min(end as usize)].to_vec();
+        Ok(self.objects.lock().get(name).map(get_slice))
+    }
+
+    fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.check_reachable().map(|()| drop(self.objects.lock().insert(name.into(), bytes)))
+    }
+}
+
+/// Returns a root head that anchors the first `size` entries of `model`. A larger `size` gives a newer head.
+fn create_snapshot(model: &Model, size: u64) -> RootSnapshot {
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let mut anchored = orbital_fixtures::FillerLog::default();
+    model.list_leaves().into_iter().take(size as usize).for_each(|leaf| _ = anchored.append_leaf(leaf));
+    let mut snapshot = fleet.finalize_log(&fleet.genesis.create_snapshot(), &anchored, LOG);
+    snapshot.head.header.height = size;
+    snapshot
+}
+
+fn open_archiver(log: &EntryLog, store: &Arc<MemoryStore>) -> Archiver {
+    let archive = LogArchive::new(store.clone(), 0);
+    log.get_reader().attach_archive(archive.clone());
+    Archiver::open(log.get_reader(), archive).unwrap()
+}
+
+fn run_steps(mut step: impl FnMut() -> Result<ArchiveProgress, StorageError>) -> Result<ArchiveProgress, StorageError> {
+    std::iter::repeat_with(&mut step).find(|result| !matches!(result, Ok(ArchiveProgress::Unfinished))).unwrap()
+}
+
+fn archive_log(
+    log: &EntryLog,
+    store: &Arc<MemoryStore>,
+    snapshot: &RootSnapshot,
+) -> Result<ArchiveProgress, StorageError> {
+    let mut archiver = open_archiver(log, store);
+    run_steps(|| archiver.upload_records(snapshot))?;
+    run_steps(|| archiver.release_segment(&log.get_syncer(), 0))
+}
+
+fn read_archived_records(store: &Arc<MemoryStore>) -> Vec<LogRecord> {
+    let archive = LogArchive::new(store.clone(), 0);
+    decode_records(&archive.read_record_bytes(0..archive.read_head().unwrap().unwrap().end_offset).unwrap(), 0).0
+}
+
+fn count_segments(disk: &FaultyDisk) -> usize {
+    disk.read_files().keys().filter(|path| path.to_string_lossy().contains("records")).count()
+}
+
+#[test]
+fn free_only_root_final_segments_and_keep_serving_them() {
+    let (disk, model, store) = (FaultyDisk::new(0), Model::create_with_size(1, 10_000), Arc::default());
+    let log = create_log(&disk, &model);
+    let segment_count = count_segments(&disk);
+    archive_log(&log, &store, &create_snapshot(&model, 5000)).unwrap();
+    let anchored: Vec<_> = model.records.iter().filter(|record| record.first_index < 5000).cloned().collect();
+    assert!(read_archived_records(&store) == anchored);
+    assert!((segment_count / 2..segment_count * 3 / 4).contains(&count_segments(&disk)));
+    model.assert_matches(&log.get_reader());
+    assert_eq!(scrub_log(&log, &mut create_peer(&Model::new(0))).unwrap(), 0);
+
+    let log = open_log(&disk);
+    assert!(matches!(log.get_reader().read_record(0), Err(StorageError::ArchiveMissing { .. })));
+    open_archiver(&log, &store);
+    store.is_down.store(true, Ordering::Relaxed);
+    assert!(matches!(log.get_reader().read_record(0), Err(StorageError::Archive { .. })));
+    log.get_reader().read_record(5000).unwrap();
+    store.is_down.store(false, Ordering::Relaxed);
+    model.assert_matches(&log.get_reader());
+}
+
+#[test]
+fn resume_upload_across_parts_and_anchors() {
+    let (mut model, store) = (Model::new(2), Arc::default());
+    for sequence in 0..45 {
+        let entries = vec![Entry::OperatorAction { bytes: vec![sequence as u8; 60_000] }; 4];
+        let submission = Submission { log: LOG, client: PrincipalId(1), sequence, entries };
+        let signed = SignedSubmission { submission, signature: Ed25519Signature([0; 64]) };
+        model.records.push(LogRecord { first_index: 4 * sequence, time: MissionTime::ZERO, signed });
+    }
+    let log = create_log(&FaultyDisk::new(0), &model);
+    // Record 17 crosses the end of the first part.
+    for size in [1, 69, 70, 73, 180] {
+        archive_log(&log, &store, &create_snapshot(&model, size)).unwrap();
+        assert!(read_archived_records(&store) == model.records[..size.div_ceil(4) as usize]);
+    }
+    archive_log(&log, &store, &create_snapshot(&model, 5)).unwrap();
+    assert!(read_archived_records(&store) == model.records, "an older head must not shorten the archive");
+    model.assert_matches(&log.get_reader());
+}
+
+#[test]
+fn keep_local_segment_until_its_copy_verifies() {
+    let (disk, model, store) = (FaultyDisk::new(0), Model::create_with_size(3, 5000), Arc::<MemoryStore>::default());
+    let (log, snapshot) = (create_log(&disk, &model), create_snapshot(&model, 5000));
+    let (mut archiver, segment_count) = (open_archiver(&log, &store), count_segments(&disk));
+    run_steps(|| archiver.upload_records(&snapshot)).unwrap();
+    assert_eq!(archiver.release_segment(&log.get_syncer(), 1 << 20).unwrap(), ArchiveProgress::Finished);
+    store.flip_bit(30_000);
+    assert!(matches!(archive_log(&log, &store, &snapshot), Err(StorageError::Corrupt { .. })));
+    assert_eq!(count_segments(&disk), segment_count);
+
+    archive_log(&log, &store, &snapshot).unwrap();
+    assert!(count_segments(&disk) < segment_count);
+    model.assert_matches(&log.get_reader());
+}
+
+#[test]
+fn never_upload_corrupt_records() {
+    let (disk, model, store) = (FaultyDisk::new(0), Model::create_with_size(4, 5000), Arc::<MemoryStore>::default());
+    create_log(&disk, &model);
+    disk.flip_bit("/log/records-0-000001".as_ref(), 5);
+    let result = archive_log(&open_log(&disk), &store, &create_snapshot(&model, 5000));
+    assert!(matches!(result, Err(StorageError::Corrupt { .. })));
+    assert!(store.objects.lock().is_empty());
+}
+
+#[test]
+fn repair_archived_records_from_peer_after_failed_read() {
+    let (disk, model, store) = (FaultyDisk::new(0), Model::create_with_size(5, 5000), Arc::<MemoryStore>::default());
+    archive_log(&create_log(&disk, &model), &store, &create_snapshot(&model, model.get_size())).unwrap();
+    store.flip_bit(20);
+    let log = open_log(&disk);
+    open_archiver(&log, &store);
+    assert!(log.get_reader().read_record(0).is_err());
+    assert_eq!(scrub_log(&log, &mut create_peer(&model)).unwrap(), 1);
+    assert!(read_archived_records(&store) == model.records);
+}
+
+#[test]
+fn lose_nothing_in_power_loss_during_release() {
+    let model = Model::create_with_size(6, 3000);
+    let snapshot = create_snapshot(&model, 3000);
+    for operation_count in 0..35 {
+        let (disk, store) = (FaultyDisk::new(operation_count), Arc::default());
+        let log = create_log(&disk, &model);
+        disk.schedule_power_loss(operation_count);
+        archive_log(&log, &store, &snapshot).unwrap_err();
+        disk.cycle_power();
+        let log = open_log(&disk);
+        archive_log(&log, &store, &snapshot).unwrap();
+        model.assert_matches(&log.get_reader());
+        assert!(!disk.read_files().keys().any(|path| path.ends_with("records-0-000000")));
+    }
+}
+
+#[test]
+fn archive_winner_and_keep_losing_branch_local() {
+    let (disk, loser, store) = (FaultyDisk::new(0), Model::create_with_size(7, 8000), Arc::default());
+    let (mut log, winner) = (create_log(&disk, &loser), create_fork(&loser, 4000, 8000));
+    archive_log(&log, &store, &create_snapshot(&loser, 4000)).unwrap();
+    let snapshot = create_snapshot(&winner, winner.get_size());
+    assert_eq!(open_archiver(&log, &store).upload_records(&snapshot).unwrap(), ArchiveProgress::MissingAnchor);
+    assert!(matches!(log.set_branch_aside(10), Err(StorageError::ForkBelowArchive { .. })));
+
+    log.set_branch_aside(4000).unwrap();
+    fetch_branch(&mut log, &mut create_peer(&winner), &winner.compute_checkpoint(winner.get_size())).unwrap();
+    log.get_syncer().sync_log().unwrap();
+    archive_log(&log, &store, &snapshot).unwrap();
+    assert!(read_archived_records(&store) == winner.records);
+    winner.assert_matches(&log.get_reader());
+    loser.assert_matches(&log.get_orphaned_branches()[0].reader);
+}
