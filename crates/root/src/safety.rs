@@ -58,7 +58,7 @@ impl VoteState {
     }
 
     /// Returns whether the tip extends the lock, or a block that was certified in a higher view than the lock's.
-    pub fn respects_lock(&self, tree: &BlockTree, certified: BlockId) -> bool {
+    fn respects_lock(&self, tree: &BlockTree, certified: BlockId) -> bool {
         let lock = self.get_lock(tree);
         tree.is_on_tip_chain(&lock) || (certified.view > lock.view && tree.is_on_tip_chain(&certified))
     }

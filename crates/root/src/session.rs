@@ -53,7 +53,7 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn open(&mut self, now: MissionTime, kind: SessionKind) {
-        if self.summary_received.is_none_or(|time| now.get_ms_since(time) > SUMMARY_INTERVAL_MS) {
+        if !self.has_recent_summary(now) {
             (self.knowledge, self.summary_received) = (None, None);
             self.one_way_deadline = Some(now.add_ms(SUMMARY_TIMEOUT_MS));
         }
@@ -73,6 +73,10 @@ impl Session {
             penalty_start: self.penalty_start,
             ..Self::default()
         };
+    }
+
+    pub fn has_recent_summary(&self, now: MissionTime) -> bool {
+        self.summary_received.is_some_and(|time| now.get_ms_since(time) <= SUMMARY_INTERVAL_MS)
     }
 
     pub fn get_deadline(&self) -> Option<MissionTime> {

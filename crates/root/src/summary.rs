@@ -72,7 +72,10 @@ fn list_signers(bitmap: &Bitmap) -> impl Iterator<Item = NodeId> + '_ {
 pub(crate) struct Knowledge {
     pub progress: Progress,
     pub blocks: BTreeSet<BlockKey>,
-    votes: BTreeMap<(Phase, NodeId), Position>,
+    /// By [`NodeId`] and [`Phase`]. Every poll compares all votes, so this is no map.
+    votes: Vec<[Position; 2]>,
+    /// The replica's count of received votes at which the peer lacked none that it could use.
+    pub drained_vote_count: Option<u64>,
     pub complaints: BTreeSet<(Complaint, NodeId)>,
     pub reporters: BTreeSet<NodeId>,
     pub heartbeats: BTreeMap<Proposer, MissionTime>,
@@ -85,21 +88,24 @@ impl From<&Summary> for Knowledge {
         let head_height = summary.progress.head.height;
         let votes = summary.votes.iter().flat_map(|group| {
             list_signers(&group.voters).zip(&group.offsets).map(move |(voter, &offset)| {
-                ((group.phase, voter), Position { view: group.view, height: head_height.saturating_add(offset.into()) })
+                (group.phase, voter, Position { view: group.view, height: head_height.saturating_add(offset.into()) })
             })
         });
         let complaints = (summary.complaints.iter())
             .flat_map(|(complaint, signers)| list_signers(signers).map(|signer| (*complaint, signer)));
-        Self {
+        let mut knowledge = Self {
             progress: summary.progress,
             blocks: summary.blocks.iter().copied().collect(),
-            votes: votes.collect(),
+            votes: Vec::new(),
+            drained_vote_count: None,
             complaints: complaints.take(MAX_SIGNER_ENTRY_COUNT).collect(),
             reporters: summary.reporters.iter().flat_map(list_signers).take(MAX_SIGNER_ENTRY_COUNT).collect(),
             heartbeats: summary.heartbeats.iter().copied().collect(),
             log_sizes: summary.log_sizes.iter().copied().collect(),
             items: summary.items.iter().copied().collect(),
-        }
+        };
+        votes.for_each(|(phase, voter, position)| knowledge.record_vote(phase, voter, position));
+        knowledge
     }
 }
 
@@ -109,7 +115,9 @@ impl Knowledge {
     }
 
     pub fn has_vote(&self, vote: &Vote) -> bool {
-        self.votes.get(&(vote.statement.phase, vote.voter)).is_some_and(|&known| known >= get_vote_position(vote))
+        self.votes
+            .get(usize::from(vote.voter.0))
+            .is_some_and(|known| known[vote.statement.phase as usize] >= get_vote_position(vote))
     }
 
     /// Records that the peer has the final head that `own` describes.
@@ -146,14 +154,14 @@ impl Knowledge {
             Message::Summary(_) | Message::Jump(_) | Message::Certificate(_) => {}
             Message::View(certificate) => self.record_view(certificate.complaint.target),
             Message::Block(signed) => {
+                self.drained_vote_count = None;
                 self.blocks.insert(get_block_key(&signed.block.compute_id().hash));
                 signed.block.items.iter().for_each(|item| self.record_item(item));
             }
             Message::Votes(votes) => {
-                for vote in votes.iter().filter(|vote| vote.voter.is_satellite()) {
-                    let known = self.votes.entry((vote.statement.phase, vote.voter)).or_default();
-                    *known = get_vote_position(vote).max(*known);
-                }
+                votes
+                    .iter()
+                    .for_each(|vote| self.record_vote(vote.statement.phase, vote.voter, get_vote_position(vote)));
             }
             Message::Complaints(batch) => {
                 self.complaints.extend(batch.signatures.iter().map(|signature| (batch.complaint, signature.0)));
@@ -165,6 +173,15 @@ impl Knowledge {
                 *known = signed.heartbeat.time.max(*known);
             }
             Message::Item(item) => self.record_item(item),
+        }
+    }
+
+    fn record_vote(&mut self, phase: Phase, voter: NodeId, position: Position) {
+        if voter.is_satellite() {
+            let index = usize::from(voter.0);
+            self.votes.resize(self.votes.len().max(index + 1), Default::default());
+            let known = &mut self.votes[index][phase as usize];
+            *known = position.max(*known);
         }
     }
 

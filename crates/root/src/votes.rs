@@ -2,11 +2,14 @@
 
 use crate::{Position, tree::BlockTree};
 use orbital_protocol::*;
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::cmp::Reverse;
 
 /// One phase's verified votes. A vote counts for its block's ancestors in the same view, so the newest suffices.
 #[derive(Clone, Default)]
-pub(crate) struct VoteTable(BTreeMap<NodeId, Vote>);
+pub(crate) struct VoteTable(
+    /// In ascending order of voter.
+    Vec<Vote>,
+);
 
 pub(crate) fn get_vote_position(vote: &Vote) -> Position {
     vote.statement.block.into()
@@ -14,7 +17,7 @@ pub(crate) fn get_vote_position(vote: &Vote) -> Position {
 
 impl VoteTable {
     pub fn get_vote(&self, voter: NodeId) -> Option<&Vote> {
-        self.0.get(&voter)
+        Some(&self.0[self.find_index(voter).ok()?])
     }
 
     pub fn is_new(&self, vote: &Vote) -> bool {
@@ -23,12 +26,15 @@ impl VoteTable {
 
     pub fn insert_vote(&mut self, vote: Vote) {
         if self.is_new(&vote) {
-            self.0.insert(vote.voter, vote);
+            match self.find_index(vote.voter) {
+                Ok(index) => self.0[index] = vote,
+                Err(index) => self.0.insert(index, vote),
+            }
         }
     }
 
     pub fn list_votes(&self) -> impl Iterator<Item = &Vote> {
-        self.0.values()
+        self.0.iter()
     }
 
     /// Lists the votes that can still raise a certificate at `certified`.
@@ -71,5 +77,9 @@ impl VoteTable {
             leaves.retain(|block| find_depth(block).is_none());
         }
         None
+    }
+
+    fn find_index(&self, voter: NodeId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&voter, |vote| vote.voter)
     }
 }

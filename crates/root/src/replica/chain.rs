@@ -98,6 +98,7 @@ impl Replica {
         }
         self.pool.prune_items(&self.context, &self.tree.get_snapshot().state);
         self.select_tip(dropped_blocks);
+        self.retry_early_items();
         if let Some(monitor) = &mut self.monitor {
             monitor.record_final_block(self.now, head.height);
         }

@@ -19,7 +19,10 @@ use monitor::Monitor;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
 use propose::Schedule;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 /// Keeps the span of a certificate below [`MAX_CERTIFICATE_SPAN`].
 const MAX_BLOCK_WINDOW: u16 = 512;
@@ -93,12 +96,16 @@ pub struct Replica {
 
     /// By [`Phase`].
     votes: [VoteTable; 2],
+    /// How many votes have ever entered `votes`.
+    vote_count: u64,
     complaints: BTreeMap<Complaint, BTreeMap<NodeId, BlsSignature>>,
     /// Of the current view.
     reports: BTreeMap<NodeId, SignedReport>,
     equivocation: Option<Arc<Equivocation>>,
     heartbeats: HeartbeatTable,
     pool: Pool,
+    /// Submitted anchors that depend on a later final head, oldest first.
+    early_items: VecDeque<Item>,
 
     sessions: BTreeMap<NodeId, Session>,
     /// Increases whenever there may be something new to send.
@@ -150,11 +157,13 @@ impl Replica {
             view_certificate: None,
             vote_state: VoteState::default(),
             votes: Default::default(),
+            vote_count: 0,
             complaints: BTreeMap::new(),
             reports: BTreeMap::new(),
             equivocation: None,
             heartbeats: HeartbeatTable::default(),
             pool: Pool::default(),
+            early_items: VecDeque::new(),
             sessions: BTreeMap::new(),
             revision: 0,
             needs_sync: false,
@@ -192,8 +201,10 @@ impl Replica {
     pub fn submit_item(&mut self, now: MissionTime, item: Item) -> bool {
         self.set_time(now);
         let verdict = self.receive_item(&item);
-        if let Verdict::Invalid(error) = &verdict {
-            tracing::warn!(node = %self.config.node, %error, "rejected a root item");
+        match &verdict {
+            Verdict::Invalid(error) => tracing::warn!(node = %self.config.node, %error, "rejected a root item"),
+            Verdict::Deferred => self.defer_item(item),
+            Verdict::Accepted | Verdict::Ignored => {}
         }
         self.advance_state();
         verdict == Verdict::Accepted

@@ -175,7 +175,13 @@ impl Replica {
 
     fn has_view_failed(&self, monitor: &mut Monitor) -> bool {
         let proposer = self.get_proposer();
-        if self.equivocation.is_some() || self.is_silent(monitor, proposer) {
+        // Across a partition of the WAN, gateways report a live gateway as silent, so their reports end only the
+        // sequencer's view.
+        let is_silent = match proposer {
+            Proposer::Sequencer => self.is_silent(monitor, proposer),
+            Proposer::Node(_) => self.is_heartbeat_overdue(monitor, proposer),
+        };
+        if is_silent || self.equivocation.is_some() {
             return true;
         }
         let tip = self.tree.get_tip();
@@ -186,10 +192,9 @@ impl Replica {
             _ if self.is_view_empty() => Some((Expectation::Inclusion, monitor.view_start)),
             oldest_item => oldest_item.map(|arrival| (Expectation::Inclusion, arrival.add_ms(allowance_ms))),
         };
-        // A satellite whose lock forbids the view's chain is the first to know that the view may never finalize.
-        let is_locked_out =
-            tip.id.view == self.view && !self.vote_state.respects_lock(&self.tree, self.get_certified(Phase::Prepare));
-        let expectation = if is_locked_out { Expectation::JustifiedBlock } else { Expectation::Finality };
+        // If the proposer missed the highest certificate, the satellites that are locked on it refuse the view's chain.
+        let has_hidden_lock = !self.tree.is_on_tip_chain(&self.get_certified(Phase::Prepare));
+        let expectation = if has_hidden_lock { Expectation::JustifiedBlock } else { Expectation::Finality };
         let finality_wait =
             self.tree.get_tip_chain().first().map(|node| (expectation, node.arrival.max(monitor.last_final)));
         block_wait
@@ -199,10 +204,14 @@ impl Replica {
     }
 
     fn is_silent(&self, monitor: &mut Monitor, proposer: Proposer) -> bool {
+        self.heartbeats.is_reported_silent(&self.tree.get_tip().state.registry, proposer)
+            || self.is_heartbeat_overdue(monitor, proposer)
+    }
+
+    fn is_heartbeat_overdue(&self, monitor: &mut Monitor, proposer: Proposer) -> bool {
         let last_heard = self.heartbeats.get_arrival(proposer).unwrap_or_default();
         proposer != Proposer::Node(self.config.node)
-            && (self.heartbeats.is_reported_silent(&self.tree.get_tip().state.registry, proposer)
-                || self.is_overdue(monitor, Expectation::Heartbeat, proposer, last_heard))
+            && self.is_overdue(monitor, Expectation::Heartbeat, proposer, last_heard)
     }
 
     fn is_sequencer_back(&self, monitor: &mut Monitor) -> bool {

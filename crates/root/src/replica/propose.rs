@@ -2,8 +2,8 @@
 
 use super::{Replica, Verdict};
 use crate::{
-    Authorization, Block, Heartbeat, Justification, Parent, Proposer, SignedBlock, SignedHeartbeat,
-    heartbeat::HEARTBEAT_INTERVAL_MS, proposer::has_sequencer,
+    Authorization, Block, HOUR_MS, Heartbeat, Justification, Parent, Proposer, SignedBlock, SignedHeartbeat,
+    SignedReport, heartbeat::HEARTBEAT_INTERVAL_MS, proposer::has_sequencer,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -11,6 +11,9 @@ use std::sync::Arc;
 
 /// The block interval doubles this many times while the last three quarters of the window fill.
 const SLOWDOWN_STEP_COUNT: u64 = 12;
+const CATCH_UP_TIMEOUT_MS: u64 = 6 * HOUR_MS;
+/// How far ahead of a gateway's clock a heartbeat of the sequencer may be.
+const MAX_HEARTBEAT_LEAD_MS: u64 = 24 * HOUR_MS;
 
 /// What the gateways of the sequencer agree on and then sign.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,13 +40,21 @@ pub(super) struct Schedule {
     /// Set while this node is the proposer and a block is needed.
     block_deadline: Option<MissionTime>,
     heartbeat_deadline: MissionTime,
+    /// Bounds the delay that a peer can cause after a start by claiming to be ahead.
+    catch_up_deadline: MissionTime,
     /// Since when the candidates of the view have been expected to send heartbeats.
     listening_since: MissionTime,
 }
 
 impl Schedule {
     pub fn new(now: MissionTime) -> Self {
-        Self { pending_since: None, block_deadline: None, heartbeat_deadline: now, listening_since: now }
+        Self {
+            pending_since: None,
+            block_deadline: None,
+            heartbeat_deadline: now,
+            catch_up_deadline: now.add_ms(CATCH_UP_TIMEOUT_MS),
+            listening_since: now,
+        }
     }
 
     pub fn get_deadline(&self) -> MissionTime {
@@ -58,6 +69,7 @@ impl Schedule {
         self.pending_since = self.pending_since.min(Some(now));
         self.heartbeat_deadline = self.heartbeat_deadline.min(now.add_ms(HEARTBEAT_INTERVAL_MS));
         self.listening_since = self.listening_since.min(now);
+        self.catch_up_deadline = self.catch_up_deadline.min(now.add_ms(CATCH_UP_TIMEOUT_MS));
     }
 }
 
@@ -93,7 +105,7 @@ impl Replica {
             // A heartbeat from the far future would hide all later ones.
             Proposal::Heartbeat(heartbeat) => {
                 let latest_time = now
-                    .add_ms(crate::HOUR_MS * 24)
+                    .add_ms(MAX_HEARTBEAT_LEAD_MS)
                     .max(self.create_heartbeat(now, Proposer::Sequencer, Vec::new()).time);
                 heartbeat.source == Proposer::Sequencer
                     && heartbeat.silent_proposers.is_empty()
@@ -161,9 +173,10 @@ impl Replica {
         tip.needs_justification(self.view) && tip.id.view < self.view
     }
 
-    /// A proposer that may have lost blocks first asks a peer, so that it does not equivocate by accident.
+    /// A proposer that may have lost its own blocks first catches up with a peer, or it would equivocate by accident.
     fn may_propose(&self) -> bool {
-        self.is_voting() || (self.config.node.is_center() && self.has_exchanged_state)
+        let is_catching_up = self.now < self.schedule.catch_up_deadline && self.is_peer_ahead();
+        (self.is_voting() || (self.config.node.is_center() && self.has_exchanged_state)) && !is_catching_up
     }
 
     fn is_block_needed(&self) -> bool {
@@ -188,7 +201,7 @@ impl Replica {
         self.tree.get_parent(&self.get_certified(Phase::Prepare).hash).expect("the tree keeps the certified block")
     }
 
-    fn list_usable_reports(&self) -> impl Iterator<Item = &crate::SignedReport> {
+    fn list_usable_reports(&self) -> impl Iterator<Item = &SignedReport> {
         let base = self.get_justified_base();
         self.reports
             .values()

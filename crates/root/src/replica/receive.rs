@@ -15,6 +15,9 @@ use std::{cmp::Ordering, sync::Arc};
 /// The sequencer and each candidate.
 const MAX_SILENT_PROPOSER_COUNT: usize = MAX_RANK_STEP as usize + 2;
 
+/// A day of anchors from 24 centers, at most 4 kB each.
+const MAX_EARLY_ITEM_COUNT: usize = 2048;
+
 type Outcome = Result<Verdict, BlockError>;
 
 impl Replica {
@@ -46,6 +49,22 @@ impl Replica {
         let verdict = self.pool.insert_item(&self.context, &self.tree, self.now, item, false);
         self.revision += u64::from(verdict == Verdict::Accepted);
         verdict
+    }
+
+    /// Validators send each anchor once per connection, even to a gateway that has not caught up with them.
+    pub(super) fn defer_item(&mut self, item: Item) {
+        if matches!(item, Item::Anchor(_)) && !self.early_items.contains(&item) {
+            if self.early_items.len() == MAX_EARLY_ITEM_COUNT {
+                self.early_items.pop_front();
+            }
+            self.early_items.push_back(item);
+        }
+    }
+
+    pub(super) fn retry_early_items(&mut self) {
+        let mut items = std::mem::take(&mut self.early_items);
+        items.retain(|item| self.receive_item(item) == Verdict::Deferred);
+        self.early_items = items;
     }
 
     pub(super) fn receive_block(&mut self, signed: &Arc<SignedBlock>) -> Outcome {

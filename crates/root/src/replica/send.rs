@@ -21,7 +21,7 @@ impl Replica {
         if session.is_summary_due {
             session.record_summary_sent(now);
             let needs_reply = session.summary_received.is_none();
-            self.prune_knowledge(peer);
+            self.prune_knowledge(now, peer);
             return Some(Message::Summary(Arc::new(self.create_summary(peer, needs_reply))));
         }
         if session.idle_revision == Some(self.revision) {
@@ -59,11 +59,9 @@ impl Replica {
     }
 
     /// Bounds the belief about a peer that sends no summaries.
-    fn prune_knowledge(&mut self, peer: NodeId) {
-        let Some(Session { knowledge: Some(knowledge), summary_received: None, .. }) = self.sessions.get_mut(&peer)
-        else {
-            return;
-        };
+    fn prune_knowledge(&mut self, now: MissionTime, peer: NodeId) {
+        let session = self.sessions.get_mut(&peer).filter(|session| !session.has_recent_summary(now));
+        let Some(Session { knowledge: Some(knowledge), .. }) = session else { return };
         knowledge.blocks =
             self.tree.list_nodes().map(|node| node.get_key()).filter(|key| knowledge.blocks.contains(key)).collect();
         knowledge.complaints.retain(|(complaint, _)| self.complaints.contains_key(complaint));
@@ -199,13 +197,18 @@ impl Replica {
             peer.record_certified((*block).into());
             return Some(Message::Certificate(Arc::clone(certificate)));
         }
+        if peer.drained_vote_count == Some(self.vote_count) {
+            return None;
+        }
         let phases = [(Phase::Commit, peer.progress.head), (Phase::Prepare, peer.progress.certified)];
         let votes = phases.into_iter().flat_map(|(phase, peer_certified)| {
             let votes = self.get_votes(phase).list_votes_above(self.get_certified(phase).into());
             votes.filter(move |vote| get_vote_position(vote) > peer_certified)
         });
-        collect_batch(votes.filter(|vote| !peer.has_vote(vote) && peer.has_block(&vote.statement.block)).copied())
-            .map(Message::Votes)
+        let batch =
+            collect_batch(votes.filter(|vote| !peer.has_vote(vote) && peer.has_block(&vote.statement.block)).copied());
+        peer.drained_vote_count = batch.is_none().then_some(self.vote_count);
+        batch.map(Message::Votes)
     }
 
     fn select_reports(&self, peer: &Knowledge) -> Option<Message> {

@@ -10,6 +10,7 @@ const TRANSFER_TIMEOUT_MS: u64 = 5 * crate::SECOND_MS;
 impl Replica {
     pub(super) fn insert_vote(&mut self, vote: Vote) {
         self.votes[vote.statement.phase as usize].insert_vote(vote);
+        self.vote_count += 1;
         self.needs_certificate_check = true;
         self.revision += 1;
     }
@@ -76,13 +77,15 @@ impl Replica {
         is_forgotten.then_some(VoteStatement { phase, block })
     }
 
-    fn is_peer_ahead(&self) -> bool {
+    /// Returns whether a peer is still sending blocks or certificates that this node lacks.
+    pub(super) fn is_peer_ahead(&self) -> bool {
         let own = self.get_progress();
         let active_sessions =
             self.sessions.values().filter(|session| self.now.get_ms_since(session.last_activity) < TRANSFER_TIMEOUT_MS);
         active_sessions.filter_map(|session| session.knowledge.as_ref()).any(|peer| {
             let peer = &peer.progress;
-            peer.committee_epoch == own.committee_epoch && (peer.tip > own.tip || peer.certified > own.certified)
+            (peer.committee_epoch, peer.tip) > (own.committee_epoch, own.tip)
+                || (peer.committee_epoch, peer.certified) > (own.committee_epoch, own.certified)
         })
     }
 }

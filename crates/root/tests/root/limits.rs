@@ -113,3 +113,14 @@ fn survive_corrupted_messages_without_false_finality() {
     }
     assert!(replica.get_final_height() > 0 && replica.get_status().invalid_message_count > 100);
 }
+
+#[test]
+fn keep_the_disk_state_bounded_over_a_year() {
+    let mut network = Network::start(&create_spec(4, 1, LockRule::Unlock), 366 * 24, 3);
+    for _ in 0..365 {
+        network.run_for_hours(24);
+        let byte_count = network.disks[&NodeId(2)].encode().len();
+        assert!(byte_count < 32_000, "the stored state has {byte_count} bytes at {}", network.now);
+    }
+    network.wait_for_finality(24);
+}

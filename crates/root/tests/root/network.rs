@@ -53,6 +53,7 @@ pub struct Network {
     pub byzantine_voters: Vec<u16>,
     /// Gateways that ignore every pending item.
     pub censoring_gateways: Vec<NodeId>,
+    pub is_sequencer_stopped: bool,
     /// The size of each center's newest anchor.
     pub log_sizes: BTreeMap<LogId, u64>,
     /// Every final block that some node has had as its head, by height.
@@ -151,6 +152,7 @@ impl Network {
             filter: Box::new(|_, _, _, _| true),
             byzantine_voters: Vec::new(),
             censoring_gateways: Vec::new(),
+            is_sequencer_stopped: false,
             log_sizes: registry.centers.keys().map(|&center| (LogId { center, epoch: 0 }, 0)).collect(),
             final_hashes: BTreeMap::new(),
             parents: HashMap::new(),
@@ -366,7 +368,7 @@ impl Network {
         let shares: Vec<_> = voters
             .map(|&voter| (voter, self.forge.create_signer(voter).sign_bls(&proposal.compute_message(context))))
             .collect();
-        if shares.len() < compute_sequencer_quorum(registry.centers.len()) {
+        if self.is_sequencer_stopped || shares.len() < compute_sequencer_quorum(registry.centers.len()) {
             return;
         }
         if let Proposal::Block(block) = &proposal {

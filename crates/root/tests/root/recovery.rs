@@ -63,3 +63,26 @@ fn treat_the_disk_of_another_node_as_lost() {
     network.start_node(NodeId(3), StoredState::Restored(network.disks[&NodeId(4)].clone()));
     assert_eq!(network.get_replica(3).get_status().standing, Standing::Rejoining);
 }
+
+#[test]
+fn keep_anchors_that_arrive_before_an_empty_gateway_catches_up() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut gateway = Replica::new(forge.create_config(NodeId(1002)), StoredState::Lost, MissionTime::ZERO);
+    for size in [8, 16] {
+        gateway.submit_item(MissionTime::ZERO, forge.create_anchor(get_log(0), size, size + 8));
+    }
+    deliver(&mut gateway, forge.create_jump(&forge.build_child(&forge.get_genesis_block(), 1, 0), &[2, 3, 4]));
+    assert_eq!(gateway.get_status().pending_item_count, 2);
+}
+
+#[test]
+fn keep_the_view_when_a_proposing_gateway_loses_its_disk() {
+    let mut spec = create_spec(7, 2, LockRule::Unlock);
+    spec.proposers.insert(0, PEER);
+    let mut network = Network::start(&spec, 96, 6);
+    network.run_for_hours(24);
+    network.start_node(PEER, StoredState::Lost);
+    network.run_for_hours(24);
+    network.wait_for_finality(24);
+    assert_eq!(network.get_highest_view(), create_view(1));
+}

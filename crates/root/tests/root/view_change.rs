@@ -111,6 +111,18 @@ fn keep_the_sequencer_when_a_minority_of_gateways_is_cut_off() {
 }
 
 #[test]
+fn change_the_view_once_when_the_wan_splits_in_half() {
+    let mut network = Network::start(&create_sequencer_spec(LockRule::Unlock), 96, 8);
+    network.filter = Box::new(|_, sender, receiver, _| {
+        sender.is_satellite() || receiver.is_satellite() || (sender.0 > 1003) == (receiver.0 > 1003)
+    });
+    network.is_sequencer_stopped = true;
+    network.run_for_hours(72);
+    network.wait_for_finality(24);
+    assert_eq!(network.get_replica(1).get_status().view_change_count, 1);
+}
+
+#[test]
 fn hand_over_to_satellites_when_the_gateways_censor() {
     for lock_rule in LOCK_RULES {
         let mut network = Network::start(&create_sequencer_spec(lock_rule), 240, 7);
