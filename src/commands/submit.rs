@@ -112,7 +112,7 @@ pub fn run_command(Arguments { content, client }: Arguments) -> anyhow::Result<(
             let (log, index, entry_count) =
                 (acknowledgement.log, acknowledgement.first_index, acknowledgement.entry_count);
             submissions.push(
-                json!({"log": log, "index": index, "entry_count": entry_count, "sequence": acknowledgement.sequence}),
+                json!({"log": log, "index": index, "entry_count": entry_count, "sequence": acknowledgement.sequence, "first_leaf_hash": acknowledgement.first_leaf_hash}),
             );
             lines.push(match entry_count {
                 1 => format!("  entry      {log}, index {index}"),

@@ -11,7 +11,7 @@
 //! let submitter = client.open_submitter(profile.center);
 //! let entry = Entry::Telemetry { satellite: NodeId(7), digest: Hash::compute(b"packet") };
 //! let acknowledgement = submitter.submit_entries(vec![entry]).await?;
-//! let answer = client.wait_until_ruled(acknowledgement.get_location(0), None).await?;
+//! let answer = client.wait_until_ruled(acknowledgement.get_location(0), Some(acknowledgement.first_leaf_hash)).await?;
 //! std::fs::write("proof.json", answer.proof.to_json())?;
 //! client.get_session().save_state(&profile.data_directory)?;
 //! # Ok(())

@@ -45,10 +45,11 @@ impl Client {
     }
 
     /// Waits, without a timeout, until the entry is root-final or orphaned. It outlasts outages of the center.
+    /// Without `leaf_hash` it follows the entry that it reads first, so a winner never stands in for a loser.
     pub async fn wait_until_ruled(
         &self,
         location: EntryLocation,
-        leaf_hash: Option<Hash>,
+        mut leaf_hash: Option<Hash>,
     ) -> Result<ProvenEntry, ClientError> {
         let mut result = self.get_entry(location, leaf_hash).await;
         loop {
@@ -56,7 +57,8 @@ impl Client {
                 Ok(answer) if matches!(answer.entry.status, EntryStatus::RootFinal | EntryStatus::Orphaned) => {
                     return result;
                 }
-                Ok(_) | Err(ClientError::Timeout { .. }) => {}
+                Ok(answer) => leaf_hash = Some(hash_leaf(&answer.proof.leaf_bytes)),
+                Err(ClientError::Timeout { .. }) => {}
                 Err(_) => return result,
             }
             self.wait_for_ruling(location).await;

@@ -3,19 +3,22 @@
 use crate::channel::{Channel, expect_response};
 use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, ProvenEntry};
+use futures::TryStreamExt;
 use futures::future::join_all;
 use orbital_merkle::{CompactRange, hash_leaf};
 use orbital_net::ledger::{
     EntryLocation, MAX_BATCH_ENTRY_COUNT, MAX_LOCATION_COUNT, Refusal, Request, ValidatorStatus,
 };
 use orbital_protocol::{CheckpointCertificate, Leaf, LogId, NodeId, PrincipalId, ValidatorId, codec};
-use std::collections::BTreeSet;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// How long a validator may wait for the receipt of an entry that it has just committed.
 const CERTIFICATION_WAIT: Duration = Duration::from_millis(500);
+const MAX_CONCURRENT_PROOF_COUNT: usize = 32;
 
 /// Consecutive entries that are at least ground-final under the session's head.
 #[derive(Clone, Debug)]
@@ -198,28 +201,36 @@ impl Client {
         request: Request,
         is_expected: impl Fn(&EntryLocation, &Leaf) -> bool,
     ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
-        let fetch_locations = |channel: Arc<Channel>| {
-            let request = request.clone();
-            async move {
-                let locations = expect_response!(channel, request, Locations);
-                if locations.len() > MAX_LOCATION_COUNT as usize
-                    || locations.iter().any(|location| location.log.center != log.center)
-                {
-                    return Err(ClientError::from_invalid_answer("the locations are too many or of another center"));
-                }
-                Ok(locations)
+        let entries = &Mutex::new(BTreeMap::new());
+        let (request, is_expected) = (&request, &is_expected);
+        // Each validator proves the entries that it names, so one that names false ones delays only its own answer.
+        let prove_entry = |channel, location| async move {
+            if entries.lock().contains_key(&location) {
+                return Ok(());
             }
-        };
-        let answers = self.query_validators(Query::new(log, Agreement::Quorum), fetch_locations).await?;
-        let mut entries = Vec::new();
-        for location in answers.into_iter().flatten().collect::<BTreeSet<_>>() {
-            match self.get_entry(location, None).await {
-                Ok(proven) if is_expected(&location, &proven.entry.leaf) => entries.push((location, proven)),
-                Ok(_) | Err(ClientError::EntryNotFound(_)) => {}
+            match self.fetch_entry(channel, location, None).await {
+                Ok(proven) if is_expected(&location, &proven.entry.leaf) => {
+                    drop(entries.lock().insert(location, proven))
+                }
+                Ok(_) | Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => {}
                 Err(error) => return Err(error),
             }
-        }
-        Ok(entries)
+            Ok(())
+        };
+        let fetch_entries = |channel: Arc<Channel>| async move {
+            let locations = expect_response!(channel, request.clone(), Locations);
+            if locations.len() > MAX_LOCATION_COUNT as usize
+                || locations.iter().any(|location| location.log.center != log.center)
+            {
+                return Err(ClientError::from_invalid_answer("the locations are too many or of another center"));
+            }
+            let locations = futures::stream::iter(locations.into_iter().map(Ok));
+            locations
+                .try_for_each_concurrent(MAX_CONCURRENT_PROOF_COUNT, |location| prove_entry(channel.clone(), location))
+                .await
+        };
+        self.query_validators(Query::new(log, Agreement::Quorum), fetch_entries).await?;
+        Ok(std::mem::take(&mut *entries.lock()).into_iter().collect())
     }
 
     /// Asks each validator of `center` for its own, unproven account of its state, by validator number.

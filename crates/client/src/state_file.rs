@@ -8,6 +8,7 @@ use std::path::Path;
 
 const FILE_NAME: &str = "client-state";
 const FORMAT_VERSION: u8 = 1;
+const MAX_CERTIFICATES_PER_LOG: usize = 32;
 
 /// Everything in it is verified again on loading, so it needs no checksum.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -79,7 +80,9 @@ impl Session {
     fn collect_state(&self) -> SavedState {
         let trust = &self.0.trust;
         let audits = trust.audits.lock().clone();
-        let certificates = audits.values().flat_map(|audit| audit.reference.iter().chain(audit.samples.values()));
+        let certificates = audits
+            .values()
+            .flat_map(|audit| audit.reference.iter().chain(audit.samples.values()).take(MAX_CERTIFICATES_PER_LOG));
         SavedState {
             genesis_hash: self.get_context().genesis_hash,
             head: (*self.get_head()).clone(),

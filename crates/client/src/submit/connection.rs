@@ -18,6 +18,8 @@ use tokio_util::task::AbortOnDropHandle;
 const MAX_RESPONSIVE_TIMEOUT_COUNT: u32 = 5;
 /// Before the first receipt the latency is unknown, and a saturated center may need most of a second.
 const MAX_INITIAL_TIMEOUT_COUNT: u32 = 20;
+/// Otherwise a validator could stretch the timeout without limit, by answering just before each one.
+const MAX_LATENCY_ESTIMATE: Duration = Duration::from_millis(500);
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(2);
 
@@ -48,7 +50,7 @@ impl AdaptiveTimeout {
     }
 
     fn record_latency(&mut self, latency: Duration) {
-        self.latency = latency.max((self.latency * 7 + latency) / 8);
+        self.latency = latency.max((self.latency * 7 + latency) / 8).min(MAX_LATENCY_ESTIMATE);
         self.expiry_count = 0;
     }
 }
@@ -159,10 +161,9 @@ impl<'a> SubmitConnection<'a> {
         self.expiry_count += 1;
         let is_silent = self.expiry_count > 1 && self.is_probe_unanswered;
         if is_silent || self.expiry_count >= self.timeout.get_max_expiry_count() {
-            let timeout_ms = (self.timeout.get_timeout() * self.expiry_count).as_millis();
+            let error = self.create_timeout_error(self.timeout.get_timeout() * self.expiry_count);
             self.timeout.expiry_count += 1;
-            let failures = format!("validator {}: no receipt", self.slot.address.number);
-            return Err(ClientError::Timeout { center: self.log.center, timeout_ms, failures }.into());
+            return Err(error.into());
         }
         let probe = Frame::encode_message(&ClientMessage::Request { id: 0, request: Request::GetStatus });
         let _full_or_closed = self.sender.try_send_frame(probe);
@@ -170,6 +171,11 @@ impl<'a> SubmitConnection<'a> {
         self.deadline = Some(now + self.timeout.get_timeout());
         self.shared.pipeline.lock().send_submissions();
         Ok(())
+    }
+
+    fn create_timeout_error(&self, elapsed: Duration) -> ClientError {
+        let failures = format!("validator {}: no receipt", self.slot.address.number);
+        ClientError::Timeout { center: self.log.center, timeout_ms: elapsed.as_millis(), failures }
     }
 
     async fn handle_message(&mut self, message: ServerMessage) -> Result<(), ConnectionEnd> {
@@ -227,7 +233,8 @@ impl<'a> SubmitConnection<'a> {
         let checkpoint = tree.certificate.get_checkpoint();
         let leaf_hashes = submissions.iter().flat_map(|(submission, _)| submission.hash_leaves(run.time));
         run.proof.verify(leaf_hashes, checkpoint.size, checkpoint.root).map_err(ClientError::from_invalid_answer)?;
-        self.timeout.record_latency(send_time.elapsed());
+        let latency = send_time.elapsed();
+        self.timeout.record_latency(latency);
         let mut first_index = run.proof.get_first_index();
         for (submission, _) in &submissions {
             let entry_count = submission.entries.len() as u32;
@@ -240,10 +247,15 @@ impl<'a> SubmitConnection<'a> {
                 first_index,
                 entry_count,
                 time: run.time,
+                first_leaf_hash: submission.hash_leaves(run.time).next().unwrap_or_default(),
                 certificate: tree.certificate.clone(),
             };
             self.shared.complete_submission(submission.sequence, Ok(acknowledgement));
             first_index = end_index;
+        }
+        // A validator that doles out receipts one by one restarts the timeout each time, so their age is limited too.
+        if latency > self.timeout.get_timeout() * MAX_RESPONSIVE_TIMEOUT_COUNT {
+            return Err(self.create_timeout_error(latency));
         }
         self.shared.pipeline.lock().send_submissions();
         self.restart_timeout();
@@ -265,5 +277,23 @@ impl<'a> SubmitConnection<'a> {
         let result = crate::read::limit_request(self.log.center, timeout, accept_tree).await;
         self.timeout.expiry_count += u32::from(matches!(result, Err(ClientError::Timeout { .. })));
         Ok(self.accepted_tree.insert((result?, head)).0.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn follow_latency_up_to_a_limit() {
+        let mut timeout = AdaptiveTimeout::new(Duration::from_millis(50));
+        let mut record_latency = |latency_ms, sample_count| {
+            (0..sample_count).for_each(|_| timeout.record_latency(Duration::from_millis(latency_ms)));
+            timeout.get_timeout().as_millis()
+        };
+        assert_eq!(
+            [record_latency(3, 1), record_latency(300, 1), record_latency(60_000, 1), record_latency(3, 50)],
+            [50, 600, 1_000, 50]
+        );
     }
 }

@@ -256,6 +256,7 @@ impl Driver<'_> {
                     first_index: start.index,
                     entry_count: entries.len() as u32,
                     time: first_leaf.time,
+                    first_leaf_hash: first_leaf.compute_hash(),
                     certificate: batch.certificate,
                 }));
             }

@@ -11,7 +11,7 @@ mod pipeline;
 
 use crate::{Client, ClientError};
 use orbital_net::ledger::EntryLocation;
-use orbital_protocol::{CheckpointCertificate, Entry, LogId, MissionTime, NodeId, PrincipalId, Submission};
+use orbital_protocol::{CheckpointCertificate, Entry, Hash, LogId, MissionTime, NodeId, PrincipalId, Submission};
 use parking_lot::Mutex;
 use pipeline::Pipeline;
 use std::sync::Arc;
@@ -29,6 +29,8 @@ pub struct Acknowledgement {
     pub entry_count: u32,
     /// The time in the entries' leaves.
     pub time: MissionTime,
+    /// Selects the first entry in a read, even if its branch loses a fork.
+    pub first_leaf_hash: Hash,
     /// The receipt of a tree that holds the entries.
     pub certificate: Arc<CheckpointCertificate>,
 }

@@ -135,6 +135,26 @@ async fn expose_a_branch_that_only_this_client_has_seen() {
 }
 
 #[tokio::test]
+async fn never_return_the_winner_to_a_client_that_awaits_the_loser() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries([0]));
+    fleet.update_validators(CENTER, 1..=7, |validator| validator.branch = 1);
+    let client =
+        fleet.create_client_with(OPERATOR, Timeouts { request: Duration::from_secs(5), ..MockFleet::get_timeouts() });
+    let leaf_hash = client.open_submitter(CENTER).submit_entries(create_entries([9])).await.unwrap().first_leaf_hash;
+    assert_eq!(
+        client.get_entry(create_location(0), Some(leaf_hash)).await.unwrap().entry.status,
+        EntryStatus::GroundFinal
+    );
+
+    // The validators now answer with the winner, whichever leaf is asked for.
+    fleet.update_validators(CENTER, 1..=7, |validator| validator.branch = 0);
+    fleet.set_head(CENTER, &fleet.finalize_branch(0));
+    let error = client.get_entry(create_location(0), Some(leaf_hash)).await.unwrap_err();
+    assert!(error.to_string().contains("another entry"), "{error}");
+}
+
+#[tokio::test]
 async fn ignore_a_forged_head() {
     let fleet = MockFleet::start_fleet();
     fleet.append_entries(LOG, 0, create_entries([0]));
