@@ -1,6 +1,7 @@
 //! `orbital demo`: the main job on a full local cluster.
 
 use orbital_testbed::{DemoOptions, run_demo};
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 /// Start a full local cluster and take a burn from submission to execution, under telemetry load.
@@ -15,9 +16,16 @@ pub struct Arguments {
     /// Telemetry entries per second and center. Default: 625 per core, up to 20,000.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    /// Serve the web console, and keep the cluster running until Ctrl-C, at 50 entries per second and center.
+    #[arg(long)]
+    console: bool,
+    /// The console's port on 127.0.0.1. Default: a free one.
+    #[arg(long, requires = "console", default_value_t = 0, hide_default_value = true)]
+    port: u16,
 }
 
-pub fn run_command(Arguments { output_directory, speed, rate }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(Arguments { output_directory, speed, rate, console, port }: Arguments) -> anyhow::Result<()> {
     orbital_config::initialize_logging();
-    run_demo(&DemoOptions { executable: std::env::current_exe()?, speed, rate, output_directory })
+    let console_address = console.then_some((Ipv4Addr::LOCALHOST, port).into());
+    run_demo(&DemoOptions { executable: std::env::current_exe()?, speed, rate, output_directory, console_address })
 }

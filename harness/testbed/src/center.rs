@@ -2,7 +2,7 @@
 
 use crate::byzantine::send_ground_final_command;
 use crate::context::Context;
-use orbital_client::{Client, ClientError, CommandReport, EntryLocation, ProvenEntry, Submitter};
+use orbital_client::{Client, ClientError, CommandReport, EntryLocation, ProvenEntry, Refusal, Submitter};
 use orbital_config::ValidatorAddress;
 use orbital_protocol::{
     CommandId, Entry, EntryStatus, FleetSpec, KeyOwner, Leaf, LogId, MissionTime, NodeId, PrincipalId, SignedCommand,
@@ -154,7 +154,12 @@ impl CenterClient {
     pub async fn reread_entries(&self) {
         let keys = self.followed_entries.lock().clone();
         for key in keys {
-            self.read_entry(key).await;
+            let result = self.get_client().get_entry(get_location(key), Some(key.leaf_hash)).await;
+            // During the run this answer may mean that a validator is still fetching the entry.
+            if matches!(result, Err(ClientError::Refused(Refusal::Unavailable))) {
+                self.context.update_observer(|observer, now| observer.observe_missing_entry(now, key));
+            }
+            self.observe_answer(key, result);
         }
     }
 

@@ -4,7 +4,8 @@ use crate::run::format_clock;
 use crate::{RunOptions, Testbed};
 use anyhow::{Context, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
-use orbital_config::{read_genesis, read_text, write_text};
+use orbital_api::{AccessToken, Server, ServerOptions};
+use orbital_config::{ClientProfile, ConfigFile, read_genesis, read_text, write_text};
 use orbital_protocol::{
     CommandId, Entry, EntryProof, EntryStatus, FleetSpec, KeyOwner, MissionTime, NodeId, OutcomeKind, RootVerifier,
     SignedCommand, StandardScheme,
@@ -13,6 +14,7 @@ use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario
 use orbital_scenario::{CommandKind, EntryKey, FleetSize, Scenario, ScenarioCommand, Subject};
 use orbital_workload::Workload;
 use std::cell::Cell;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,6 +22,11 @@ use std::time::{Duration, Instant};
 const FLEET: FleetSize = FleetSize { satellite_count: 31, center_count: 6 };
 /// The burn needs about 10 hours. The rest is for a machine so slow that it misses passes.
 const PLAN_DURATION_S: f64 = 3.0 * 86_400.0;
+/// With the console the cluster stays up until the plan ends: 6 hours at the default speed.
+const CONSOLE_PLAN_DURATION_S: f64 = 90.0 * 86_400.0;
+/// Entries per second and center with the console: about 0.4 GB of disk per hour.
+const CONSOLE_RATE: u32 = 50;
+const TOKEN_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 const BURN: ScenarioCommand = ScenarioCommand {
     submit_time: MissionTime::from_seconds(600),
     center: NodeId::FIRST_CENTER,
@@ -40,16 +47,18 @@ pub struct DemoOptions {
     pub rate: Option<u32>,
     /// Receives `genesis.json` and `proof.json`.
     pub output_directory: Option<PathBuf>,
+    /// Serves the web console at this loopback address, and keeps the cluster running after the burn.
+    pub console_address: Option<SocketAddr>,
 }
 
 /// Prints each stage to standard output. Between stages a terminal shows a status line; other outputs get one every
 /// 10 seconds.
-struct Console {
+struct Terminal {
     status_line: ProgressBar,
     last_print_time: Cell<Instant>,
 }
 
-impl Console {
+impl Terminal {
     fn print_line(&self, text: &str) {
         self.last_print_time.set(Instant::now());
         self.status_line.suspend(|| println!("{text}"));
@@ -73,9 +82,11 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     if let Some(directory) = &options.output_directory {
         std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     }
-    let console = Console { status_line: ProgressBar::new_spinner(), last_print_time: Cell::new(Instant::now()) };
-    let workload = create_workload(options.rate)?;
-    console.print_line(&format!(
+    let terminal = Terminal { status_line: ProgressBar::new_spinner(), last_print_time: Cell::new(Instant::now()) };
+    let has_console = options.console_address.is_some();
+    let workload = create_workload(options.rate.or(has_console.then_some(CONSOLE_RATE)))?;
+    let scenario = create_scenario(if has_console { CONSOLE_PLAN_DURATION_S } else { PLAN_DURATION_S });
+    terminal.print_line(&format!(
         "Starting 31 satellites, 6 centers of 7 validators and a gateway each, and the link emulator.\n\
          Each center takes {} telemetry digests per second. Mission time (T+hours:minutes) runs {} times faster.",
         HumanCount(workload.rate as u64),
@@ -83,41 +94,59 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     ));
     let (executable, speed) = (options.executable.clone(), options.speed);
     let run_options = RunOptions { executable, speed, workload: Some(workload), directory: None };
-    let mut testbed = Testbed::start_cluster(&create_scenario(), &run_options)?;
-    console.print_stage(
+    let mut testbed = Testbed::start_cluster(&scenario, &run_options)?;
+    terminal.print_stage(
         testbed.get_time(),
         &format!("{} processes are running", testbed.get_cluster().get_process_ids().len()),
     );
+    let console_url = options.console_address.map(|address| start_console(&testbed, address)).transpose()?;
+    if let Some(url) = &console_url {
+        terminal.print_line(&format!("Console: {url}"));
+    }
 
-    let (command, key) = submit_burn(&mut testbed, &console)?;
+    let (command, key) = submit_burn(&mut testbed, &terminal)?;
     let center = testbed.centers[&BURN.center].clone();
     let follow_entry = async move { center.follow_entry(key).await };
-    let answer =
-        testbed.run_operation(follow_entry, |testbed| console.show_status(testbed, "21 satellites must vote twice"))?;
+    let answer = testbed
+        .run_operation(follow_entry, |testbed| terminal.show_status(testbed, "21 satellites must vote twice"))?;
     ensure!(answer.entry.status == EntryStatus::RootFinal, "the burn is {}, expected root-final", answer.entry.status);
     let wait_h = testbed.get_time().get_ms_since(BURN.submit_time) as f64 / 3.6e6;
     let height = answer.proof.root_record.head.header.height;
-    console.print_stage(testbed.get_time(), &format!("root-final in block {height}, {wait_h:.1} h after submission"));
+    terminal.print_stage(testbed.get_time(), &format!("root-final in block {height}, {wait_h:.1} h after submission"));
 
     let center = testbed.centers[&BURN.center].clone();
     let wait_for_outcome = async move { center.wait_for_outcome(command).await };
-    let report =
-        testbed.run_operation(wait_for_outcome, |testbed| console.show_status(testbed, "waiting for the satellite"))?;
+    let report = testbed
+        .run_operation(wait_for_outcome, |testbed| terminal.show_status(testbed, "waiting for the satellite"))?;
     let Some(outcome) = report.outcomes.iter().find(|outcome| outcome.kind == OutcomeKind::Executed) else {
         bail!("satellite {} did not execute the burn: {:?}", BURN.satellite, report.stage);
     };
-    console.print_stage(
+    terminal.print_stage(
         outcome.time,
         &format!("executed: satellite {} verified the proof and ran the burn", BURN.satellite),
     );
-    console.print_stage(testbed.get_time(), "logged: the satellite's signed report is in the ground ledger");
+    terminal.print_stage(testbed.get_time(), "logged: the satellite's signed report is in the ground ledger");
 
     let directory = options.output_directory.as_deref().unwrap_or(testbed.get_cluster().get_directory());
     write_and_verify_proof(directory, &testbed.context.genesis.to_json(), &answer.proof)?;
-    console
-        .print_line("The proof verifies offline, from genesis alone. Checking every receipt against the stored logs.");
+    terminal.print_line("The proof verifies offline, from genesis alone.");
+    if let Some(url) = console_url {
+        terminal.print_line(&format!(
+            "The cluster keeps running until Ctrl-C, which removes it.\nConsole: {url}\n\
+             For the command line: export ORBITAL_CLUSTER={}",
+            testbed.get_cluster().get_directory().display()
+        ));
+        testbed.run_until(|testbed| {
+            terminal.show_status(testbed, "Ctrl-C ends the demo");
+            false
+        })?;
+        // The observer knows only the demo's own burn, so it cannot judge commands that the user has sent since.
+        terminal.print_line("The contact plan has ended.");
+        return Ok(());
+    }
+    terminal.print_line("Checking every receipt against the stored logs.");
     let report = testbed.create_report()?;
-    console.status_line.finish_and_clear();
+    terminal.status_line.finish_and_clear();
     if let Some(violation) = report.violations.first() {
         bail!("the run broke a promise {} times, first {violation}", report.violations.len());
     }
@@ -136,11 +165,27 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn create_scenario() -> Scenario {
+/// Starts the HTTP server, and returns the console's URL with an auditor's token.
+fn start_console(testbed: &Testbed, listen: SocketAddr) -> anyhow::Result<String> {
+    let profile = ClientProfile::read_file(&testbed.get_cluster().get_profile_path("relay"))?;
+    let server = testbed.runtime.block_on(Server::bind(ServerOptions { profile, listen, tls: None }))?;
+    let signer = testbed.context.fleet.create_signer(KeyOwner::Principal(FleetSpec::AUDITOR));
+    let context = testbed.get_client(BURN.center).get_session().get_context();
+    let token = AccessToken::create(context, &*signer, FleetSpec::AUDITOR, TOKEN_LIFETIME);
+    let url = format!("{}/#token={token}", server.get_url());
+    testbed.runtime.spawn(async move {
+        if let Err(error) = server.serve_requests().await {
+            tracing::error!(%error, "the console has stopped");
+        }
+    });
+    Ok(url)
+}
+
+fn create_scenario(duration_s: f64) -> Scenario {
     let options = GeneratorOptions {
         shape: PlanShape::Random,
         fleet: FLEET,
-        duration_s: PLAN_DURATION_S,
+        duration_s,
         command_count: 0,
         has_wan: true,
         seed: 1,
@@ -159,7 +204,7 @@ fn create_workload(rate: Option<u32>) -> anyhow::Result<Workload> {
 }
 
 /// Logs the burn as its operator, and again with the approver's signature.
-fn submit_burn(testbed: &mut Testbed, console: &Console) -> anyhow::Result<(CommandId, EntryKey)> {
+fn submit_burn(testbed: &mut Testbed, terminal: &Terminal) -> anyhow::Result<(CommandId, EntryKey)> {
     testbed.run_until(|testbed| testbed.get_time() >= BURN.submit_time)?;
     let (context, center) = (testbed.context.clone(), testbed.centers[&BURN.center].clone());
     let mut command = SignedCommand::create_unsigned(context.scenario.create_order(0, 0).0);
@@ -171,17 +216,17 @@ fn submit_burn(testbed: &mut Testbed, console: &Console) -> anyhow::Result<(Comm
             let start = Instant::now();
             (center.submit_entry(subject, entry).await, start.elapsed())
         };
-        let result = testbed.run_operation(submit_entry, |testbed| console.show_status(testbed, "submitting"));
+        let result = testbed.run_operation(submit_entry, |testbed| terminal.show_status(testbed, "submitting"));
         result.map(|(key, latency)| (key, latency, testbed.get_time()))
     };
     let (_, _, time) = log_command(FleetSpec::FIRST_OPERATOR, Subject::Probe)?;
-    console.print_stage(time, &format!("submitted: operator-1 orders a burn of satellite {}", BURN.satellite));
+    terminal.print_stage(time, &format!("submitted: operator-1 orders a burn of satellite {}", BURN.satellite));
     let (key, latency, time) = log_command(FleetSpec::SECOND_OPERATOR, Subject::Command(0))?;
     let text = format!(
         "ground-final in {latency:.1?}: operator-2 approves it, as entry {} of center {}",
         key.index, BURN.center
     );
-    console.print_stage(time, &text);
+    terminal.print_stage(time, &text);
     Ok((command.order.compute_id(), key))
 }
 
