@@ -12,9 +12,11 @@ use orbital_protocol::{
 };
 use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// After a ruling, validators of the losing branch answer `Unavailable` until they have fetched the winner.
+const WINNER_FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// An entry, its status, and the proof that `orbital verify` accepts.
 #[derive(Clone, Debug)]
@@ -28,14 +30,15 @@ impl Client {
     /// answer from the winning branch.
     ///
     /// Fails with [`ClientError::EntryNotFound`] if a quorum has no such index, and with [`Refusal::Unavailable`] if
-    /// the root has anchored the index and a quorum does not have its data.
+    /// the root has anchored the index and a quorum does not have its data. The proof that an entry lost needs the
+    /// winner's data too.
     pub async fn get_entry(
         &self,
         location: EntryLocation,
         leaf_hash: Option<Hash>,
     ) -> Result<ProvenEntry, ClientError> {
         match self.query_any(location.log, |channel| self.fetch_entry(channel, location, leaf_hash)).await {
-            Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => {
+            Err(ClientError::Refused(Refusal::NotFound)) => {
                 self.refresh_head_from(location.log.center).await?;
                 let is_anchored = leaf_hash.is_none() && self.is_anchored(location);
                 Err(if is_anchored { Refusal::Unavailable.into() } else { ClientError::EntryNotFound(location) })
@@ -52,6 +55,7 @@ impl Client {
         mut leaf_hash: Option<Hash>,
     ) -> Result<ProvenEntry, ClientError> {
         let mut result = self.get_entry(location, leaf_hash).await;
+        let mut unavailable_since = None;
         loop {
             match &result {
                 Ok(answer) if matches!(answer.entry.status, EntryStatus::RootFinal | EntryStatus::Orphaned) => {
@@ -59,6 +63,11 @@ impl Client {
                 }
                 Ok(answer) => leaf_hash = Some(hash_leaf(&answer.proof.leaf_bytes)),
                 Err(ClientError::Timeout { .. }) => {}
+                Err(ClientError::Refused(Refusal::Unavailable))
+                    if unavailable_since.get_or_insert_with(Instant::now).elapsed() < WINNER_FETCH_TIMEOUT =>
+                {
+                    tokio::time::sleep(self.get_timeouts().failover).await;
+                }
                 Err(_) => return result,
             }
             self.wait_for_ruling(location).await;

@@ -1,7 +1,7 @@
 //! P3: the client shows nothing as final that contradicts the newest root head it can reach, and exposes forks.
 
 use crate::mock::*;
-use orbital_client::{Client, ClientError, Timeouts};
+use orbital_client::{Client, ClientError, Refusal, Timeouts};
 use orbital_net::ledger::Response;
 use orbital_protocol::*;
 use std::time::Duration;
@@ -152,6 +152,23 @@ async fn never_return_the_winner_to_a_client_that_awaits_the_loser() {
     fleet.set_head(CENTER, &fleet.finalize_branch(0));
     let error = client.get_entry(create_location(0), Some(leaf_hash)).await.unwrap_err();
     assert!(error.to_string().contains("another entry"), "{error}");
+}
+
+#[tokio::test]
+async fn keep_waiting_while_validators_fetch_the_winner() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries([0]));
+    fleet.set_head(CENTER, &fleet.finalize_branch(0));
+    fleet.update_validators(CENTER, 1..=7, |validator| validator.branch = 1);
+    let client = fleet.create_client(OPERATOR);
+    let result = client.get_entry(create_location(0), Some(Hash::default())).await;
+    assert!(matches!(result, Err(ClientError::Refused(Refusal::Unavailable))), "{result:?}");
+    let fetch_winner = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        fleet.update_validators(CENTER, 1..=7, |validator| validator.branch = 0);
+    };
+    let (ruling, ()) = tokio::join!(client.wait_until_ruled(create_location(0), None), fetch_winner);
+    assert_eq!(ruling.unwrap().entry.status, EntryStatus::RootFinal);
 }
 
 #[tokio::test]
