@@ -51,6 +51,19 @@ struct InitArguments {
     /// The number of principals, named submitter-1 and so on, that may log telemetry.
     #[arg(long, default_value_t = 1)]
     submitter_count: u16,
+    /// A principal, as in alice=operator,approver. Repeatable. Replaces the default principals operator-1, operator-2,
+    /// auditor, relay and the submitters.
+    #[arg(long, value_name = "NAME=ROLES", value_parser = parse_principal, conflicts_with = "submitter_count")]
+    principal: Vec<(String, Vec<Role>)>,
+    /// The number of governance keys.
+    #[arg(long, default_value_t = 3)]
+    governor_count: u8,
+    /// The number of governance keys that must sign an operation.
+    #[arg(long, default_value_t = 2)]
+    governance_threshold: u8,
+    /// Generate no keys, and read NAME.pub or NAME.key.pub for every node, principal and governor from this directory.
+    #[arg(long, value_name = "DIRECTORY", conflicts_with = "insecure_key_seed")]
+    public_keys: Option<PathBuf>,
     /// The contact plan that the nodes are told [default: random passes every 1.5 to 6 hours].
     #[arg(long)]
     plan: Option<PathBuf>,
@@ -128,6 +141,12 @@ fn resolve_host(name: &str) -> Result<IpAddr, String> {
         .ok_or_else(|| format!("host `{name}` has no address"))
 }
 
+fn parse_principal(text: &str) -> Result<(String, Vec<Role>), String> {
+    let (name, roles) = text.split_once('=').ok_or("expected NAME=ROLE,ROLE")?;
+    let parse_role = |role: &str| serde_json::from_value(role.into()).map_err(|error| error.to_string());
+    Ok((name.to_owned(), roles.split(',').map(parse_role).collect::<Result<_, _>>()?))
+}
+
 fn parse_placement(text: &str) -> Result<(String, IpAddr), String> {
     let (selector, host) = text.split_once('=').ok_or("expected SELECTOR=HOST")?;
     Ok((selector.to_owned(), resolve_host(host)?))
@@ -155,11 +174,17 @@ fn initialize_cluster(directory: &std::path::Path, arguments: InitArguments) -> 
         hosts: arguments.hosts,
         placements: arguments.placement,
         first_port: arguments.first_port,
+        public_key_directory: arguments.public_keys,
         ..ClusterOptions::new(satellite_count, center_count, plan, !no_wan)
     };
     for number in 1..=arguments.submitter_count {
         options.spec.add_principal(format!("submitter-{number}"), vec![Role::Submitter]);
     }
+    if !arguments.principal.is_empty() {
+        options.spec.principals = arguments.principal;
+    }
+    options.spec.governance_key_count = arguments.governor_count;
+    options.spec.governance_threshold = arguments.governance_threshold;
     options.spec.mission_start_unix_ms = arguments.mission_start_unix_ms.unwrap_or(0);
     if let Some(text) = arguments.insecure_key_seed {
         options.key_seed = Hash::compute(text.as_bytes()).0;
@@ -171,7 +196,10 @@ fn initialize_cluster(directory: &std::path::Path, arguments: InitArguments) -> 
         plan_hours / 24.0,
         plan_hours / speed
     );
-    println!("Client profile: {}", cluster.get_profile_path("operator-1").display());
+    println!("Client profile: {}", cluster.get_profile_path(&options.spec.principals[0].0).display());
+    if options.public_key_directory.is_some() {
+        println!("Each node and principal needs its own key as secret.key beside its configuration.");
+    }
     println!("Start it with: orbital cluster up --directory {}", directory.display());
     Ok(())
 }

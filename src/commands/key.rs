@@ -1,8 +1,7 @@
 //! `orbital key`: creates a key on the host that will use it.
 
-use anyhow::Context;
-use orbital_protocol::{NodeKeys, SecretKeys, Signer};
-use std::path::{Path, PathBuf};
+use orbital_protocol::{SecretKeys, Signer};
+use std::path::PathBuf;
 
 /// Create a secret key, or print its public keys.
 #[derive(clap::Args)]
@@ -32,9 +31,4 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
         Action::Show { file } => println!("{}", format_public_keys(&orbital_config::read_secret_keys(&file)?)?),
     }
     Ok(())
-}
-
-pub fn read_public_keys(path: &Path) -> anyhow::Result<NodeKeys> {
-    serde_json::from_str(&orbital_config::read_text(path)?)
-        .with_context(|| format!("{} is not a public key file from `orbital key`", path.display()))
 }

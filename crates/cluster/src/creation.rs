@@ -3,6 +3,7 @@
 use crate::cluster::{
     ACTUAL_PLAN_FILE, CLOCK_FILE, DATA_DIRECTORY, GENESIS_FILE, KEY_FILE, MANIFEST_FILE, Manifest, PLAN_FILE,
 };
+use crate::public_keys::read_genesis_keys;
 use crate::{Cluster, ClusterError, PortReservation, ProcessId};
 use orbital_config::{
     ClientProfile, ClockConfig, ConfigFile, EmulatorConfig, FormatVersion, GatewayAddress, GatewayConfig,
@@ -16,7 +17,7 @@ use orbital_protocol::{
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +39,8 @@ pub struct ClusterOptions {
     pub spec: FleetSpec,
     /// Derives every key. It is not stored.
     pub key_seed: [u8; 32],
+    /// Takes every public key from this directory instead, and writes no secret key.
+    pub public_key_directory: Option<PathBuf>,
     /// What the nodes are told. It must be the plan that `spec` names.
     pub plan: ContactPlan,
     /// What the emulator replays. `None`: the plan.
@@ -60,6 +63,7 @@ impl ClusterOptions {
         Self {
             spec: create_fleet_spec(satellite_count, center_count, &plan, has_wan),
             key_seed: rand::random(),
+            public_key_directory: None,
             plan,
             actual: None,
             link: LinkConditions::default(),
@@ -88,7 +92,10 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
         0 => spec.mission_start_unix_ms = clock.origin_unix_ms,
         origin_unix_ms => clock.origin_unix_ms = origin_unix_ms,
     }
-    let genesis = options.create_fleet().create_genesis(&spec);
+    let genesis = match &options.public_key_directory {
+        Some(key_directory) => read_genesis_keys(&spec, key_directory)?,
+        None => options.create_fleet().create_genesis(&spec),
+    };
     validate_options(options, &genesis, &clock).map_err(ClusterError::InvalidOptions)?;
 
     let mut ports = PortReservation::default();
@@ -116,6 +123,16 @@ fn validate_options(options: &ClusterOptions, genesis: &Genesis, clock: &ClockCo
     genesis.validate(&StandardScheme::default()).map_err(|error| error.to_string())?;
     clock.validate_fields()?;
     options.link.validate_fields()?;
+    let mut names = std::collections::BTreeSet::new();
+    for (name, _) in &options.spec.principals {
+        let is_file_name =
+            !name.starts_with('.') && name.chars().all(|letter| letter.is_alphanumeric() || "-_.@".contains(letter));
+        if !is_file_name || !names.insert(name) {
+            return Err(format!(
+                "principal name `{name}` is repeated, or has other characters than letters, digits and -_.@"
+            ));
+        }
+    }
     if options.hosts.is_empty() {
         return Err("hosts is empty".to_owned());
     }
@@ -239,7 +256,10 @@ impl ClusterWriter<'_> {
     }
 
     fn write_key(&self, path: &Path, owner: KeyOwner) -> Result<(), ClusterError> {
-        Ok(write_key_file(path, &self.options.create_fleet().derive_seed(owner))?)
+        if self.options.public_key_directory.is_none() {
+            write_key_file(path, &self.options.create_fleet().derive_seed(owner))?;
+        }
+        Ok(())
     }
 
     fn write_node_key(&self, id: ProcessId, owner: KeyOwner) -> Result<NodeFiles, ClusterError> {

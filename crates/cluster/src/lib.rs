@@ -24,6 +24,7 @@ mod creation;
 mod error;
 mod ports;
 mod process_id;
+mod public_keys;
 mod service;
 mod supervisor;
 

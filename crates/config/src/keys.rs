@@ -2,7 +2,7 @@
 
 use crate::files::create_parent_directory;
 use crate::{ConfigError, read_text};
-use orbital_protocol::SecretKeys;
+use orbital_protocol::{NodeKeys, SecretKeys};
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -41,6 +41,12 @@ pub fn read_key_file(path: &Path) -> Result<KeySeed, ConfigError> {
 /// Reads a key file and derives its keys.
 pub fn read_secret_keys(path: &Path) -> Result<SecretKeys, ConfigError> {
     read_key_file(path).map(SecretKeys::from_seed)
+}
+
+/// Reads the JSON file that `orbital key generate` writes beside a secret key.
+pub fn read_public_keys(path: &Path) -> Result<NodeKeys, ConfigError> {
+    serde_json::from_str(&read_text(path)?)
+        .map_err(|error| ConfigError::from_reason(path, format!("not a public key file from `orbital key`: {error}")))
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Derives a whole fleet's keys and genesis from one seed, for fleets that one person operates.
 
 use crate::{codec::hash_value, derive::*, *};
-use std::sync::Arc;
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 /// The only APID that [`FleetSpec::new`] classifies as routine.
 pub const HOUSEKEEPING_APID: u16 = 0x010;
@@ -67,6 +67,48 @@ impl FleetSpec {
         }
     }
 
+    /// Returns the genesis with the public keys that `get_keys` supplies. It is not validated; see
+    /// [`Genesis::validate`].
+    pub fn build_genesis<E>(&self, get_keys: impl Fn(KeyOwner) -> Result<NodeKeys, E>) -> Result<Genesis, E> {
+        let create_member = |id| Ok(Satellite { id, keys: get_keys(KeyOwner::Satellite(id))? });
+        let members = (1..=self.satellite_count).map(NodeId).map(create_member).collect::<Result<_, E>>()?;
+        let mut centers = BTreeMap::new();
+        for center in (NodeId::FIRST_CENTER.0..=u16::MAX).take(self.center_count.into()).map(NodeId) {
+            let owners = (1..=self.validator_count)
+                .map(|number| KeyOwner::Validator(LogId { center, epoch: 0 }, ValidatorId(number)));
+            let validators = ValidatorSet { members: owners.map(&get_keys).collect::<Result<_, E>>()? };
+            centers.insert(
+                center,
+                Center { gateway: get_keys(KeyOwner::Gateway(center))?, epochs: vec![Hashed::new(validators)] },
+            );
+        }
+        let mut principals = BTreeMap::new();
+        for (id, (name, roles)) in (1..).map(PrincipalId).zip(self.principals.clone()) {
+            principals.insert(id, Principal { name, key: get_keys(KeyOwner::Principal(id))?.ed25519, roles });
+        }
+        let governance_keys =
+            (0..self.governance_key_count).map(|index| Ok(get_keys(KeyOwner::Governance(index))?.ed25519));
+        let registry = Registry {
+            committee: Hashed::new(Committee { epoch: 0, members }),
+            centers,
+            principals,
+            hazard_table: self.hazard_table.clone(),
+            contact_plan: self.contact_plan,
+            proposers: self.proposers.clone(),
+            governance_keys: GovernanceKeys {
+                threshold: self.governance_threshold,
+                keys: governance_keys.collect::<Result<_, E>>()?,
+            },
+            governance_sequence: 0,
+            parameters: self.parameters.clone(),
+        };
+        Ok(Genesis {
+            format_version: GENESIS_FORMAT_VERSION,
+            mission_start_unix_ms: self.mission_start_unix_ms,
+            registry: Hashed::new(registry),
+        })
+    }
+
     pub fn add_principal(&mut self, name: String, roles: Vec<Role>) -> PrincipalId {
         self.principals.push((name, roles));
         PrincipalId(self.principals.len().try_into().expect("principal_count fits in u32"))
@@ -107,37 +149,7 @@ impl Fleet {
 
     /// The result is not validated; see [`Genesis::validate`].
     pub fn create_genesis(&self, spec: &FleetSpec) -> Genesis {
-        let get_node_keys = |owner| self.create_signer(owner).get_node_keys();
-        let get_key = |owner| self.create_signer(owner).get_ed25519_key();
-        let satellites = (1..=spec.satellite_count).map(NodeId);
-        let members = satellites.map(|id| Satellite { id, keys: get_node_keys(KeyOwner::Satellite(id)) }).collect();
-        let centers = (NodeId::FIRST_CENTER.0..=u16::MAX).take(spec.center_count.into()).map(NodeId).map(|center| {
-            let validators = self.create_validator_set(LogId { center, epoch: 0 }, spec.validator_count);
-            (
-                center,
-                Center { gateway: get_node_keys(KeyOwner::Gateway(center)), epochs: vec![Hashed::new(validators)] },
-            )
-        });
-        let principals = (1..).map(PrincipalId).zip(spec.principals.clone());
-        let principals = principals
-            .map(|(id, (name, roles))| (id, Principal { name, key: get_key(KeyOwner::Principal(id)), roles }));
-        let governance_keys =
-            (0..spec.governance_key_count).map(|index| get_key(KeyOwner::Governance(index))).collect();
-        let registry = Registry {
-            committee: Hashed::new(Committee { epoch: 0, members }),
-            centers: centers.collect(),
-            principals: principals.collect(),
-            hazard_table: spec.hazard_table.clone(),
-            contact_plan: spec.contact_plan,
-            proposers: spec.proposers.clone(),
-            governance_keys: GovernanceKeys { threshold: spec.governance_threshold, keys: governance_keys },
-            governance_sequence: 0,
-            parameters: spec.parameters.clone(),
-        };
-        Genesis {
-            format_version: GENESIS_FORMAT_VERSION,
-            mission_start_unix_ms: spec.mission_start_unix_ms,
-            registry: Hashed::new(registry),
-        }
+        let Ok(genesis) = spec.build_genesis(|owner| Ok::<_, Infallible>(self.create_signer(owner).get_node_keys()));
+        genesis
     }
 }

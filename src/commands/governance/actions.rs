@@ -1,7 +1,8 @@
 //! The command-line form of each governance action.
 
-use crate::commands::{client_session::ClientSession, key::read_public_keys};
+use crate::commands::client_session::ClientSession;
 use anyhow::Context;
+use orbital_config::read_public_keys;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
 use std::path::PathBuf;

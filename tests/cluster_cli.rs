@@ -1,0 +1,142 @@
+//! `orbital cluster` and simulated `orbital scenario` runs, through the binary.
+
+use orbital_cluster::{Cluster, ServiceState, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const INIT: &str = "cluster init --satellite-count 4 --center-count 1 --plan-days 2";
+
+/// A working directory, whose cluster is stopped also if the test fails.
+struct Workspace(tempfile::TempDir);
+
+impl Workspace {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_orbital"));
+        command.args(arguments.split_whitespace()).current_dir(&self.0).env_remove("ORBITAL_CLUSTER");
+        command
+    }
+
+    /// Returns the standard output of a command that succeeds, or the standard error of one that fails.
+    fn run_orbital(&self, arguments: &str) -> Result<String, String> {
+        let output = self.create_command(arguments).output().unwrap();
+        let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        if output.status.success() { Ok(stdout) } else { Err(stderr) }
+    }
+
+    fn read_service_state(&self) -> Option<ServiceState> {
+        Cluster::open_directory(&self.0.path().join("cluster")).unwrap().read_service_state().unwrap()
+    }
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        let _ = self.run_orbital("cluster down");
+    }
+}
+
+fn send_signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid.try_into().unwrap()).unwrap(), signal).unwrap();
+}
+
+/// A zombie counts as gone: its parent may be an init process that never reaps.
+fn are_processes_gone(state: &ServiceState) -> bool {
+    state
+        .running
+        .values()
+        .all(|pid| fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") Z ")))
+}
+
+#[test]
+fn start_inspect_stop_and_restart_cluster() {
+    let workspace = Workspace::new();
+    assert!(workspace.run_orbital("cluster up").unwrap_err().contains("orbital cluster init"));
+    workspace.run_orbital(INIT).unwrap();
+    assert!(workspace.run_orbital(INIT).unwrap_err().contains("not empty"));
+    assert!(workspace.run_orbital("cluster up --only satelite").unwrap_err().contains("matches no node"));
+    assert_eq!(workspace.run_orbital("cluster up").unwrap(), "13 nodes are up.\n");
+    assert!(workspace.run_orbital("cluster up").unwrap_err().contains("already up"));
+
+    let status: serde_json::Value =
+        serde_json::from_str(&workspace.run_orbital("cluster status --json").unwrap()).unwrap();
+    assert!(status["nodes"].as_array().unwrap().iter().all(|node| node["state"] == "running"));
+    let state = workspace.read_service_state().unwrap();
+    send_signal(state.running[&"satellite-2".parse().unwrap()], Signal::KILL);
+    assert!(wait_until(TIMEOUT, || workspace
+        .run_orbital("cluster status")
+        .is_err_and(|error| error.contains("satellite-2 has exited"))));
+
+    workspace.run_orbital("cluster down").unwrap();
+    assert!(are_processes_gone(&state));
+    assert!(workspace.run_orbital("cluster status").unwrap_err().contains("not up"));
+    assert_eq!(workspace.run_orbital("cluster up --only validator,gateway").unwrap(), "8 nodes are up.\n");
+}
+
+#[test]
+fn leave_no_process_after_interrupt_or_kill() {
+    let workspace = Workspace::new();
+    workspace.run_orbital(INIT).unwrap();
+    for signal in [Signal::INT, Signal::KILL] {
+        let mut supervisor = workspace.create_command("cluster up --foreground").stdout(Stdio::null()).spawn().unwrap();
+        assert!(wait_until(TIMEOUT, || workspace.read_service_state().is_some_and(|state| state.is_ready)));
+        let state = workspace.read_service_state().unwrap();
+        send_signal(state.running[&"gateway-1001".parse().unwrap()], Signal::STOP);
+        send_signal(supervisor.id(), signal);
+        assert!(!supervisor.wait().unwrap().success());
+        assert!(wait_until(TIMEOUT, || are_processes_gone(&state)), "after {signal:?}");
+    }
+}
+
+#[test]
+fn run_cluster_whose_genesis_has_only_seen_public_keys() {
+    let workspace = Workspace::new();
+    let init = format!(
+        "{INIT} --public-keys keys --principal alice=operator,approver --governor-count 1 --governance-threshold 1"
+    );
+    let satellites = (1..=4).map(|number| format!("satellite-{number}"));
+    let nodes: Vec<_> = satellites
+        .chain((1..=7).map(|number| format!("validator-1001-{number}")))
+        .chain(["gateway-1001".into()])
+        .collect();
+    for name in nodes.iter().map(String::as_str).chain(["alice"]) {
+        workspace.run_orbital(&format!("key generate keys/{name}.key")).unwrap();
+    }
+    assert!(workspace.run_orbital(&init).unwrap_err().contains("governor-1.pub"));
+    workspace.run_orbital("key generate keys/governor-1.key").unwrap();
+    workspace.run_orbital(&init).unwrap();
+    assert!(workspace.run_orbital("cluster up").unwrap_err().contains("secret.key"));
+
+    let install_key = |name: &str, directory: &Path| {
+        let root = workspace.0.path();
+        fs::rename(root.join(format!("keys/{name}.key")), root.join("cluster").join(directory).join("secret.key"))
+            .unwrap();
+    };
+    nodes.iter().for_each(|name| install_key(name, Path::new(name)));
+    install_key("alice", Path::new("clients/alice"));
+    workspace.run_orbital("cluster up").unwrap();
+    workspace.run_orbital("submit action hello --as alice --timeout 120s").unwrap();
+}
+
+#[test]
+fn write_equal_reports_for_generated_scenario() {
+    let workspace = Workspace::new();
+    let generate =
+        "scenario generate --satellite-count 4 --center-count 2 --days 4 --command-count 5 --output-directory input";
+    workspace.run_orbital(generate).unwrap();
+    let [first, second] = ["first.json", "second.json"].map(|name| {
+        workspace.run_orbital(&format!("scenario run input/scenario.toml --mode simulation --report {name}")).unwrap();
+        fs::read_to_string(workspace.0.path().join(name)).unwrap()
+    });
+    assert_eq!(first, second);
+    let report: serde_json::Value = serde_json::from_str(&first).unwrap();
+    assert_eq!(report["commands"][4]["status"], "executed");
+    assert!(report["commands"][4]["root_final_s"].is_f64() && report["commands"][4]["accepted_s"].is_f64());
+    assert!(report["pass_bytes"]["p99"].as_f64() > Some(0.0) && report["workload"].is_null());
+}
