@@ -252,6 +252,7 @@ impl GatewayMachine for GatewayNode {
             satellites_in_contact,
             pending_command_count: self.relay.get_courier().get_status().bundle_count as u32,
             unlogged_entry_count: self.outbox.get_entry_count() as u32,
+            missing_blobs: self.relay.get_courier().list_missing_blobs(),
             connected_gateways,
             blocks_in_flight: list_blocks_in_flight(replica),
             satellite_last_vote_heights: list_last_vote_heights(replica),

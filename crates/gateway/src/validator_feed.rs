@@ -7,19 +7,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// The pending items are scanned at most this often.
-const SCAN_INTERVAL_MS: u64 = 10_000;
+const SCAN_INTERVAL_MS: u64 = 60_000;
 
 pub struct ValidatorFeed {
     snapshot: Arc<RootSnapshot>,
-    /// Hashes of the messages about items that were pending at the last scan.
-    sent_hashes: BTreeSet<Hash>,
+    /// The items that were pending at the last scan.
+    sent_keys: BTreeSet<PendingKey>,
     /// Set by input that may have added a pending item.
     scan_deadline: Option<MissionTime>,
 }
 
 impl ValidatorFeed {
     pub fn new(replica: &Replica) -> Self {
-        Self { snapshot: replica.get_snapshot().clone(), sent_hashes: BTreeSet::new(), scan_deadline: None }
+        Self { snapshot: replica.get_snapshot().clone(), sent_keys: BTreeSet::new(), scan_deadline: None }
     }
 
     pub fn schedule_scan(&mut self, now: MissionTime) {
@@ -40,11 +40,11 @@ impl ValidatorFeed {
             messages.push(ValidatorMessage { center: None, message });
         }
         if self.scan_deadline.take_if(|deadline| *deadline <= now).is_some() {
-            let previous_hashes = std::mem::take(&mut self.sent_hashes);
-            for (center, message) in list_pending_messages(replica) {
-                let hash = codec::hash_value("orbital/1/validator-feed", &message);
-                if self.sent_hashes.insert(hash) && !previous_hashes.contains(&hash) {
-                    messages.push(ValidatorMessage { center: Some(center), message });
+            let previous_keys = std::mem::take(&mut self.sent_keys);
+            for item in list_pending_items(replica) {
+                let key = item.get_key();
+                if self.sent_keys.insert(key) && !previous_keys.contains(&key) {
+                    messages.push(ValidatorMessage { center: Some(key.0.center), message: item.create_message() });
                 }
             }
         }
@@ -55,16 +55,41 @@ impl ValidatorFeed {
 /// Returns the head with its registry, and every pending item of `center`.
 pub fn list_initial_messages(replica: &Replica, center: NodeId) -> Vec<FromGateway> {
     let head = FromGateway::Head(Box::new(replica.get_snapshot().create_update(None)));
-    let pending = list_pending_messages(replica).filter(|(other, _)| *other == center).map(|(_, message)| message);
-    [head].into_iter().chain(pending).collect()
+    let pending = list_pending_items(replica).filter(|item| item.get_key().0.center == center);
+    [head].into_iter().chain(pending.map(|item| item.create_message())).collect()
 }
 
-fn list_pending_messages(replica: &Replica) -> impl Iterator<Item = (NodeId, FromGateway)> {
-    let evidence = (replica.list_pending_evidence())
-        .map(|evidence| (evidence.get_log().center, FromGateway::Evidence(Box::new((**evidence).clone()))));
+enum PendingItem<'a> {
+    Evidence(&'a ForkEvidence),
+    Certificate(&'a AnchorCertificate),
+}
+
+/// The log, and for a certificate its size and root. The pool holds one piece of evidence per log.
+type PendingKey = (LogId, Option<(u64, Hash)>);
+
+impl PendingItem<'_> {
+    fn get_key(&self) -> PendingKey {
+        match self {
+            Self::Evidence(evidence) => (evidence.get_log(), None),
+            Self::Certificate(certificate) => {
+                let Checkpoint { log, size, root } = certificate.statement.checkpoint;
+                (log, Some((size, root)))
+            }
+        }
+    }
+
+    fn create_message(&self) -> FromGateway {
+        match *self {
+            Self::Evidence(evidence) => FromGateway::Evidence(Box::new(evidence.clone())),
+            Self::Certificate(certificate) => {
+                FromGateway::Certificate(CheckpointCertificate::Anchor(certificate.clone()))
+            }
+        }
+    }
+}
+
+fn list_pending_items(replica: &Replica) -> impl Iterator<Item = PendingItem<'_>> {
+    let evidence = replica.list_pending_evidence().map(|evidence| PendingItem::Evidence(evidence));
     let logs = replica.get_final_state().chain.logs.keys();
-    evidence.chain(logs.flat_map(|log| {
-        let certificates = replica.list_pending_certificates(*log).cloned().map(CheckpointCertificate::Anchor);
-        certificates.map(|certificate| (log.center, FromGateway::Certificate(certificate)))
-    }))
+    evidence.chain(logs.flat_map(|log| replica.list_pending_certificates(*log)).map(PendingItem::Certificate))
 }

@@ -47,6 +47,8 @@ pub struct GatewayStatus {
     pub pending_command_count: u32,
     /// Uplinks, expiries and outcomes that no ledger has confirmed yet.
     pub unlogged_entry_count: u32,
+    /// Images of its pending commands, or the plan, that it lacks. Upload one again if every gateway lists it.
+    pub missing_blobs: Vec<BlobId>,
     /// The other gateways that it is connected to.
     pub connected_gateways: Vec<NodeId>,
     /// The blocks above its final head, lowest first.

@@ -147,6 +147,7 @@ impl GatewayMachine for ByzantineStation {
             satellites_in_contact: Vec::new(),
             pending_command_count: 0,
             unlogged_entry_count: 0,
+            missing_blobs: Vec::new(),
             connected_gateways: Vec::new(),
             blocks_in_flight: Vec::new(),
             satellite_last_vote_heights: Vec::new(),

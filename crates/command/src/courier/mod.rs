@@ -111,7 +111,6 @@ pub enum UploadError {
 pub struct CourierStatus {
     pub bundle_count: usize,
     pub outcome_count: usize,
-    pub incomplete_blob_count: usize,
     /// Bundles, outcomes and chunks that failed verification since the start.
     pub invalid_count: u64,
 }
@@ -336,6 +335,11 @@ impl Courier {
         self.outcomes.list_outcomes().map(|held| &held.signed)
     }
 
+    /// Lists the images and the plan that this node needs and does not hold in full.
+    pub fn list_missing_blobs(&self) -> Vec<BlobId> {
+        self.blobs.list_requests().into_iter().map(|(id, _)| id).collect()
+    }
+
     /// Returns the state if it has changed.
     pub fn take_state(&mut self) -> Option<CourierState> {
         std::mem::take(&mut self.is_dirty).then(|| CourierState {
@@ -354,7 +358,6 @@ impl Courier {
         CourierStatus {
             bundle_count: self.bundles.get_bundles().len(),
             outcome_count: self.outcomes.list_outcomes().count(),
-            incomplete_blob_count: self.blobs.list_requests().len(),
             invalid_count: self.invalid_count,
         }
     }

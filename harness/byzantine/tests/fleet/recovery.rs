@@ -146,3 +146,16 @@ fn keep_storage_bounded_over_a_year() {
     println!("peak record bytes per quarter: {peak_sizes:?}");
     assert!(peak_sizes[3] <= peak_sizes[0] * 11 / 10, "peak record bytes per quarter: {peak_sizes:?}");
 }
+
+#[test]
+fn report_lost_image_and_load_it_after_second_upload() {
+    let (mut fleet, image) = (VirtualFleet::start(), [4; 5000]);
+    let load = submit_load(&mut fleet, &image);
+    wipe_gateways(&mut fleet);
+    fleet.wait_for_outcome(TARGET, load, Accepted);
+    let now = fleet.now;
+    let gateway = fleet.get_gateway(CENTERS[1]);
+    assert_eq!(gateway.get_status(now).missing_blobs, [BlobId::from_bytes(&image).unwrap()]);
+    gateway.upload_blob(now, &image).unwrap();
+    fleet.wait_for_outcome(TARGET, load, Executed);
+}
