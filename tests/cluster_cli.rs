@@ -111,6 +111,8 @@ fn run_cluster_whose_genesis_has_only_seen_public_keys() {
     assert!(workspace.run_orbital(&init).unwrap_err().contains("governor-1.pub"));
     workspace.run_orbital("key generate keys/governor-1.key").unwrap();
     workspace.run_orbital(&init).unwrap();
+    let genesis = orbital_config::read_genesis(&workspace.0.path().join("cluster/genesis.json")).unwrap();
+    assert_eq!(genesis.registry.hazard_table.routine, []);
     assert!(workspace.run_orbital("cluster up").unwrap_err().contains("secret.key"));
 
     let install_key = |name: &str, directory: &Path| {

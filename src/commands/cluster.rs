@@ -4,7 +4,7 @@ use anyhow::{Context, bail, ensure};
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, START_TIMEOUT, create_cluster, wait_until};
 use orbital_config::LinkConditions;
 use orbital_contact_plan::ContactPlan;
-use orbital_protocol::{Hash, MAX_CENTER_COUNT, Role};
+use orbital_protocol::{Hash, MAX_CENTER_COUNT, Role, RoutineRule};
 use orbital_scenario::FleetSize;
 use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
 use std::fs::{self, File};
@@ -64,6 +64,10 @@ struct InitArguments {
     /// Generate no keys, and read NAME.pub or NAME.key.pub for every node, principal and governor from this directory.
     #[arg(long, value_name = "DIRECTORY", conflicts_with = "insecure_key_seed")]
     public_keys: Option<PathBuf>,
+    /// An APID whose commands are all routine. Repeatable. Every other command is hazardous [default: 16, or none
+    /// with --public-keys].
+    #[arg(long, value_name = "APID", value_parser = clap::value_parser!(u16).range(..0x800))]
+    routine_apid: Vec<u16>,
     /// The contact plan that the nodes are told [default: random passes every 1.5 to 6 hours].
     #[arg(long)]
     plan: Option<PathBuf>,
@@ -182,6 +186,11 @@ fn initialize_cluster(directory: &std::path::Path, arguments: InitArguments) -> 
     }
     if !arguments.principal.is_empty() {
         options.spec.principals = arguments.principal;
+    }
+    // The example APID of a test fleet may mean anything to real flight software.
+    if options.public_key_directory.is_some() || !arguments.routine_apid.is_empty() {
+        let create_rule = |apid| RoutineRule { apid, offset: 0, pattern: Vec::new() };
+        options.spec.hazard_table.routine = arguments.routine_apid.into_iter().map(create_rule).collect();
     }
     options.spec.governance_key_count = arguments.governor_count;
     options.spec.governance_threshold = arguments.governance_threshold;
