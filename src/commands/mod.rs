@@ -1,7 +1,10 @@
 //! One module per subcommand.
 
 mod cluster;
+mod audit;
 mod bench;
+mod center_copy;
+mod checkpoint;
 mod client_session;
 mod command;
 mod command_history;
@@ -16,6 +19,7 @@ mod mission_gate;
 mod plan;
 mod satellite;
 mod scenario;
+mod store;
 mod submit;
 mod telemetry;
 mod validator;
@@ -29,7 +33,10 @@ mod workload;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Cluster(cluster::Arguments),
+    Audit(audit::Arguments),
     Bench(bench::Arguments),
+    Checkpoint(checkpoint::Arguments),
+    Store(store::Arguments),
     #[command(name = "command")]
     Spacecraft(command::Arguments),
     #[command(hide = true)]
@@ -60,7 +67,10 @@ impl Command {
     pub fn run_command(self) -> anyhow::Result<()> {
         match self {
             Self::Cluster(arguments) => cluster::run_command(arguments),
+            Self::Audit(arguments) => audit::run_command(arguments),
             Self::Bench(arguments) => bench::run_command(arguments),
+            Self::Checkpoint(arguments) => checkpoint::run_command(arguments),
+            Self::Store(arguments) => store::run_command(arguments),
             Self::Spacecraft(arguments) => command::run_command(arguments),
             Self::Byzantine(arguments) => byzantine::run_command(arguments),
             Self::ByzantineValidator(arguments) => byzantine_validator::run_command(arguments),

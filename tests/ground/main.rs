@@ -1,5 +1,7 @@
 //! One center under faults, through real sockets and the real client.
 
+mod archives;
+mod audit;
 mod center;
 mod connection;
 mod disks;

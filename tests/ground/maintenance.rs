@@ -9,12 +9,12 @@ use orbital_storage::transfer::{LogRequest, LogResponse};
 use orbital_storage::{Directory, EntryLog, LogOptions, LogReader, LogRecord};
 use std::{fs, os::unix::fs::FileExt, path::PathBuf};
 
-fn get_log_path(center: &TestCenter, number: u8) -> PathBuf {
+pub fn get_log_path(center: &TestCenter, number: u8) -> PathBuf {
     orbital_validator::get_log_directory(&center.cluster.get_data_directory(get_process_id(number)), LOG)
 }
 
 /// Returns the synced records of a validator, or `None` if it has none or any is corrupt.
-fn read_stored_records(center: &TestCenter, number: u8) -> Option<Vec<LogRecord>> {
+pub fn read_stored_records(center: &TestCenter, number: u8) -> Option<Vec<LogRecord>> {
     let reader = LogReader::open_read_only(&Directory::open(get_log_path(center, number)).ok()?).ok()??;
     let records = reader.read_records(0, usize::MAX).ok()?;
     (records.last()?.get_indexes().end == reader.get_size()).then_some(records)
@@ -34,7 +34,7 @@ async fn get_entry_status(
     }
 }
 
-async fn wait_for_status(
+pub async fn wait_for_status(
     center: &TestCenter,
     number: u8,
     index: u64,
@@ -46,7 +46,7 @@ async fn wait_for_status(
 }
 
 /// Commits `submission_count` submissions of `entry_count` entries, and returns them once every validator has synced them.
-async fn commit_records(center: &TestCenter, submission_count: u64, entry_count: u32) -> Vec<LogRecord> {
+pub async fn commit_records(center: &TestCenter, submission_count: u64, entry_count: u32) -> Vec<LogRecord> {
     let mut connection = center.connect_client(CLIENTS[0], 1).await;
     for sequence in 0..submission_count {
         connection.submit_signed(&center.sign_submission(LOG, CLIENTS[0], sequence, entry_count, 0)).await.unwrap();
@@ -61,7 +61,7 @@ async fn commit_records(center: &TestCenter, submission_count: u64, entry_count:
 }
 
 /// Replaces the data of a validator with `records`, and returns a reader of them.
-fn replace_log(center: &mut TestCenter, number: u8, records: &[LogRecord]) -> LogReader {
+pub fn replace_log(center: &mut TestCenter, number: u8, records: &[LogRecord]) -> LogReader {
     center.kill_process(number);
     center.cluster.wipe_data(get_process_id(number)).unwrap();
     let directory = Directory::open(get_log_path(center, number)).unwrap();
@@ -96,6 +96,8 @@ async fn repair_flipped_bits_in_every_file_under_load() {
         wait_until(&format!("{path:?} is repaired"), async || fs::read(&path).unwrap()[offset] == expected).await;
     }
     assert!(read_stored_records(&center, 4).unwrap().starts_with(&expected_records));
+    assert!(center.get_status(4).await.scrub_error_count > 0);
+    assert_eq!(center.get_status(3).await.scrub_error_count, 0);
     check_all_validators(&center, load).await;
 }
 
@@ -163,6 +165,14 @@ async fn set_losing_branch_aside_only_after_ruling_and_once_winner_is_available(
         async || center.supervisor.read_log_tail(get_process_id(7)).contains("anchored entries are unavailable");
     wait_until("validator 7 raises an alert", has_alert).await;
 
+    // Validator 1 may have appended blocks of the losing branch to its planted log. With the ruling it runs no consensus.
+    replace_log(&mut center, 1, &winner);
+    orbital_validator::write_stored_head(
+        &center.cluster.get_data_directory(get_process_id(1)),
+        LOG,
+        center.head.clone(),
+    )
+    .unwrap();
     center.start_process(1);
     center.cluster.wipe_data(get_process_id(2)).unwrap();
     center.start_process(2);

@@ -227,8 +227,18 @@ impl ClusterWriter<'_> {
                 let node = self.write_node_key(id, KeyOwner::Validator(LogId { center, epoch: 0 }, number))?;
                 validators.retain(|peer| peer.center == center);
                 let scrub_bytes_per_s = ValidatorConfig::get_default_scrub_rate();
-                ValidatorConfig { version, center, number, listen, scrub_bytes_per_s, node, validators, gateways }
-                    .write_file(&path)?;
+                ValidatorConfig {
+                    version,
+                    center,
+                    number,
+                    listen,
+                    scrub_bytes_per_s,
+                    node,
+                    archive: None,
+                    validators,
+                    gateways,
+                }
+                .write_file(&path)?;
             }
             ProcessId::Gateway(center) => {
                 let node = self.write_node_key(id, KeyOwner::Gateway(center))?;

@@ -28,6 +28,6 @@ pub use files::{ConfigFile, FormatVersion, read_genesis, read_text, read_toml, w
 pub use keys::{KeySeed, read_key_file, read_public_keys, read_secret_keys, write_key_file};
 pub use logging::initialize_logging;
 pub use nodes::{
-    ClientProfile, EmulatorConfig, GatewayAddress, GatewayConfig, LinkConditions, NodeFiles, RadioAddress, RadioConfig,
-    SatelliteConfig, ValidatorAddress, ValidatorConfig,
+    ArchiveConfig, ClientProfile, EmulatorConfig, GatewayAddress, GatewayConfig, LinkConditions, NodeFiles,
+    RadioAddress, RadioConfig, SatelliteConfig, ValidatorAddress, ValidatorConfig,
 };

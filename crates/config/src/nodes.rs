@@ -93,12 +93,32 @@ pub struct ValidatorConfig {
     #[serde(default = "ValidatorConfig::get_default_scrub_rate")]
     pub scrub_bytes_per_s: NonZeroU64,
     pub node: NodeFiles,
+    /// Off by default, because it needs a location. It bounds the local disk and allows the center to be restored at
+    /// another site, so set it on every validator in production. See `journal/retention.md`.
+    pub archive: Option<ArchiveConfig>,
     /// The other validators of the center.
     #[serde(default)]
     pub validators: Vec<ValidatorAddress>,
     /// Every gateway that the validator can reach, including its own center's.
     #[serde(default)]
     pub gateways: Vec<GatewayAddress>,
+}
+
+/// Where a validator copies its root-final records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveConfig {
+    /// An existing directory, or `s3://BUCKET/PREFIX`. Each validator has its own.
+    pub location: PathBuf,
+    /// The newest record bytes that stay on the local disk too.
+    #[serde(default = "ArchiveConfig::get_default_retained_bytes")]
+    pub retained_bytes: u64,
+}
+
+impl ArchiveConfig {
+    fn get_default_retained_bytes() -> u64 {
+        32 << 30
+    }
 }
 
 impl ValidatorConfig {
@@ -110,7 +130,9 @@ impl ValidatorConfig {
 
 impl ConfigFile for ValidatorConfig {
     fn get_paths(&mut self) -> Vec<&mut PathBuf> {
-        self.node.get_paths()
+        let location = self.archive.as_mut().map(|archive| &mut archive.location);
+        let directory = location.filter(|location| !location.to_string_lossy().contains("://"));
+        self.node.get_paths().into_iter().chain(directory).collect()
     }
 
     fn validate_fields(&self) -> Result<(), String> {

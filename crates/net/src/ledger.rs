@@ -6,8 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{PrefixProof, RangeProof};
 use orbital_protocol::{
-    CheckpointCertificate, CommandId, EntryProof, ForkEvidence, Hash, LogId, MissionTime, PrincipalId, RootUpdate,
-    SignedSubmission, ValidatorId,
+    CheckpointCertificate, CommandId, Ed25519Signature, EntryProof, ForkEvidence, Hash, LogId, MissionTime,
+    PrincipalId, RootUpdate, SignedSubmission, ValidatorId,
 };
 use serde::Serialize;
 
@@ -94,6 +94,8 @@ pub enum Request {
     ReportCertificate(Box<CheckpointCertificate>),
     /// Asks the validator to pass evidence about any center toward the root. Answered by [`Response::Done`].
     ReportEvidence(Box<ForkEvidence>),
+    /// Answered by [`Response::NoteSignature`], on the `CheckpointNote` of the first `size` entries, once they are certified.
+    SignNote { log: LogId, size: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -108,6 +110,7 @@ pub enum Response {
     Entries(Box<EntryBatch>),
     Locations(Vec<EntryLocation>),
     Done,
+    NoteSignature(Ed25519Signature),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize)]
@@ -139,6 +142,8 @@ pub struct ValidatorStatus {
     /// The size of the log's anchor in its root head.
     pub root_final_size: u64,
     pub root_height: u64,
+    /// Since the process started: how often the scrubber found corrupt data, or could not check or repair it.
+    pub scrub_error_count: u64,
     /// The size of the newest anchor that the center has certified, final or not.
     pub anchored_size: u64,
     /// Whether it has evidence that the log has forked.

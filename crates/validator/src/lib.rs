@@ -8,7 +8,7 @@
 //! | `wal` | 1 per active epoch | group commit of the write-ahead log |
 //! | `log-sync` | 1 per epoch | syncs the entry log and stores the root head |
 //! | `finality` | 1 per epoch | anchors, fork detection, command bundles |
-//! | `maintenance` | 1 per epoch | scrubs and repairs the entry log; fetches the anchored branch of a closed epoch |
+//! | `maintenance` | 1 per epoch | scrubs, repairs and archives the entry log; fetches the anchored branch of a closed epoch |
 //!
 //! `docs/ground-ledger.md` describes the behavior.
 
@@ -22,7 +22,7 @@ mod maintenance;
 mod node;
 
 pub use consensus::{Heartbeat, Hello, PeerMessage};
-pub use epoch::get_log_directory;
+pub use epoch::{get_log_directory, read_stored_head, write_stored_head};
 
 use anyhow::Context;
 use node::Node;

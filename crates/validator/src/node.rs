@@ -8,9 +8,12 @@ use orbital_protocol::{
     CertificateError, CryptoContext, LogId, RootSnapshot, RootUpdate, RootVerifier, SecretKeys, Signer, StandardScheme,
     ValidatorId,
 };
-use orbital_storage::Directory;
+use orbital_storage::{Directory, archive::ObjectStore};
 use parking_lot::{Mutex, RwLock};
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicU64},
+};
 use tokio::sync::{Notify, watch};
 
 /// One of the process's keys. In a planned rotation the old key closes its epoch while the next one starts another.
@@ -35,6 +38,9 @@ pub(crate) struct Node {
     /// By epoch number, from 0. Closed epochs stay for reads.
     pub epochs: RwLock<Vec<Arc<Epoch>>>,
     pub gateways: Gateways,
+    /// Where root-final records are copied, if anywhere.
+    pub archive: Option<Arc<dyn ObjectStore>>,
+    pub scrub_error_count: AtomicU64,
     /// Held while epochs are opened, started or stopped.
     pub is_stopped: Mutex<bool>,
     /// Several gateways deliver each head at once, and only the first copy needs verification.
@@ -58,7 +64,10 @@ impl Node {
             anyhow::Ok(Identity { endpoint: Endpoint::new(&keys, verifier.get_context().genesis_hash), keys })
         };
         let key_paths = [&config.node.key].into_iter().chain(&config.node.next_key);
+        let location = config.archive.as_ref().map(|archive| archive.location.to_string_lossy());
         Ok(Self {
+            archive: location.as_deref().map(orbital_archive::open_object_store).transpose()?,
+            scrub_error_count: AtomicU64::new(0),
             identities: key_paths.map(read_identity).collect::<Result<_, _>>()?,
             clock: config.node.read_clock()?,
             config,

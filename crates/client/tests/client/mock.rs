@@ -308,6 +308,7 @@ impl World {
             Request::ListControlEntries { log, start_index, .. } => {
                 Response::Locations(list_control_entries(*log, *start_index).collect())
             }
+            Request::SignNote { .. } => unreachable!("no test of the mock asks for a note"),
             Request::ReportEvidence(evidence) => {
                 self.evidence.push((center, (**evidence).clone()));
                 Response::Done

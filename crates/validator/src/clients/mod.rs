@@ -1,6 +1,7 @@
 //! Serves [`orbital_net::Service::Ledger`]. One task per connection reads requests and another writes the answers.
 
 mod commits;
+mod note;
 mod reads;
 mod tree;
 

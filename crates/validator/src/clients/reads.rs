@@ -59,6 +59,10 @@ pub(super) async fn answer_request(node: Arc<Node>, request: Request) -> Result<
             Ok(Response::Done)
         }
         Request::ReportEvidence(evidence) => run_blocking(move || relay_evidence(&node, evidence)).await,
+        Request::SignNote { log, size } => {
+            let epoch = get_epoch(log)?;
+            run_blocking(move || super::note::sign_note(&node, &epoch, size)).await
+        }
     }
 }
 
@@ -77,6 +81,7 @@ fn get_status(node: &Node) -> ValidatorStatus {
         size: epoch.get_active_branch().reader.get_size(),
         root_final_size: root_log.get_size(),
         root_height: prover.get_knowledge().snapshot.head.header.height,
+        scrub_error_count: node.scrub_error_count.load(Ordering::Relaxed),
         anchored_size: epoch.anchored_size.load(Ordering::Relaxed),
         is_forked: prover.get_knowledge().evidence.is_some() || matches!(root_log.status, EpochStatus::Forked { .. }),
         available_disk_bytes: rustix::fs::statvfs(node.directory.get_path())

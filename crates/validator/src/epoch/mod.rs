@@ -3,10 +3,12 @@
 mod finality_worker;
 mod log_sync;
 mod store;
+mod stored_head;
 
 pub(crate) use finality_worker::{FinalityHandle, FinalityInput};
 pub(crate) use log_sync::LogSync;
 pub(crate) use store::{RecordReader, StoredLog};
+pub use stored_head::{read_stored_head, write_stored_head};
 
 use crate::{
     clients::TreeCache,
@@ -33,6 +35,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 const STATE_FORMAT_VERSION: u8 = 1;
+const STATE_NAME: &str = "root";
 const LOG_DIRECTORY_NAME: &str = "log";
 
 /// Returns where a validator with `data_directory` keeps the entries of `log`.
@@ -122,7 +125,10 @@ impl Epoch {
         // The write-ahead log and the transfer bound the unwritten bytes, so the appender never has to write.
         let options = LogOptions { max_unwritten_bytes: u64::MAX, ..LogOptions::default() };
         let writer = EntryLog::open(&directory.open_subdirectory(LOG_DIRECTORY_NAME)?, log, options)?;
-        let (state_store, stored) = StateStore::open(&directory, "root")?;
+        if let Some(objects) = node.archive.clone() {
+            writer.get_reader().attach_archive(orbital_storage::archive::LogArchive::new(objects, log.epoch));
+        }
+        let (state_store, stored) = StateStore::open(&directory, STATE_NAME)?;
         let EpochState { knowledge, receipts } = match stored {
             StoredState::Intact { payload, .. } => codec::decode_versioned(STATE_FORMAT_VERSION, &payload)?,
             StoredState::Empty | StoredState::Corrupt => {

@@ -1,7 +1,8 @@
 //! Keeps one epoch's stored log intact and equal to what the root has ruled, on a background thread.
-//! `docs/storage.md` describes scrubbing, repair and fork resolution.
+//! `docs/storage.md` describes scrubbing, repair, retention and fork resolution.
 
 mod peers;
+mod retention;
 mod ruling;
 mod scrubbing;
 mod server;
@@ -11,6 +12,7 @@ pub(crate) use server::{identify_validator, serve_peer};
 use crate::{epoch::Epoch, node::Node};
 use orbital_storage::LogSyncer;
 use peers::Peers;
+use retention::RetentionTask;
 use ruling::RulingTask;
 use scrubbing::ScrubTask;
 use std::{sync::Arc, thread::JoinHandle, time::Duration};
@@ -31,12 +33,15 @@ pub(crate) fn spawn_worker(
         let node = thread_node;
         let mut peers = Peers::new(&node, epoch.log, &stop_signal);
         let mut ruling = RulingTask::default();
-        let mut scrubbing = ScrubTask::new(syncer, node.config.scrub_bytes_per_s);
+        let mut retention = RetentionTask::new(&node, &epoch, syncer.clone());
+        let mut scrubbing = ScrubTask::new(node.clone(), syncer);
         loop {
             if ruling.follow_ruling(&epoch, &mut peers) {
                 scrubbing.restart_pass();
+                retention.iter_mut().for_each(RetentionTask::reopen_archiver);
             }
             scrubbing.scrub_due_spans(epoch.log, &mut peers);
+            retention.iter_mut().for_each(|retention| retention.archive_due_records(&epoch));
             let sleep = async { tokio::time::sleep(POLL_INTERVAL).await };
             if node.runtime.block_on(stop_signal.run_until_cancelled(sleep)).is_none() {
                 return Ok(());

@@ -58,9 +58,7 @@ fn adopt_anchor(
     anchor: &Checkpoint,
 ) -> Result<(), TransferError> {
     let (log, reader) = (epoch.log, writer.get_reader());
-    if reader.get_size() >= anchor.size
-        && Checkpoint::read(&reader, log, anchor.size).map_err(TransferError::LocalTree)? == *anchor
-    {
+    if reader.holds_checkpoint(anchor)? {
         return Ok(());
     }
     // The ruling must be durable before the log changes, or a restart would run consensus on the other branch.

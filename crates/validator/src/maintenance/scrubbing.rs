@@ -1,11 +1,13 @@
 //! Paces the scrubber and repairs what it finds with records from peers.
 
 use super::peers::Peers;
+use crate::node::Node;
 use orbital_protocol::LogId;
 use orbital_storage::log::{Damage, ScrubOutcome, Scrubber};
 use orbital_storage::transfer::request_span;
 use orbital_storage::{LogSyncer, StorageError};
 use std::collections::VecDeque;
+use std::sync::{Arc, atomic::Ordering};
 use std::time::{Duration, Instant};
 
 /// Keeps a short log from being read continuously.
@@ -17,8 +19,8 @@ const MAX_DAMAGE_COUNT: usize = 64;
 const MAX_SPANS_PER_CALL: usize = 16;
 
 pub(super) struct ScrubTask {
+    node: Arc<Node>,
     syncer: LogSyncer,
-    bytes_per_s: u64,
     scrubber: Option<Scrubber>,
     scrub_at: Instant,
     damages: VecDeque<Box<Damage>>,
@@ -26,9 +28,9 @@ pub(super) struct ScrubTask {
 }
 
 impl ScrubTask {
-    pub fn new(syncer: LogSyncer, bytes_per_s: std::num::NonZeroU64) -> Self {
-        let (now, bytes_per_s) = (Instant::now(), bytes_per_s.get());
-        Self { syncer, bytes_per_s, scrubber: None, scrub_at: now, damages: VecDeque::new(), repair_at: now }
+    pub fn new(node: Arc<Node>, syncer: LogSyncer) -> Self {
+        let now = Instant::now();
+        Self { node, syncer, scrubber: None, scrub_at: now, damages: VecDeque::new(), repair_at: now }
     }
 
     /// Continues on the branch that is active now.
@@ -58,9 +60,13 @@ impl ScrubTask {
         let scrubber = self.scrubber.get_or_insert_with(|| self.syncer.create_scrubber(rand::random()));
         let pass_count = scrubber.get_pass_count();
         let mut delay = Duration::ZERO;
-        match scrubber.scrub_span()? {
+        let outcome = scrubber.scrub_span();
+        if !matches!(outcome, Ok(ScrubOutcome::Intact { .. })) {
+            self.node.scrub_error_count.fetch_add(1, Ordering::Relaxed);
+        }
+        match outcome? {
             ScrubOutcome::Intact { byte_count } => {
-                delay = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_s as f64)
+                delay = Duration::from_secs_f64(byte_count as f64 / self.node.config.scrub_bytes_per_s.get() as f64)
             }
             ScrubOutcome::Repaired => tracing::warn!(%log, "rebuilt corrupt tree or index data"),
             ScrubOutcome::Damaged(damage) => {
@@ -99,6 +105,7 @@ impl ScrubTask {
                 Ok(()) => tracing::warn!(%log, ?indexes, "repaired corrupt entries from a peer"),
                 Err(error) => {
                     tracing::error!(%log, ?indexes, %error, "cannot repair corrupt entries yet");
+                    self.node.scrub_error_count.fetch_add(1, Ordering::Relaxed);
                     self.damages.push_back(damage);
                     self.repair_at = Instant::now() + RETRY_DELAY;
                 }

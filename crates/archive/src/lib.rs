@@ -1,0 +1,93 @@
+//! [`orbital_storage::archive::ObjectStore`] on an S3-compatible server or in a directory.
+
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{Error, GetOptions, ObjectStoreExt, RetryConfig};
+use orbital_storage::archive::ObjectStore;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock, mpsc};
+use std::time::Duration;
+use tokio::runtime::{Builder, Runtime};
+
+/// Callers retry by themselves, and a client that reads an archived entry can ask another validator.
+const MAX_RETRY_COUNT: usize = 2;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Requests run on a runtime of their own, so that a caller may block on any thread.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("archive").enable_all().build().expect("a runtime with one thread starts")
+});
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("archive location {0} is neither a directory path nor s3://BUCKET/PREFIX")]
+    UnsupportedScheme(String),
+    #[error("cannot open the archive {location}: {reason}")]
+    Unusable { location: String, reason: String },
+}
+
+/// Opens `location`: `s3://BUCKET/PREFIX`, configured by the `AWS_*` environment variables, or an existing directory.
+pub fn open_object_store(location: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    let result = match location.split_once("://") {
+        Some(("s3", bucket_and_prefix)) => open_bucket(bucket_and_prefix),
+        Some(_) => return Err(OpenError::UnsupportedScheme(location.into())),
+        // The directory is not created: a missing mount must not turn into an archive on the local disk.
+        None => LocalFileSystem::new_with_prefix(location).map(|store| Arc::new(store.with_fsync(true)) as _),
+    };
+    let store = result.map_err(|error| OpenError::Unusable { location: location.into(), reason: error.to_string() })?;
+    Ok(Arc::new(BlockingStore { location: location.trim_end_matches('/').into(), store }))
+}
+
+fn open_bucket(bucket_and_prefix: &str) -> Result<Arc<dyn object_store::ObjectStore>, Error> {
+    let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
+    // Without explicit credentials the library would query the cloud's instance metadata service.
+    let credential_variables = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
+    if credential_variables.iter().any(|name| std::env::var_os(name).is_none()) {
+        return Err(Error::Generic { store: "S3", source: "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".into() });
+    }
+    let retry = RetryConfig { max_retries: MAX_RETRY_COUNT, retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
+    let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build()?;
+    Ok(Arc::new(PrefixStore::new(store, Path::parse(prefix)?)))
+}
+
+struct BlockingStore {
+    location: String,
+    store: Arc<dyn object_store::ObjectStore>,
+}
+
+impl ObjectStore for BlockingStore {
+    fn get_location(&self) -> &str {
+        &self.location
+    }
+
+    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
+        let (store, path) = (self.store.clone(), Path::from(name));
+        run_request(async move {
+            let start = range.as_ref().map(|range| range.start);
+            match store.get_opts(&path, GetOptions::new().with_range(range)).await {
+                Ok(object) => Ok(Some(object.bytes().await?.into())),
+                Err(Error::NotFound { .. }) => Ok(None),
+                // A range that starts after the end of a truncated object has no error variant of its own.
+                Err(error) => match start {
+                    Some(start) if store.head(&path).await?.size <= start => Ok(Some(Vec::new())),
+                    _ => Err(error),
+                },
+            }
+        })
+    }
+
+    fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        let (store, path) = (self.store.clone(), Path::from(name));
+        run_request(async move { store.put(&path, bytes.into()).await.map(drop) })
+    }
+}
+
+fn run_request<T: Send + 'static>(request: impl Future<Output = Result<T, Error>> + Send + 'static) -> io::Result<T> {
+    let (sender, receiver) = mpsc::sync_channel(1);
+    RUNTIME.spawn(async move { drop(sender.send(request.await)) });
+    receiver.recv().map_err(io::Error::other)?.map_err(io::Error::other)
+}

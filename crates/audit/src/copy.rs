@@ -1,0 +1,46 @@
+//! The record stream of one log, in a validator's store or in an archive.
+
+use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES};
+use orbital_storage::archive::{ArchiveHead, LogArchive};
+use orbital_storage::log::decode_records;
+use orbital_storage::{LogReader, LogRecord, StorageError};
+use std::ops::Range;
+
+/// Several times the largest record.
+const READ_BYTES: u64 = 16 * MAX_SUBMISSION_BYTES as u64;
+
+pub enum LogCopy {
+    Store(LogReader),
+    Archive(LogArchive, Box<ArchiveHead>),
+}
+
+impl LogCopy {
+    pub fn get_log_id(&self) -> LogId {
+        match self {
+            Self::Store(reader) => reader.get_log_id(),
+            Self::Archive(_, head) => head.log,
+        }
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        match self {
+            Self::Store(reader) => reader.get_record_stream_length(),
+            Self::Archive(_, head) => head.end_offset,
+        }
+    }
+
+    /// The part of `range` beyond the end of the stream is left out.
+    pub(crate) fn read_bytes(&self, range: Range<u64>) -> Result<Vec<u8>, StorageError> {
+        let range = range.start.min(self.get_byte_count())..range.end.min(self.get_byte_count());
+        match self {
+            Self::Store(reader) => reader.read_record_bytes(range),
+            Self::Archive(archive, _) => archive.read_record_bytes(range),
+        }
+    }
+
+    /// Returns the next records from `offset` and their size. Before the end, none means that the first is corrupt.
+    pub(crate) fn read_records(&self, offset: u64) -> Result<(Vec<LogRecord>, u64), StorageError> {
+        let (records, byte_count) = decode_records(&self.read_bytes(offset..offset + READ_BYTES)?, offset);
+        Ok((records, byte_count as u64))
+    }
+}

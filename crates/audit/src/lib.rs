@@ -1,0 +1,222 @@
+//! Checks a copy of a log while trusting nothing but genesis.
+//!
+//! The audit reads only the record stream. It rehashes every entry, verifies every author's signature and the order
+//! of the records, and compares the tree with anchors whose root heads it has verified from genesis.
+
+mod copy;
+mod keys;
+mod reference;
+mod report;
+
+pub use copy::LogCopy;
+pub use reference::find_first_altered_entry;
+pub use report::{Cause, Finding, LogReport};
+
+use keys::KeyHistory;
+use orbital_merkle::{CompactRange, NodeSource};
+use orbital_protocol::*;
+use orbital_storage::{LogReader, LogRecord, StorageError};
+use std::collections::HashMap;
+use std::sync::Arc;
+
+/// The lowest level of a store's tree that is read and not recomputed.
+const STORED_LEVEL: u32 = 8;
+
+#[derive(Debug, thiserror::Error)]
+pub enum AuditError {
+    #[error("the root head at height {height} does not verify from this genesis: {source}")]
+    InvalidHead { height: u64, source: CertificateError },
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// Audits the logs of one center. Pass them in epoch order: governance entries name the keys of later submissions.
+pub struct Auditor {
+    /// Verified. Oldest first, starting with genesis.
+    heads: Vec<RootSnapshot>,
+    keys: KeyHistory,
+}
+
+impl Auditor {
+    /// Verifies `heads`. The audit requires each log to hold its anchor in every one of them.
+    pub fn new(
+        genesis: &Genesis,
+        scheme: Arc<dyn SignatureScheme>,
+        mut heads: Vec<RootSnapshot>,
+    ) -> Result<Self, AuditError> {
+        let verifier = RootVerifier::new(genesis, scheme);
+        heads.push(genesis.create_snapshot());
+        heads.sort_by_key(|head| head.head.header.get_position());
+        for head in &heads {
+            let height = head.head.header.height;
+            verifier.verify_snapshot(head).map_err(|source| AuditError::InvalidHead { height, source })?;
+        }
+        let registry = &heads.last().expect("genesis was added").state.registry;
+        Ok(Self { keys: KeyHistory::new(verifier.get_context().clone(), &genesis.registry, registry), heads })
+    }
+
+    pub fn get_newest_head(&self) -> &RootSnapshot {
+        self.heads.last().expect("heads starts with genesis")
+    }
+
+    /// Audits `log`, of which `copy` may be missing. Calls `visit_records` with each run of records that has passed the
+    /// checks so far and with its size in bytes; only the report says whether they match the anchors.
+    pub fn audit_log(
+        &mut self,
+        log: LogId,
+        copy: Option<&LogCopy>,
+        mut visit_records: impl FnMut(&[LogRecord], u64) -> Result<(), StorageError>,
+    ) -> Result<LogReport, AuditError> {
+        let states = self.heads.iter().rev().filter_map(|head| head.state.chain.logs.get(&log));
+        let mut scan =
+            Scan::new(log, states.map(|state| state.frontier.clone()).filter(|anchor| anchor.get_end() > 0).collect());
+        let mut finding = None;
+        let mut offset = 0;
+        while let Some(copy) = copy.filter(|copy| finding.is_none() && offset < copy.get_byte_count()) {
+            let (records, byte_count) = copy.read_records(offset)?;
+            if records.is_empty() {
+                let index = scan.frontier.get_end();
+                finding = Some(Finding {
+                    indexes: index..index + MAX_SUBMISSION_ENTRY_COUNT as u64,
+                    cause: Cause::Checksum { offset },
+                });
+                break;
+            }
+            let stored_tree = if let LogCopy::Store(reader) = copy { Some(reader) } else { None };
+            let are_signed = self.keys.verify_batch(records.iter().map(|record| &record.signed));
+            for record in &records {
+                let is_signed = are_signed || self.keys.verify_submission(&record.signed);
+                finding = scan.check_record(record, is_signed, self.keys.is_complete(), stored_tree).err();
+                if finding.is_some() {
+                    break;
+                }
+                self.keys.learn_keys(&record.signed.submission);
+            }
+            if finding.is_none() {
+                visit_records(&records, byte_count)?;
+                offset += byte_count;
+            }
+        }
+        Ok(scan.create_report(finding))
+    }
+}
+
+/// The state of one pass over a log.
+struct Scan {
+    log: LogId,
+    /// The frontiers of the anchors that the scan has not reached, largest first.
+    anchors: Vec<CompactRange>,
+    frontier: CompactRange,
+    root_final_count: u64,
+    last_time: MissionTime,
+    next_sequences: HashMap<PrincipalId, u64>,
+    unverified_signature_count: u64,
+    /// The first signature since the last matching anchor that no known key verifies. An anchor clears it.
+    suspect: Option<Finding>,
+}
+
+impl Scan {
+    fn new(log: LogId, anchors: Vec<CompactRange>) -> Self {
+        let (frontier, last_time, next_sequences) = Default::default();
+        Self {
+            log,
+            anchors,
+            frontier,
+            root_final_count: 0,
+            last_time,
+            next_sequences,
+            unverified_signature_count: 0,
+            suspect: None,
+        }
+    }
+
+    fn check_record(
+        &mut self,
+        record: &LogRecord,
+        is_signed: bool,
+        are_keys_complete: bool,
+        stored_tree: Option<&LogReader>,
+    ) -> Result<(), Finding> {
+        let (submission, start) = (&record.signed.submission, self.frontier.get_end());
+        let (client, sequence) = (submission.client, submission.sequence);
+        let create_finding = |cause| Finding { indexes: start..start + submission.entries.len().max(1) as u64, cause };
+        let next_sequence = self.next_sequences.entry(client).or_default();
+        if (submission.log, record.first_index, sequence) != (self.log, start, *next_sequence)
+            || record.time < self.last_time
+            || submission.check_limits().is_err()
+        {
+            return Err(create_finding(Cause::Order));
+        }
+        (*next_sequence, self.last_time) = (sequence + 1, record.time);
+        if !is_signed {
+            let finding = create_finding(Cause::Signature { client, sequence });
+            if are_keys_complete || self.anchors.is_empty() {
+                return Err(finding);
+            }
+            self.unverified_signature_count += 1;
+            self.suspect.get_or_insert(finding);
+        }
+
+        let leaf_hashes: Vec<Hash> = submission.hash_leaves(record.time).collect();
+        let mut remaining = &leaf_hashes[..];
+        while !remaining.is_empty() {
+            let size = self.frontier.get_end();
+            let group_end = (size + 1).next_multiple_of(1 << STORED_LEVEL);
+            let end = self.anchors.last().map_or(group_end, |anchor| anchor.get_end().min(group_end));
+            let leaves;
+            (leaves, remaining) = remaining.split_at(remaining.len().min((end - size) as usize));
+            self.append_leaves(leaves, stored_tree)?;
+        }
+        Ok(())
+    }
+
+    /// `leaf_hashes` cross neither the end of a stored node nor an anchor.
+    fn append_leaves(&mut self, leaf_hashes: &[Hash], stored_tree: Option<&LogReader>) -> Result<(), Finding> {
+        let mut new_nodes = Vec::new();
+        self.frontier.append_leaves(leaf_hashes, |level, hashes| {
+            new_nodes.extend(hashes.first().filter(|_| level >= STORED_LEVEL).map(|hash| (level, *hash)));
+        });
+        let size = self.frontier.get_end();
+        for (level, hash) in new_nodes {
+            if stored_tree.is_some_and(|tree| tree.get_subtree_hash(level, (size >> level) - 1) != Ok(hash)) {
+                return Err(Finding { indexes: size - (1 << level)..size, cause: Cause::StoredTree });
+            }
+        }
+        while let Some(anchor) = self.anchors.pop_if(|anchor| anchor.get_end() == size) {
+            let difference = anchor
+                .list_subtrees()
+                .zip(self.frontier.get_hashes())
+                .find(|((.., expected), actual)| expected != *actual);
+            if let Some(((level, index, _), _)) = difference {
+                let indexes = self.root_final_count.max(index << level).min(size - 1)..(index + 1) << level;
+                return Err(Finding { indexes, cause: Cause::Anchor { anchor_size: size } });
+            }
+            (self.root_final_count, self.suspect) = (size, None);
+        }
+        Ok(())
+    }
+
+    fn create_report(self, finding: Option<Finding>) -> LogReport {
+        let size = self.frontier.get_end();
+        let missing = self.anchors.first().map(|anchor| anchor.get_end());
+        let missing =
+            missing.map(|anchor_size| Finding { indexes: size..size + 1, cause: Cause::Missing { anchor_size } });
+        let finding = finding.or(missing).map(|finding| match self.suspect {
+            // A bad signature among entries that are shown to be altered is the more precise finding.
+            Some(suspect)
+                if suspect.indexes.start < finding.indexes.end && finding.indexes.start < suspect.indexes.end =>
+            {
+                suspect
+            }
+            _ => finding,
+        });
+        LogReport {
+            log: self.log,
+            entry_count: size,
+            root: self.frontier.compute_root().expect("the frontier starts at index 0"),
+            root_final_count: self.root_final_count,
+            unverified_signature_count: self.unverified_signature_count,
+            finding,
+        }
+    }
+}

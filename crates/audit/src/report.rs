@@ -1,0 +1,63 @@
+use orbital_protocol::{Hash, LogId, PrincipalId};
+use serde::Serialize;
+use std::fmt;
+use std::ops::Range;
+
+/// The result for one log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct LogReport {
+    pub log: LogId,
+    /// The entries that were rehashed, and the root over them.
+    pub entry_count: u64,
+    pub root: Hash,
+    /// The entries below this index match a root-final anchor. Later ones rest on their authors' signatures alone.
+    pub root_final_count: u64,
+    /// Root-final submissions whose signature matches no known key, while some keys are not known.
+    pub unverified_signature_count: u64,
+    pub finding: Option<Finding>,
+}
+
+/// The first thing that is wrong with a log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Finding {
+    /// The first altered entry is among these.
+    pub indexes: Range<u64>,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+pub enum Cause {
+    #[error("the record at byte {offset} fails its checksum")]
+    Checksum { offset: u64 },
+    #[error("submission {sequence} of client {client} does not have that client's signature")]
+    Signature { client: PrincipalId, sequence: u64 },
+    #[error("the record is for another log, or its index, sequence number or time is out of order")]
+    Order,
+    #[error("the entries do not match the store's own tree")]
+    StoredTree,
+    #[error("the entries do not match the root-final anchor of size {anchor_size}")]
+    Anchor { anchor_size: u64 },
+    #[error("the copy ends before the root-final anchor of size {anchor_size}")]
+    Missing { anchor_size: u64 },
+}
+
+impl fmt::Display for LogReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { log, entry_count, root_final_count, unverified_signature_count, .. } = self;
+        match &self.finding {
+            Some(Finding { indexes: Range { start, end }, cause }) if start + 1 == *end => {
+                write!(formatter, "{log}: FAILED at entry {start}: {cause}")
+            }
+            Some(Finding { indexes: Range { start, end }, cause }) => {
+                write!(formatter, "{log}: FAILED among entries {start} to {}: {cause}", end - 1)
+            }
+            None if *unverified_signature_count > 0 => write!(
+                formatter,
+                "{log}: {entry_count} entries intact, {root_final_count} of them root-final; {unverified_signature_count} \
+                 root-final submissions match no key that this center's logs name"
+            ),
+            None => write!(formatter, "{log}: {entry_count} entries intact, {root_final_count} of them root-final"),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+use super::center_copy::CenterCopy;
+use anyhow::{Context, ensure};
+use orbital_audit::{LogReport, find_first_altered_entry};
+use orbital_client::Client;
+use orbital_config::{ClientProfile, ConfigFile};
+use orbital_protocol::{Genesis, NodeId, RootSnapshot};
+use std::path::{Path, PathBuf};
+
+/// Rehash a validator's data or an archive, check it from genesis, and name the first altered entry.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A validator's data directory, or an archive or backup (a directory or s3://BUCKET/PREFIX).
+    source: String,
+    #[arg(long)]
+    genesis: PathBuf,
+    /// The validator's archive, if it has released segments.
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
+    /// Another copy of the same center, with which a finding is narrowed to one entry. It is audited first.
+    #[arg(long, value_name = "SOURCE")]
+    reference: Option<String>,
+    /// Also check against the current root head, fetched with this client profile. Without it, a copy that was rolled
+    /// back together with its stored head passes.
+    #[arg(long)]
+    profile: Option<PathBuf>,
+    /// Print the result as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let genesis = orbital_config::read_genesis(&arguments.genesis)?;
+    let copy = CenterCopy::open_location(&arguments.source, arguments.archive.as_deref())?;
+    let current_head = arguments.profile.as_deref().map(|path| fetch_head(path, copy.center)).transpose()?;
+    let (mut reports, head) = copy.audit_logs(&genesis, current_head, |_, _| Ok(()))?;
+    let is_intact = reports.iter().all(|report| report.finding.is_none());
+    if let Some(location) = arguments.reference.as_deref().filter(|_| !is_intact) {
+        narrow_findings(&mut reports, &copy, location, &genesis)?;
+    }
+
+    let root_height = head.head.header.height;
+    if arguments.json {
+        let result = serde_json::json!({ "is_intact": is_intact, "root_height": root_height, "logs": reports });
+        println!("{result:#}");
+    } else {
+        println!("root head at height {root_height} verified from genesis");
+        reports.iter().for_each(|report| println!("{report}"));
+    }
+    let is_narrow =
+        reports.iter().flat_map(|report| &report.finding).all(|finding| finding.indexes.clone().count() == 1);
+    ensure!(is_narrow, "the copy is altered; pass --reference with another validator's copy to name the exact entry");
+    ensure!(is_intact, "the copy is altered or incomplete");
+    Ok(())
+}
+
+fn fetch_head(profile_path: &Path, center: NodeId) -> anyhow::Result<RootSnapshot> {
+    let profile = ClientProfile::read_file(profile_path)?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let client = Client::from_profile(&profile)?;
+        client.refresh_head(center).await.context("cannot fetch the current root head")?;
+        Ok((*client.get_session().get_head()).clone())
+    })
+}
+
+fn narrow_findings(
+    reports: &mut [LogReport],
+    copy: &CenterCopy,
+    location: &str,
+    genesis: &Genesis,
+) -> anyhow::Result<()> {
+    let reference = CenterCopy::open_location(location, None)?;
+    ensure!(reference.center == copy.center, "the reference is of center {}, not {}", reference.center, copy.center);
+    let (reference_reports, _) = reference.audit_logs(genesis, None, |_, _| Ok(()))?;
+    if let Some(report) = reference_reports.iter().find(|report| report.finding.is_some()) {
+        anyhow::bail!("the reference is not intact either: {report}");
+    }
+    for (report, (copy, reference)) in reports.iter_mut().zip(copy.logs.iter().zip(&reference.logs)) {
+        if let Some(finding) = &mut report.finding
+            && let Some(index) = find_first_altered_entry(copy, reference)?.filter(|index| *index < finding.indexes.end)
+        {
+            finding.indexes = index..index + 1;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! Retention, backup and restore. The archives are directories, or prefixes of `ORBITAL_TEST_S3_BUCKET` if it is set;
+//! `tools/with_s3_server.sh` provides such a bucket.
+
+use crate::{audit::*, center::*, epochs::TestGateway, maintenance::*};
+use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
+use orbital_protocol::*;
+use orbital_storage::{Directory, EntryLog, LogOptions};
+use serde_json::Value;
+use std::{fs, path::PathBuf};
+
+fn create_location(center: &TestCenter) -> String {
+    if let Ok(bucket) = std::env::var("ORBITAL_TEST_S3_BUCKET") {
+        return format!("s3://{bucket}/{}", center.fleet.context.genesis_hash);
+    }
+    let path = center.cluster.get_directory().join("archive");
+    fs::create_dir(&path).unwrap();
+    path.to_str().unwrap().into()
+}
+
+fn get_config_path(center: &TestCenter, number: u8) -> PathBuf {
+    center.cluster.get_config_path(get_process_id(number))
+}
+
+/// Returns the error message on a failure.
+fn run_store(center: &TestCenter, number: u8, action: &str, location: &str) -> Result<(), String> {
+    let flag = if action == "backup" { "--to" } else { "--from" };
+    let output = run_orbital(&[&"store", &action, &"--config", &get_config_path(center, number), &flag, &location]);
+    output.status.success().then_some(()).ok_or_else(|| String::from_utf8_lossy(&output.stderr).into_owned())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn serve_released_entries_and_restore_destroyed_center() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    let records = commit_records(&center, 40, 4000).await;
+    finalize_entries(&mut center, &mut gateway, 160_000).await;
+
+    // Validator 1 gets an archive, and the same log in segments of 1 MiB.
+    let (location, data_path) = (create_location(&center), get_data_path(&center, 1));
+    center.kill_process(1);
+    center.cluster.wipe_data(get_process_id(1)).unwrap();
+    let options = LogOptions { segment_bytes: 1 << 20, ..LogOptions::default() };
+    let mut log = EntryLog::open(&Directory::open(get_log_path(&center, 1)).unwrap(), LOG, options).unwrap();
+    log.append_records(&records, &[], |_| true).unwrap();
+    log.get_syncer().sync_log().unwrap();
+    let archive = ArchiveConfig { location: location.clone().into(), retained_bytes: 1 << 20 };
+    ValidatorConfig::update_file(&get_config_path(&center, 1), |config| config.archive = Some(archive)).unwrap();
+    center.start_process(1);
+    let has_segment = |number: u32| get_log_path(&center, 1).join(format!("records-0-{number:06}")).exists();
+    wait_until("four segments are released", async || !(0..4).any(has_segment)).await;
+    assert!(has_segment(4));
+    for index in [0, 70_000, 159_999] {
+        wait_for_status(&center, 1, index, None, Ok(EntryStatus::RootFinal)).await;
+    }
+    assert!(audit_source(&center, &[&data_path]).unwrap_err().contains("no archive is configured"));
+    assert_eq!(audit_source(&center, &[&data_path, &"--archive", &location]).unwrap()["root_final_count"], 160_000);
+    assert_eq!(audit_source(&center, &[&location]).unwrap()["finding"], Value::Null);
+
+    // Every disk and key of the center is lost. One new validator is restored, and the others fetch from it.
+    let next_log = LogId { epoch: 1, ..LOG };
+    for number in NUMBERS {
+        center.kill_process(number);
+        center.cluster.wipe_data(get_process_id(number)).unwrap();
+        let key_path = center.read_config(number).node.key;
+        fs::remove_file(&key_path).unwrap();
+        let seed = center.fleet.fleet.derive_seed(KeyOwner::Validator(next_log, ValidatorId(number)));
+        orbital_config::write_key_file(&key_path, &seed).unwrap();
+    }
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    run_store(&center, 3, "restore", &location).unwrap();
+    NUMBERS.for_each(|number| center.start_process(number));
+    wait_for_status(&center, 6, 159_999, None, Ok(EntryStatus::RootFinal)).await;
+    wait_until("the old log is complete", async || read_stored_records(&center, 6).as_ref() == Some(&records)).await;
+    center.wait_until_ready(NUMBERS).await;
+    let signed = center.sign_submission(next_log, CLIENTS[0], 0, 1, 0);
+    assert_eq!(center.connect_client(CLIENTS[0], 6).await.submit_signed(&signed).await, Ok(0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn back_up_running_validator_and_restore_it() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    let location = create_location(&center);
+    commit_records(&center, 3, 100).await;
+    finalize_entries(&mut center, &mut gateway, 300).await;
+    run_store(&center, 2, "backup", &location).unwrap();
+    commit_records(&center, 5, 100).await;
+    finalize_entries(&mut center, &mut gateway, 500).await;
+    run_store(&center, 2, "backup", &location).unwrap();
+    let records = commit_records(&center, 8, 100).await;
+
+    assert!(run_store(&center, 2, "restore", &location).unwrap_err().contains("locked by another process"));
+    center.kill_process(2);
+    assert!(run_store(&center, 2, "restore", &location).unwrap_err().contains("is not empty"));
+    center.cluster.wipe_data(get_process_id(2)).unwrap();
+    let (objects, name) = (orbital_archive::open_object_store(&location).unwrap(), "epoch-0/records-00000000");
+    let part = objects.read_object(name, None).unwrap().unwrap();
+    assert_eq!(objects.read_object(name, Some(1 << 20..2 << 20)).unwrap(), Some(Vec::new()));
+    objects.write_object(name, part[..part.len() - 9].to_vec()).unwrap();
+    assert!(run_store(&center, 2, "restore", &location).unwrap_err().contains("nothing was restored"));
+    objects.write_object(name, part).unwrap();
+    run_store(&center, 2, "restore", &location).unwrap();
+    assert!(read_stored_records(&center, 2).unwrap() == records[..5]);
+
+    center.start_process(2);
+    wait_until("validator 2 has caught up", async || read_stored_records(&center, 2).as_ref() == Some(&records)).await;
+    center.wait_until_ready([2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuse_unusable_archive_location() {
+    let center = TestCenter::create();
+    let missing_path = center.cluster.get_directory().join("missing");
+    for (location, expected) in
+        [(missing_path.clone(), "cannot open the archive"), ("ftp://archive".into(), "neither a directory")]
+    {
+        let archive = ArchiveConfig { location, retained_bytes: 0 };
+        ValidatorConfig::update_file(&get_config_path(&center, 1), |config| config.archive = Some(archive)).unwrap();
+        let output = run_orbital(&[&"validator", &"--config", &get_config_path(&center, 1)]);
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+    }
+    assert!(!missing_path.exists());
+}

@@ -1,0 +1,189 @@
+//! `orbital audit` on the data of real validators, and `orbital checkpoint` against Go's `sumdb` packages.
+
+use crate::{center::*, epochs::TestGateway, maintenance::*};
+use orbital_merkle::prove_consistency;
+use orbital_net::ledger::{Refusal, Request, Response};
+use orbital_protocol::*;
+use orbital_storage::{Directory, LogReader, LogRecord};
+use serde_json::{Value, json};
+use std::ffi::OsStr;
+use std::process::{Command, Output};
+use std::{fs, os::unix::fs::FileExt, path::PathBuf};
+
+pub fn run_orbital(arguments: &[&dyn AsRef<OsStr>]) -> Output {
+    tokio::task::block_in_place(|| Command::new(env!("CARGO_BIN_EXE_orbital")).args(arguments).output().unwrap())
+}
+
+pub fn get_data_path(center: &TestCenter, number: u8) -> PathBuf {
+    center.cluster.get_data_directory(get_process_id(number))
+}
+
+/// Returns the JSON report of the first log, or the error message if there is no report.
+pub fn audit_source(center: &TestCenter, arguments: &[&dyn AsRef<OsStr>]) -> Result<Value, String> {
+    let genesis_path = center.cluster.get_genesis_path();
+    let output =
+        run_orbital(&[&[&"audit" as &dyn AsRef<OsStr>, &"--json", &"--genesis", &genesis_path], arguments].concat());
+    let report: Value =
+        serde_json::from_slice(&output.stdout).map_err(|_| String::from_utf8_lossy(&output.stderr).into_owned())?;
+    assert_eq!(report["is_intact"], output.status.success());
+    Ok(report["logs"][0].clone())
+}
+
+/// Makes the first `size` entries root-final, and waits until every validator has stored that head.
+pub async fn finalize_entries(center: &mut TestCenter, gateway: &mut TestGateway, size: u64) {
+    gateway.finalize_anchors(center, LOG, |state| state.get_size() == size).await;
+    for number in NUMBERS {
+        let read_head = || orbital_validator::read_stored_head(&get_data_path(center, number), LOG).unwrap();
+        wait_until("the head is stored", async || read_head().as_ref() == Some(&center.head)).await;
+    }
+}
+
+fn create_finding(indexes: std::ops::Range<u64>, kind: &str) -> Value {
+    json!([indexes.start, indexes.end, kind])
+}
+
+fn summarize_finding(report: Result<Value, String>) -> Value {
+    let finding = &report.unwrap()["finding"];
+    json!([finding["indexes"]["start"], finding["indexes"]["end"], finding["cause"]["kind"]])
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn name_first_altered_entry() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    let records = commit_records(&center, 10, 100).await;
+    finalize_entries(&mut center, &mut gateway, 1000).await;
+    let (source, reference) = (get_data_path(&center, 2), get_data_path(&center, 1));
+    let report = audit_source(&center, &[&source]).unwrap();
+    assert_eq!((&report["finding"], &report["root_final_count"]), (&Value::Null, &json!(1000)));
+
+    // An insider rewrites the store with valid checksums and a matching tree, and keeps the root head.
+    let mut altered_entry = records.clone();
+    altered_entry[4].signed.submission.entries[37] = Entry::Telemetry { satellite: NodeId(1), digest: Hash([0; 32]) };
+    let mut signed_again = records.clone();
+    signed_again[6].signed = center.sign_submission(LOG, CLIENTS[0], 6, 100, 1);
+    let mut altered_time = records.clone();
+    altered_time[9].time = altered_time[9].time.add_ms(1);
+    let cases: [(&[LogRecord], _, _, u64); 4] = [
+        (&altered_entry, 400..500, "signature", 437),
+        (&signed_again, 512..768, "anchor", 600),
+        (&altered_time, 896..960, "anchor", 900),
+        (&records[..8], 800..801, "missing", 800),
+    ];
+    for (records, indexes, kind, index) in cases {
+        replace_log(&mut center, 2, records);
+        orbital_validator::write_stored_head(&source, LOG, center.head.clone()).unwrap();
+        assert_eq!(summarize_finding(audit_source(&center, &[&source])), create_finding(indexes, kind));
+        let narrowed = audit_source(&center, &[&source, &"--reference", &reference]);
+        assert_eq!(summarize_finding(narrowed), create_finding(index..index + 1, kind));
+    }
+
+    // A rollback of the head as well is exposed by the current head only.
+    replace_log(&mut center, 2, &signed_again);
+    assert_eq!(audit_source(&center, &[&source]).unwrap()["root_final_count"], 0);
+    let current = audit_source(&center, &[&source, &"--profile", &center.cluster.get_profile_path("auditor")]);
+    assert_eq!(summarize_finding(current), create_finding(512..768, "anchor"));
+
+    // Edits of the files themselves.
+    for (name, offset, indexes, kind) in [("records", 500, 0..4096, "checksum"), ("tree", 20, 0..256, "stored-tree")] {
+        replace_log(&mut center, 2, &records);
+        let path = get_log_path(&center, 2).join(format!("{name}-0-000000"));
+        fs::OpenOptions::new().write(true).open(path).unwrap().write_all_at(b"edit", offset).unwrap();
+        assert_eq!(summarize_finding(audit_source(&center, &[&source])), create_finding(indexes, kind));
+    }
+
+    let mut forged_head = center.head.clone();
+    forged_head.head.header.height += 1;
+    orbital_validator::write_stored_head(&source, LOG, forged_head).unwrap();
+    assert!(audit_source(&center, &[&source]).unwrap_err().contains("does not verify from this genesis"));
+    assert!(audit_source(&center, &[&center.cluster.get_directory()]).unwrap_err().contains("holds no log"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_signatures_under_replaced_keys() {
+    let mut center = TestCenter::create();
+    let (client, operator) = (PrincipalId(50), FleetSpec::FIRST_OPERATOR);
+    let fleet = center.fleet.clone();
+    let key = fleet.create_signer(KeyOwner::Principal(client)).get_ed25519_key();
+    let principal = Principal { name: "temporary".into(), key, roles: vec![Role::Submitter] };
+    let operations = [
+        fleet.sign_governance(0, vec![GovernanceAction::SetPrincipal { id: client, principal }]),
+        fleet.sign_governance(1, vec![GovernanceAction::RevokePrincipal { id: client }]),
+    ];
+    let log_operation = |sequence: u64| {
+        let entries = vec![Entry::Governance(Box::new(operations[sequence as usize].clone()))];
+        let signer = fleet.create_signer(KeyOwner::Principal(operator));
+        Submission { log: LOG, client: operator, sequence, entries }.sign(&fleet.context, &*signer)
+    };
+    let telemetry = center.sign_submission(LOG, client, 0, 1, 0);
+    // In the second case another center has logged the operations, so the client's key is not known.
+    let cases = [(vec![log_operation(0), telemetry.clone(), log_operation(1)], 0), (vec![telemetry], 1)];
+    for (submissions, unverified_count) in cases {
+        let create_record = |(first_index, signed)| LogRecord { first_index, time: MissionTime::ZERO, signed };
+        let reader = replace_log(&mut center, 1, &Vec::from_iter((0..).zip(submissions).map(create_record)));
+        let head = fleet.finalize_block(&fleet.finalize_log(&center.head, &reader, LOG), |state| {
+            operations.iter().for_each(|operation| state.apply_governance(&fleet.context, operation).unwrap());
+        });
+        orbital_validator::write_stored_head(&get_data_path(&center, 1), LOG, head).unwrap();
+        let report = audit_source(&center, &[&get_data_path(&center, 1)]).unwrap();
+        assert_eq!(
+            (&report["finding"], &report["unverified_signature_count"]),
+            (&Value::Null, &json!(unverified_count))
+        );
+    }
+}
+
+/// The Go part needs `ORBITAL_TEST_GOPATH`, a GOPATH with `golang.org/x/mod` (Debian: `/usr/share/gocode`).
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_note_and_proofs_with_go_sumdb() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    commit_records(&center, 7, 111).await;
+    finalize_entries(&mut center, &mut gateway, 777).await;
+    let mut connection = center.connect_client(FleetSpec::AUDITOR, 3).await;
+    assert_eq!(connection.send_request(Request::SignNote { log: LOG, size: 778 }).await, Err(Refusal::Pending));
+    let run_checkpoint = |flags: &[&str]| {
+        let profile_path = center.cluster.get_profile_path("auditor");
+        let mut arguments: Vec<&dyn AsRef<OsStr>> = vec![&"checkpoint", &"--profile", &profile_path];
+        arguments.extend(flags.iter().map(|flag| flag as &dyn AsRef<OsStr>));
+        String::from_utf8(run_orbital(&arguments).stdout).unwrap()
+    };
+    let (note, keys) = (run_checkpoint(&[]), run_checkpoint(&["--keys"]));
+    assert_eq!((note.lines().nth(1), note.lines().count(), keys.lines().count()), (Some("777"), 9, 7));
+
+    let mut entries = Vec::new();
+    for index in [0, 255, 256, 511, 512, 776] {
+        match connection.send_request(Request::GetEntry { log: LOG, index, leaf_hash: None }).await {
+            Ok(Response::Entry(proof)) => entries.push(proof),
+            result => panic!("expected an entry, got {result:?}"),
+        }
+    }
+    let reader = LogReader::open_read_only(&Directory::open(get_log_path(&center, 3)).unwrap()).unwrap().unwrap();
+    let prefixes = [1, 2, 100, 256, 512, 700, 776].map(|size| {
+        let (root, proof) =
+            (Checkpoint::read(&reader, LOG, size).unwrap().root, prove_consistency(&reader, size, 777).unwrap());
+        json!({ "size": size, "root_hex": root, "consistency_hex": proof })
+    });
+    let Some(go_path) = std::env::var_os("ORBITAL_TEST_GOPATH") else {
+        return eprintln!("skipped: ORBITAL_TEST_GOPATH is not set");
+    };
+    let run_verifier = |input: &Value| {
+        let path = center.cluster.get_directory().join("sumdb.json");
+        fs::write(&path, input.to_string()).unwrap();
+        let mut command = Command::new("go");
+        command.args(["run", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sumdb/verify.go")]).arg(path);
+        let output = command.env("GOPATH", &go_path).env("GO111MODULE", "off").output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let input = json!({ "note": note, "keys": Vec::from_iter(keys.lines()), "entries": entries, "prefixes": prefixes });
+    assert_eq!(run_verifier(&input), "verified 5 signatures, 6 entries and 7 prefixes at size 777\n");
+    for (pointer, value, expected) in [
+        ("/note", json!(note.replace("\n777\n", "\n778\n")), "note:"),
+        ("/entries/1/entry_hex", json!("00"), "entry 255:"),
+        ("/prefixes/2/root_hex", json!(Hash([0; 32])), "prefix 100:"),
+    ] {
+        let mut altered = input.clone();
+        *altered.pointer_mut(pointer).unwrap() = value;
+        assert!(run_verifier(&altered).starts_with(expected), "{pointer}");
+    }
+}
