@@ -52,6 +52,7 @@ async fn serve_released_entries_and_restore_destroyed_center() {
     for index in [0, 70_000, 159_999] {
         wait_for_status(&center, 1, index, None, Ok(EntryStatus::RootFinal)).await;
     }
+    finalize_entries(&mut center, &mut gateway, 160_000).await;
     assert!(audit_source(&center, &[&data_path]).unwrap_err().contains("no archive is configured"));
     assert_eq!(audit_source(&center, &[&data_path, &"--archive", &location]).unwrap()["root_final_count"], 160_000);
     assert_eq!(audit_source(&center, &[&location]).unwrap()["finding"], Value::Null);
