@@ -69,7 +69,10 @@ def print_table(rows):
 def compare_systems(arguments, orbital_command):
     etcd = shutil.which(arguments.etcd) or sys.exit(f"error: {arguments.etcd} was not found; pass --etcd")
     version = subprocess.run([etcd, "--version"], capture_output=True, text=True, check=True).stdout.split()[2]
-    commands = {"Orbital": orbital_command, f"etcd {version}": [arguments.binaries / "orbital-etcd-load", "--etcd", etcd]}
+    commands = {
+        "Orbital": orbital_command,
+        f"etcd {version}": [arguments.binaries / "orbital-etcd-load", "--etcd", etcd],
+    }
     rows = {}
     for path in arguments.workloads:
         for _ in range(arguments.rounds):
@@ -92,16 +95,29 @@ def check_overload(arguments, orbital_command):
         uniform = run_variant(rate=round(2 * capacity), client_zipf=0)
         # With this exponent the first client offers 92% of the load, and all others 15% of the capacity.
         skewed = run_variant(rate=round(2 * capacity), client_zipf=4)
-        rows |= {f"{path.stem}, closed loop": [closed_loop], f"{path.stem}, twice": [uniform], f"{path.stem}, one busy client": [skewed]}
+        rows |= {
+            f"{path.stem}, closed loop": [closed_loop],
+            f"{path.stem}, twice": [uniform],
+            f"{path.stem}, one busy client": [skewed],
+        }
         ratio, others, busiest = uniform["entries_per_s"] / capacity, skewed["other_clients"], skewed["busiest_client"]
         rss_bytes = max(report["validator_max_rss_bytes"] for report in (uniform, skewed))
         other_p99_ms, busiest_p99_ms = others["latency_ms"]["p99"], busiest["latency_ms"]["p99"]
         checks += [
             (ratio >= MIN_THROUGHPUT_RATIO, f"{path.stem}: throughput under overload is {ratio:.2f} of the capacity"),
-            (uniform["rejected_count"] > 0, f"{path.stem}: {uniform['rejected_count']:,} entries were refused explicitly"),
+            (
+                uniform["rejected_count"] > 0,
+                f"{path.stem}: {uniform['rejected_count']:,} entries were refused explicitly",
+            ),
             (rss_bytes <= MAX_RSS_BYTES, f"{path.stem}: a validator used at most {rss_bytes >> 20} MiB"),
-            (others["rejected_count"] == 0, f"{path.stem}: {others['rejected_count']:,} entries of the other clients were refused"),
-            (other_p99_ms <= busiest_p99_ms, f"{path.stem}: p99 is {other_p99_ms} ms for them and {busiest_p99_ms} ms for the busy client"),
+            (
+                others["rejected_count"] == 0,
+                f"{path.stem}: {others['rejected_count']:,} entries of the other clients were refused",
+            ),
+            (
+                other_p99_ms <= busiest_p99_ms,
+                f"{path.stem}: p99 is {other_p99_ms} ms for them and {busiest_p99_ms} ms for the busy client",
+            ),
         ]
     print_table(rows)
     for is_passed, text in checks:
@@ -112,11 +128,15 @@ def check_overload(arguments, orbital_command):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("benchmark", choices=["compare", "overload"])
-    parser.add_argument("workloads", nargs="*", type=Path, help="default: saturation and unbatched, and nominal for compare")
+    parser.add_argument(
+        "workloads", nargs="*", type=Path, help="default: saturation and unbatched, and nominal for compare"
+    )
     parser.add_argument("--rounds", type=int, default=3, help="runs of each system per workload, for compare")
     parser.add_argument("--duration-s", type=float, help="replaces each workload's duration_s")
     parser.add_argument("--etcd", default="etcd", help="the etcd server binary")
-    parser.add_argument("--binaries", type=Path, default=REPOSITORY / "target/release", help="the build's output directory")
+    parser.add_argument(
+        "--binaries", type=Path, default=REPOSITORY / "target/release", help="the build's output directory"
+    )
     arguments = parser.parse_intermixed_args()
     is_comparison = arguments.benchmark == "compare"
     default_names = ["nominal"] * is_comparison + ["saturation", "unbatched"]

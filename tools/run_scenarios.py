@@ -22,8 +22,16 @@ from contact_floor import evaluate_scenario
 REPOSITORY = Path(__file__).resolve().parent.parent
 SHAPES = "random polar-orbits inclined-orbits ring fleet-windows one-way asymmetric drift weather".split()
 COLUMNS = [
-    "Scenario", "Floor p50 / p99 (h)", "Wait p50 / p99 (h)", "Ratio", "Accepted ratio", "Telemetry p50 / p99 (h)",
-    "Pass p99 (kB)", "View changes", "Executed", "Run time (s)",
+    "Scenario",
+    "Floor p50 / p99 (h)",
+    "Wait p50 / p99 (h)",
+    "Ratio",
+    "Accepted ratio",
+    "Telemetry p50 / p99 (h)",
+    "Pass p99 (kB)",
+    "View changes",
+    "Executed",
+    "Run time (s)",
 ]
 
 
@@ -45,7 +53,9 @@ def run_scenario(name: str, binary: Path, settings: list[str]) -> dict:
         report_path = Path(directory) / "report.json"
         command = [binary, "scenario", "run", scenario_path, "--mode", "simulation", "--report", report_path]
         start_s = time.monotonic()
-        process = subprocess.run([*command, *(f"--set={setting}" for setting in settings)], capture_output=True, text=True)
+        process = subprocess.run(
+            [*command, *(f"--set={setting}" for setting in settings)], capture_output=True, text=True
+        )
         run_time_s = time.monotonic() - start_s
         if not report_path.exists():
             return {"name": name, "error": process.stderr.strip()}
@@ -56,7 +66,9 @@ def run_scenario(name: str, binary: Path, settings: list[str]) -> dict:
 def list_failures(result: dict) -> list[str]:
     if "error" in result:
         return [result["error"]]
-    failures = [f"{item['promise']} at {item['time_s']} s: {item['description']}" for item in result["report"]["violations"][:3]]
+    failures = [
+        f"{item['promise']} at {item['time_s']} s: {item['description']}" for item in result["report"]["violations"][:3]
+    ]
     return failures + [f"{key} is {result[key]}" for key in ("never_final_count", "below_floor_count") if result[key]]
 
 
@@ -89,7 +101,9 @@ def main() -> int:
     parser.add_argument("names", nargs="*")
     parser.add_argument("--generated", action="store_true", help="add one generated scenario of every shape")
     parser.add_argument("--skip", action="append", default=[], metavar="NAME")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to `orbital scenario run`")
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="KEY=VALUE", help="passed to `orbital scenario run`"
+    )
     parser.add_argument("--binary", type=Path, default=REPOSITORY / "target/release/orbital")
     parser.add_argument("--job-count", type=int, default=os.cpu_count())
     parser.add_argument("--json", type=Path, help="write every evaluation and report to this file")
@@ -97,7 +111,11 @@ def main() -> int:
     names = arguments.names or sorted(path.parent.name for path in REPOSITORY.glob("scenarios/*/scenario.toml"))
     names += [f"generated:{shape}" for shape in SHAPES if arguments.generated]
     with ProcessPoolExecutor(arguments.job_count) as pool:
-        runs = [pool.submit(run_scenario, name, arguments.binary, arguments.set) for name in names if name not in arguments.skip]
+        runs = [
+            pool.submit(run_scenario, name, arguments.binary, arguments.set)
+            for name in names
+            if name not in arguments.skip
+        ]
         results = [run.result() for run in runs]
 
     for row in [COLUMNS, ["---"] * len(COLUMNS), *map(format_row, results)]:

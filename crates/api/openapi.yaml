@@ -288,7 +288,7 @@ components:
           type: array
           items:
             type: object
-            required: [center, epoch, size, root_final_size, indexed_size, root_lag_ms, is_accepting, validator_count, validators, gateway]
+            required: [center, epoch, size, root_final_size, indexed_size, unavailable_count, root_lag_ms, is_accepting, validator_count, validators, gateway]
             properties:
               root_lag_ms: { type: [integer, "null"], description: The age of the oldest entry that is not root-final. }
               validators: { type: array, description: The unproven reports of those that answer., items: { type: object } }

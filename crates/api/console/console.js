@@ -54,7 +54,7 @@ async function refreshCommands({ centers }) {
   const commands = pages.flatMap((page) => (page.status === "fulfilled" ? page.value.items : []));
   const hazardous = commands.filter((command) => command.class === "hazardous");
   const missingCount = centers.length - pages.filter((page) => page.status === "fulfilled").length;
-  const warnings = missingCount > 0 ? [createHint(`The commands of ${missingCount} centers cannot be read.`)] : [];
+  const warnings = missingCount > 0 ? [createHint(`Centers whose commands cannot be read: ${missingCount}.`)] : [];
   updatePanel("commands", ...warnings, panels.renderCommands(hazardous, selectCommand));
 }
 

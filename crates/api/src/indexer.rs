@@ -31,7 +31,7 @@ enum IndexerError {
 
 pub(crate) struct Indexer {
     pub index: SearchIndex,
-    log: LogId,
+    pub log: LogId,
     fork_marker_path: PathBuf,
     /// The first index of the lowest block that a query found corrupt, or `u64::MAX`.
     repair_index: AtomicU64,

@@ -36,6 +36,9 @@ const CENTER_METRICS: &[Metric<CenterOverview>] = &[
     ("center_accepting", "1 if the center can acknowledge entries", |center| Some(center.is_accepting.into())),
     ("center_entries", "Entries in the current epoch", |center| Some(center.size)),
     ("center_root_final_entries", "Root-final entries in the current epoch", |center| Some(center.root_final_size)),
+    ("center_unavailable_entries", "Root-final entries that no validator serves", |center| {
+        Some(center.unavailable_count)
+    }),
     ("center_indexed_entries", "Searchable entries in the current epoch", |center| Some(center.indexed_size)),
     ("center_root_lag_seconds", "Mission age of the oldest entry that is not root-final", |center| {
         Some(center.root_lag_ms? / 1000)
@@ -65,6 +68,9 @@ const GATEWAY_METRICS: &[Metric<GatewayStatus>] = &[
 
 const VALIDATOR_METRICS: &[Metric<ValidatorStatus>] = &[
     ("validator_entries", "Entries that the validator has committed", |status| Some(status.size)),
+    ("validator_forked", "1 if the validator knows of a fork in its log", |status| Some(status.is_forked.into())),
+    ("validator_available_disk_bytes", "Free space for the validator's data", |status| status.available_disk_bytes),
+    ("validator_scrub_errors", "Corrupt ranges that the scrubber has found", |status| Some(status.scrub_error_count)),
     ("validator_view", "Ground consensus view", |status| Some(status.view)),
 ];
 

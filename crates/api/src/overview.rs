@@ -1,8 +1,8 @@
 //! The state of the fleet, collected once a second for the console, the metrics and the health check.
 
-use crate::state::ServerState;
+use crate::{indexer::Indexer, state::ServerState};
 use futures::future::join_all;
-use orbital_client::{Client, EntryLocation, ValidatorStatus};
+use orbital_client::{Client, ClientError, EntryLocation, Refusal, ValidatorStatus};
 use orbital_net::gateway::GatewayStatus;
 use orbital_protocol::*;
 use serde::Serialize;
@@ -39,6 +39,8 @@ pub(crate) struct CenterOverview {
     pub size: u64,
     pub root_final_size: u64,
     pub indexed_size: u64,
+    /// In epochs whose last root-final entry is unavailable, the entries beyond those that could be indexed.
+    pub unavailable_count: u64,
     /// The age of the oldest entry that is not root-final; 0 if there is none, and `None` if it cannot be read.
     pub root_lag_ms: Option<u64>,
     pub is_accepting: bool,
@@ -127,6 +129,10 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
         size,
         root_final_size,
         indexed_size: indexers.last().map_or(0, |indexer| indexer.index.get_size()),
+        unavailable_count: join_all(indexers.iter().map(|indexer| count_unavailable(client, &head, indexer)))
+            .await
+            .iter()
+            .sum(),
         root_lag_ms,
         is_accepting: sizes.len() >= validator_set.get_quorum_size()
             && log_state.status.is_active()
@@ -135,6 +141,20 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
         validators,
         gateway: gateway.ok().and_then(Result::ok),
     })
+}
+
+async fn count_unavailable(client: &Client, head: &RootSnapshot, indexer: &Indexer) -> u64 {
+    let final_size = head.state.chain.logs.get(&indexer.log).map_or(0, LogState::get_size);
+    let missing_count = final_size.saturating_sub(indexer.index.get_final_size());
+    if missing_count == 0 {
+        return 0;
+    }
+    match timeout(STATUS_TIMEOUT, client.get_entry(EntryLocation { log: indexer.log, index: final_size - 1 }, None))
+        .await
+    {
+        Ok(Err(ClientError::Refused(Refusal::Unavailable))) => missing_count,
+        _ => 0,
+    }
 }
 
 async fn collect_fork(client: &Client, head: &RootSnapshot, log: LogId) -> Option<ForkOverview> {

@@ -1,0 +1,55 @@
+# Alert rules for the metrics of `orbital serve`, scraped under the job name "orbital".
+groups:
+  - name: orbital
+    rules:
+      - alert: OrbitalServerDown
+        expr: up{job="orbital"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "The metrics server does not answer, so no other alert can fire." }
+      - alert: OrbitalRootLag
+        # About twice the p99 wait of the reference plan. `orbital plan inspect` prints the wait of yours.
+        expr: orbital_center_root_lag_seconds > 14 * 3600
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "Center {{ $labels.center }} has entries that the root has not finalized for 14 hours." }
+      - alert: OrbitalFork
+        expr: orbital_forks_pending > 0 or orbital_validator_forked == 1
+        labels: { severity: critical }
+        annotations: { summary: "A center has forked. Move its clients, and replace its validators." }
+      - alert: OrbitalEntriesUnavailable
+        expr: orbital_center_unavailable_entries > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations: { summary: "The root has anchored entries of center {{ $labels.center }} that its validators do not serve." }
+      - alert: OrbitalCenterStopped
+        expr: orbital_center_accepting == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "Center {{ $labels.center }} cannot acknowledge entries." }
+      - alert: OrbitalValidatorDown
+        expr: orbital_center_ready_validators < orbital_center_validators
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Center {{ $labels.center }} has only {{ $value }} ready validators." }
+      - alert: OrbitalGatewayDown
+        expr: orbital_gateway_up == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The gateway of center {{ $labels.center }} does not answer." }
+      - alert: OrbitalQuorumMargin
+        # A gateway that has just started needs a sweep of the fleet to hear from every satellite.
+        expr: max(orbital_gateway_voting_satellites) - max(orbital_root_quorum_size) < 4
+        for: 12h
+        labels: { severity: warning }
+        annotations: { summary: "Few satellites vote beyond the quorum. Retire dead ones while a quorum remains." }
+      - alert: OrbitalScrubError
+        expr: delta(orbital_validator_scrub_errors[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} found corrupt data on its disk." }
+      - alert: OrbitalDiskLow
+        # One day at 20,000 entries/s.
+        expr: orbital_validator_available_disk_bytes < 100e9
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} has under 100 GB of disk left." }

@@ -1,0 +1,53 @@
+"""The metrics, and the alert rules that read them."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+import yaml
+from conftest import REPOSITORY, wait_until
+
+from orbital_ledger import create_operator_action
+
+RULE_FILE = REPOSITORY / "deploy/prometheus-alerts.yml"
+# Per alert: healthy series, and the value of the first one that must make the alert fire.
+CASES = {
+    "OrbitalServerDown": ({'up{job="orbital"}': 1}, "0x900"),
+    "OrbitalRootLag": ({"orbital_center_root_lag_seconds": 25_000}, "60000x900"),
+    "OrbitalFork": ({"orbital_forks_pending": 0}, "1x900"),
+    "OrbitalEntriesUnavailable": ({"orbital_center_unavailable_entries": 0}, "5x900"),
+    "OrbitalCenterStopped": ({"orbital_center_accepting": 1}, "0x900"),
+    "OrbitalValidatorDown": ({"orbital_center_ready_validators": 7, "orbital_center_validators": 7}, "6x900"),
+    "OrbitalGatewayDown": ({"orbital_gateway_up": 1}, "0x900"),
+    "OrbitalQuorumMargin": ({"orbital_gateway_voting_satellites": 31, "orbital_root_quorum_size": 21}, "24x900"),
+    "OrbitalScrubError": ({"orbital_validator_scrub_errors": 3}, "3x770 4x130"),
+    "OrbitalDiskLow": ({"orbital_validator_available_disk_bytes": 10**12}, "1000000x900"),
+}
+
+
+def read_metrics(deployment):
+    lines = deployment.open_http("auditor").get("/metrics").text.splitlines()
+    return {re.split("[{ ]", line)[0]: float(line.split()[-1]) for line in lines if not line.startswith("#")}
+
+
+def test_export_every_metric_that_a_rule_reads(deployment, operator):
+    entry = operator.wait_until_ruled(operator.submit_entries([create_operator_action("measured")]))
+    wait_until(lambda: read_metrics(deployment)["orbital_center_root_final_entries"] > entry.position.entry_index)
+    assert set(re.findall(r"orbital_\w+", RULE_FILE.read_text())) <= read_metrics(deployment).keys()
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")
+def test_fire_each_alert_only_on_its_condition(tmp_path):
+    assert CASES.keys() == {rule["alert"] for rule in yaml.safe_load(RULE_FILE.read_text())["groups"][0]["rules"]}
+    tests = []
+    for alert, (healthy, faulty_values) in CASES.items():
+        for is_faulty in (False, True):
+            series = [{"series": name, "values": f"{value}x900"} for name, value in healthy.items()]
+            if is_faulty:
+                series[0]["values"] = faulty_values
+            expression = f'count(ALERTS{{alertname="{alert}", alertstate="firing"}})'
+            check = {"expr": expression, "eval_time": "13h", "exp_samples": [{"labels": "{}", "value": 1}] * is_faulty}
+            tests.append({"interval": "1m", "input_series": series, "promql_expr_test": [check]})
+    (tmp_path / "tests.yml").write_text(yaml.safe_dump({"rule_files": [str(RULE_FILE)], "tests": tests}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "tests.yml"], check=True)
