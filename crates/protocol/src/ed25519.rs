@@ -19,50 +19,51 @@ use std::{
 
 /// Above this size, batch verification costs no more per signature than the tables.
 const MAX_TABLE_BATCH_SIZE: usize = 16;
-/// A key's table has 220 kB, and costs as much to build as 10 to 40 verifications save.
-const KEY_WINDOW_BITS: usize = 6;
-const MIN_USE_COUNT: u32 = 64;
-const MAX_TABLE_COUNT: usize = 64;
+/// A table has 655 kB, and costs as much to build as 60 to 120 verifications save.
+const MIN_USE_COUNT: u32 = 256;
+/// Holds the validators of six centers.
+const MAX_TABLE_COUNT: usize = 48;
 const MAX_CANDIDATE_COUNT: usize = 4096;
 /// A table makes room for another only after this many lookups of other keys, so that equal keys do not take turns.
 const MIN_IDLE_LOOKUP_COUNT: u64 = 1 << 16;
 
-static BASEPOINT_TABLE: LazyLock<PointTable> = LazyLock::new(|| PointTable::new(ED25519_BASEPOINT_POINT, 8));
+static BASEPOINT_TABLE: LazyLock<PointTable> = LazyLock::new(|| PointTable::new(ED25519_BASEPOINT_POINT));
 
-/// Row `i` holds `d * 2^(i * window_bits) * point` for `d` in `1..=2^(window_bits - 1)`.
-struct PointTable {
-    window_bits: usize,
-    multiples: Vec<EdwardsPoint>,
-}
+/// A scalar has one signed digit per byte, of at most this magnitude.
+const MAX_DIGIT: usize = 128;
+
+/// Row `i` holds `d * 256^i * point` for `d` in `1..=MAX_DIGIT`.
+struct PointTable(Vec<EdwardsPoint>);
 
 impl PointTable {
-    fn new(mut point: EdwardsPoint, window_bits: usize) -> Self {
-        // A reduced scalar has 253 bits, and signed digits need one more for the last carry.
-        let (row_count, row_length) = (254_usize.div_ceil(window_bits), 1 << (window_bits - 1));
-        let mut multiples = Vec::with_capacity(row_count * row_length);
-        for _ in 0..row_count {
-            multiples.extend(std::iter::successors(Some(point), |multiple| Some(multiple + point)).take(row_length));
+    fn new(mut point: EdwardsPoint) -> Self {
+        let mut multiples = Vec::with_capacity(32 * MAX_DIGIT);
+        for _ in 0..32 {
+            multiples.extend(std::iter::successors(Some(point), |multiple| Some(multiple + point)).take(MAX_DIGIT));
             point = multiples[multiples.len() - 1] + multiples[multiples.len() - 1];
         }
-        Self { window_bits, multiples }
+        Self(multiples)
     }
 
-    /// Returns `sum + scalar * point`, in variable time.
-    fn add_multiple(&self, mut sum: EdwardsPoint, scalar: &Scalar) -> EdwardsPoint {
-        let get_byte = |index: usize| usize::from(scalar.as_bytes().get(index).copied().unwrap_or(0));
-        let radix = 1 << self.window_bits;
-        let mut carry = 0;
-        for (row, bit) in self.multiples.chunks(radix / 2).zip((0..).step_by(self.window_bits)) {
-            let digit = ((get_byte(bit / 8) | get_byte(bit / 8 + 1) << 8) >> (bit % 8)) % radix + carry;
-            carry = usize::from(digit > radix / 2);
-            match (digit % radix, carry) {
-                (0, _) => {}
-                (_, 0) => sum += &row[digit - 1],
-                _ => sum -= &row[radix - digit - 1],
-            }
-        }
-        sum
+    /// Yields the terms of `scalar * point`, each with whether it is subtracted. A reduced scalar is below 2^253, so its
+    /// last digit leaves no carry.
+    fn select_terms(&self, scalar: Scalar) -> impl Iterator<Item = (EdwardsPoint, bool)> {
+        let mut has_carry = false;
+        self.0.chunks(MAX_DIGIT).zip(scalar.to_bytes()).filter_map(move |(row, byte)| {
+            let digit = usize::from(byte) + usize::from(has_carry);
+            has_carry = digit > MAX_DIGIT;
+            let magnitude = if has_carry { 256 - digit } else { digit };
+            Some((row[magnitude.checked_sub(1)?], has_carry))
+        })
     }
+}
+
+/// Copies all terms before the first addition, so that their cache misses overlap. The tables exceed a core's cache.
+fn sum_terms(terms: impl Iterator<Item = (EdwardsPoint, bool)>) -> EdwardsPoint {
+    let mut copies = Vec::with_capacity(64);
+    copies.extend(terms);
+    let add_term = |sum, (term, is_negative): &(EdwardsPoint, bool)| if *is_negative { sum - term } else { sum + term };
+    copies.iter().fold(EdwardsPoint::identity(), add_term)
 }
 
 #[derive(Default)]
@@ -93,7 +94,7 @@ impl TableCache {
         if self.tables.len() >= MAX_TABLE_COUNT {
             return None;
         }
-        let table = Arc::new(PointTable::new(-CompressedEdwardsY(key.0).decompress()?, KEY_WINDOW_BITS));
+        let table = Arc::new(PointTable::new(-CompressedEdwardsY(key.0).decompress()?));
         self.tables.insert(*key, (table.clone(), self.lookup_count));
         Some(table)
     }
@@ -142,7 +143,7 @@ fn compute_commitment(key_table: &PointTable, claim: &Ed25519Claim) -> Option<Ed
     let digest =
         Sha512::new().chain_update(signature.r_bytes()).chain_update(claim.key.0).chain_update(claim.message.0);
     let challenge = Scalar::from_bytes_mod_order_wide(&digest.finalize().into());
-    Some(key_table.add_multiple(BASEPOINT_TABLE.add_multiple(EdwardsPoint::identity(), &response), &challenge))
+    Some(sum_terms(BASEPOINT_TABLE.select_terms(response).chain(key_table.select_terms(challenge))))
 }
 
 fn verify_without_tables(claims: &[Ed25519Claim]) -> bool {
@@ -183,10 +184,9 @@ mod tests {
         let patterns = (0..=u8::MAX).map(|byte| Scalar::from_bytes_mod_order([byte; 32]));
         let hashes = (0..200_u32).map(|number| Scalar::from_bytes_mod_order(Hash::compute(&number.to_le_bytes()).0));
         let scalars: Vec<_> = patterns.chain(hashes).chain([Scalar::ONE, -Scalar::ONE]).collect();
-        for table in [KEY_WINDOW_BITS, 8].map(|window_bits| PointTable::new(point, window_bits)) {
-            for scalar in &scalars {
-                assert_eq!(table.add_multiple(EdwardsPoint::identity(), scalar), point * scalar);
-            }
+        let table = PointTable::new(point);
+        for scalar in scalars {
+            assert_eq!(sum_terms(table.select_terms(scalar)), point * scalar);
         }
     }
 
@@ -224,7 +224,7 @@ mod tests {
         let mut cache = TableCache::default();
         let mut has_table_after =
             |key, lookup_count| (0..lookup_count).fold(false, |_, _| cache.find_table(key).is_some());
-        assert_eq!(keys.iter().filter(|key| has_table_after(key, 100)).count(), MAX_TABLE_COUNT);
-        assert!(has_table_after(&keys[MAX_TABLE_COUNT], MIN_IDLE_LOOKUP_COUNT + 100));
+        assert_eq!(keys.iter().filter(|key| has_table_after(key, MIN_USE_COUNT.into())).count(), MAX_TABLE_COUNT);
+        assert!(has_table_after(&keys[MAX_TABLE_COUNT], 2 * MIN_IDLE_LOOKUP_COUNT));
     }
 }
