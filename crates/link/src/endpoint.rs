@@ -7,6 +7,11 @@ use crate::peer::{KeyPair, Peer};
 use orbital_protocol::{MissionTime, NodeId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+/// A peer on a busy machine may stall for this much wall time, in a disk sync or in the scheduler.
+const MAX_STALL_WALL_MS: f64 = 200.0;
+/// Leaves half of a typical pass to a one-way session at any clock speed.
+const MAX_MIN_SILENCE_MS: u64 = 240_000;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// The endpoint starts to pull messages for `peer`.
@@ -44,6 +49,7 @@ pub struct Endpoint {
     last_time: MissionTime,
     /// The sum of all backward steps of the caller's clock. Internal time is the caller's plus this value.
     clock_correction_ms: u64,
+    min_silence_ms: u64,
 }
 
 impl Endpoint {
@@ -60,7 +66,14 @@ impl Endpoint {
             events: VecDeque::new(),
             last_time: MissionTime(0),
             clock_correction_ms: 0,
+            min_silence_ms: 0,
         }
+    }
+
+    /// Sets the mission time per wall time, so that a short stall of the peer's process is not taken for a one-way
+    /// pass. Unnecessary at speed 1 and on virtual time.
+    pub fn with_clock_speed(self, clock_speed: f64) -> Self {
+        Self { min_silence_ms: ((MAX_STALL_WALL_MS * clock_speed) as u64).min(MAX_MIN_SILENCE_MS), ..self }
     }
 
     /// Replaces the secrets shared with `peer`, newest first. An empty list revokes the peer.
@@ -109,7 +122,7 @@ impl Endpoint {
         let now = self.correct_time(now);
         self.active_peers.retain(|peer| {
             self.peers.get_mut(peer).is_some_and(|state| {
-                state.handle_timeout(now, &mut self.events);
+                state.handle_timeout(now, self.min_silence_ms, &mut self.events);
                 state.is_active()
             })
         });

@@ -42,6 +42,8 @@ struct Transmitter {
     is_acknowledgement_due: bool,
     /// Consecutive probe timeouts.
     timeout_count: u32,
+    /// The time of the first of them.
+    first_timeout_time: MissionTime,
     /// When the last frame that needs an answer left.
     probe_timer_start: Option<MissionTime>,
 }
@@ -68,6 +70,7 @@ impl Transmitter {
             is_probe_due: true,
             is_acknowledgement_due: false,
             timeout_count: 0,
+            first_timeout_time: MissionTime::ZERO,
             probe_timer_start: None,
         }
     }
@@ -165,7 +168,8 @@ impl Peer {
         Ok(())
     }
 
-    pub fn handle_timeout(&mut self, now: MissionTime, events: &mut VecDeque<Event>) {
+    /// A session becomes one-way only once its probes have timed out for at least `min_silence_ms`.
+    pub fn handle_timeout(&mut self, now: MissionTime, min_silence_ms: u64, events: &mut VecDeque<Event>) {
         if self.get_expiry_deadline().is_some_and(|deadline| deadline <= now)
             && let Some(receiver) = &mut self.receiver
         {
@@ -177,11 +181,15 @@ impl Peer {
         {
             transmitter.probe_timer_start = None;
             transmitter.is_probe_due = true;
+            if transmitter.timeout_count == 0 {
+                transmitter.first_timeout_time = now;
+            }
             transmitter.timeout_count = transmitter.timeout_count.saturating_add(1);
             if matches!(
                 (transmitter.mode, transmitter.timeout_count),
-                (Mode::Handshake, HANDSHAKE_TIMEOUT_COUNT) | (Mode::TwoWay, SILENCE_TIMEOUT_COUNT)
-            ) {
+                (Mode::Handshake, HANDSHAKE_TIMEOUT_COUNT..) | (Mode::TwoWay, SILENCE_TIMEOUT_COUNT..)
+            ) && now.get_ms_since(transmitter.first_timeout_time) >= min_silence_ms
+            {
                 tracing::debug!(peer = %self.id, %now, "the peer does not answer; sending without acknowledgements");
                 transmitter.enter_mode(Mode::OneWay, self.id, events);
             }

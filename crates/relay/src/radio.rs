@@ -22,7 +22,8 @@ impl Radio {
     pub fn new(setup: &NodeSetup, registry: Hashed<Registry>) -> Self {
         let seed = codec::hash_value("orbital/1/link-instance", &setup.entropy).0;
         let seed = u64::from_le_bytes(std::array::from_fn(|index| seed[index]));
-        let endpoint = Endpoint::new(setup.node, setup.genesis.compute_hash().0, seed);
+        let endpoint =
+            Endpoint::new(setup.node, setup.genesis.compute_hash().0, seed).with_clock_speed(setup.clock_speed);
         Self { endpoint, signers: setup.signers.clone(), registry, peer_keys: BTreeMap::new() }
     }
 

@@ -227,6 +227,16 @@ fn deliver_without_return_path() {
 }
 
 #[test]
+fn wait_longer_for_silent_peer_on_accelerated_clock() {
+    let mut pair = Pair::new(ONE_WAY_PLAN, 0.0, 1);
+    pair.nodes[0].endpoint = Node::new(0, 1).endpoint.with_clock_speed(600.0);
+    pair.run_until(120_000);
+    assert_eq!(pair.nodes[0].session_events, []);
+    pair.run_until(140_000);
+    assert_eq!(pair.nodes[0].session_events, [Some(false)]);
+}
+
+#[test]
 fn deliver_on_asymmetric_slow_fast_and_distant_links() {
     for (forward_rate, return_rate, delay_ms, size) in [
         (2000, 50, 20, 500_000),
