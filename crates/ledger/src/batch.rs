@@ -12,6 +12,9 @@ const MIN_ENTRY_WEIGHT: usize = 32;
 pub(crate) const MAX_BATCH_WEIGHT: usize = 512 << 10;
 /// A leader that leaves out a waiting submission for lack of room has proposed at least this weight.
 pub(crate) const LOADED_BATCH_WEIGHT: usize = MAX_BATCH_WEIGHT / 4;
+/// The weight that one client contributes to a block or a verification job per turn. Adjacent submissions of a client
+/// share one key in a signature batch, and one proof in the reply.
+pub(crate) const TURN_WEIGHT: usize = 16 << 10;
 
 /// A submission with its encoding and the hash of that encoding. Cloning is cheap.
 ///

@@ -1,6 +1,9 @@
 //! Verified, uncommitted submissions: what a leader proposes from, and what a follower expects to see committed.
 
-use crate::{SharedSubmission, batch::MAX_BATCH_WEIGHT};
+use crate::{
+    SharedSubmission,
+    batch::{MAX_BATCH_WEIGHT, TURN_WEIGHT},
+};
 use orbital_protocol::{MAX_VALIDATOR_COUNT, PrincipalId, ValidatorId};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -188,14 +191,18 @@ impl Mempool {
         let mut turns: VecDeque<_> =
             queues.map(|(client, queue)| queue.list_ready(get_next_sequence(*client))).collect();
         let (mut selected, mut weight) = (Vec::new(), 0);
-        while let Some(mut items) = turns.pop_front() {
-            let Some(Item { submission, .. }) = items.next() else { continue };
-            if weight + submission.get_weight() > MAX_BATCH_WEIGHT {
-                self.next_client = submission.get_client().0;
-                break;
+        'turns: while let Some(mut items) = turns.pop_front() {
+            let turn_end = weight + TURN_WEIGHT;
+            while weight < turn_end {
+                let Some(Item { submission, .. }) = items.next() else { continue 'turns };
+                if weight + submission.get_weight() > MAX_BATCH_WEIGHT {
+                    // A client that has had part of its turn does not go first again.
+                    self.next_client = submission.get_client().0.wrapping_add((weight + TURN_WEIGHT > turn_end).into());
+                    break 'turns;
+                }
+                weight += submission.get_weight();
+                selected.push(submission);
             }
-            weight += submission.get_weight();
-            selected.push(submission);
             turns.push_back(items);
         }
         if weight < min_weight {

@@ -1,15 +1,12 @@
 //! Signature and role checks, packaged so that the driver can run them on any thread.
 
-use crate::{Rejection, SharedSubmission, mempool::Origin};
+use crate::{Rejection, SharedSubmission, batch::TURN_WEIGHT, mempool::Origin};
 use orbital_bft::BlockId;
 use orbital_protocol::{CryptoContext, Hashed, LogId, PrincipalId, Registry};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The weight of one job: about 120 single-entry submissions, beyond which a larger batch saves little per signature.
 pub(crate) const JOB_WEIGHT: usize = 128 << 10;
-
-/// The weight that one client contributes to a job per turn. Signatures of one key are cheaper in a batch.
-const TURN_WEIGHT: usize = 16 << 10;
 
 /// Submissions that wait for verification. Clients take turns, so that a busy one does not delay the others.
 #[derive(Default)]

@@ -229,7 +229,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             Message::Receipt(receipt) => self.handle_receipt(receipt),
             Message::ChunkRequest(request) => self.handle_chunk_request(sender, request),
             Message::Chunk(chunk) => {
-                let result = self.handle_chunk(sender, &chunk);
+                let result = self.handle_chunk(&chunk);
                 self.record_failure(result);
             }
         }

@@ -88,7 +88,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     }
 
     /// Accepts the chunk from any peer, so that a reply that outlasts [`RETRY_INTERVAL`] still counts.
-    pub(super) fn handle_chunk(&mut self, sender: ValidatorId, chunk: &Chunk) -> Result<(), LedgerError> {
+    pub(super) fn handle_chunk(&mut self, chunk: &Chunk) -> Result<(), LedgerError> {
         let size = self.get_size();
         let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.request == Some(chunk.request)) else {
             return Ok(());
@@ -100,12 +100,8 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             }
             None => None,
         };
-        let Some(appended) = appended else {
-            if sender == transfer.source {
-                transfer.retry_at = self.now;
-            }
-            return Ok(());
-        };
+        // The next peer is asked at the retry time. After a fork no peer's chunk may fit, for hours.
+        let Some(appended) = appended else { return Ok(()) };
         (transfer.request, transfer.progress_at) = (None, self.now);
         transfer.unsynced_bytes += chunk.records.len();
         for client in self.mempool.list_clients().chain(self.admission.list_clients()).collect::<Vec<_>>() {

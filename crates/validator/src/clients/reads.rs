@@ -90,7 +90,8 @@ fn get_status(node: &Node) -> ValidatorStatus {
     }
 }
 
-/// Succeeds if the epoch's state is current: it has a lease, or the root has closed it and its last anchor is here.
+/// Succeeds if the epoch's state is current: it has a lease, or the root has closed it and its last anchor is here, or a
+/// known fork has frozen it. The validators of a forked log may never agree again.
 async fn require_current(epoch: &Epoch) -> Result<(), Refusal> {
     let prover = epoch.get_prover();
     let root_log = get_root_log(epoch, &prover);
@@ -100,6 +101,9 @@ async fn require_current(epoch: &Epoch) -> Result<(), Refusal> {
         } else {
             Err(Refusal::Unavailable)
         };
+    }
+    if !prover.is_acknowledging() {
+        return Ok(());
     }
     let mut lease_ends = epoch.lease_end.subscribe();
     let has_lease = lease_ends.wait_for(|lease_end| lease_end.is_some_and(|lease_end| lease_end > Instant::now()));
@@ -127,8 +131,7 @@ async fn find_submission(epoch: Arc<Epoch>, client: PrincipalId, sequence: Optio
 
 async fn get_entry(epoch: Arc<Epoch>, index: u64, leaf_hash: Option<Hash>) -> Result<Response, Refusal> {
     if index >= get_root_log(&epoch, &epoch.get_prover()).get_size() {
-        // With evidence, a status other than contested needs a newer head, which a quorum may never confirm.
-        if epoch.get_prover().is_acknowledging() {
+        if get_root_log(&epoch, &epoch.get_prover()).status.is_active() {
             require_current(&epoch).await?;
         }
         wait_for_receipt(&epoch, index.saturating_add(1), RECEIPT_TIMEOUT).await;

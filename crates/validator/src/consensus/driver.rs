@@ -21,8 +21,8 @@ use std::{
 use tokio::sync::{mpsc, watch};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// A job up to this weight, about 8 signatures, costs less than two thread switches and a wait in the pool's queue.
-const MAX_INLINE_JOB_WEIGHT: usize = 16 << 10;
+/// A job up to this weight, at most 7 signatures, saves two thread switches by running on the consensus thread.
+const MAX_INLINE_JOB_WEIGHT: usize = 8 << 10;
 const LOG_WRITE_BYTES: u64 = 256 << 10;
 /// The finality thread hears of ordinary commits once per mission second, and at least this often.
 const MAX_PROGRESS_DELAY: Duration = Duration::from_millis(20);
@@ -43,6 +43,7 @@ pub(super) struct Driver {
     heartbeat_at: Duration,
     wake_finality_at: Option<Duration>,
     needs_wal_snapshot: bool,
+    pooled_job_count: usize,
     /// Each peer gets one chunk read or head verification at a time.
     served_peers: BTreeSet<ValidatorId>,
     superseding_peers: BTreeSet<ValidatorId>,
@@ -78,6 +79,7 @@ impl Driver {
             heartbeat_at: Duration::ZERO,
             wake_finality_at: None,
             needs_wal_snapshot: false,
+            pooled_job_count: 0,
             served_peers: BTreeSet::new(),
             superseding_peers: BTreeSet::new(),
         })
@@ -179,7 +181,10 @@ impl Driver {
             }
             Event::LogSynced(size) => self.ledger.handle_log_synced(size),
             Event::RootChanged => self.follow_root(),
-            Event::Verified(result) => self.ledger.handle_verified(result),
+            Event::Verified(result) => {
+                self.pooled_job_count -= 1;
+                self.ledger.handle_verified(result);
+            }
             Event::PeerServed { peer, frame } => {
                 self.served_peers.remove(&peer);
                 frame.inspect(|frame| self.mesh.send_frame(Some(peer), frame));
@@ -333,9 +338,11 @@ impl Driver {
     }
 
     fn run_job(&mut self, job: VerificationJob) {
-        if job.get_weight() <= MAX_INLINE_JOB_WEIGHT {
+        // While the pool is busy, the consensus thread is the scarce resource.
+        if job.get_weight() <= MAX_INLINE_JOB_WEIGHT && self.pooled_job_count == 0 {
             return self.ledger.handle_verified(job.verify_submissions());
         }
+        self.pooled_job_count += 1;
         let events = self.handle.events.clone();
         tokio::task::spawn_blocking(move || drop(events.send(Event::Verified(job.verify_submissions()))));
     }
