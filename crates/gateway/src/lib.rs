@@ -13,3 +13,4 @@ mod vote_status;
 pub use machine::{GatewayEffects, GatewayMachine, LogRequest, ValidatorMessage, WanMessage};
 pub use node::GatewayNode;
 pub use process::{GatewayProcess, run_gateway};
+pub use vote_status::read_vote_progress;

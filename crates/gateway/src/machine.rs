@@ -72,5 +72,7 @@ pub trait GatewayMachine: RadioNode {
     /// Returns the encoding of the contact plan that the final head names, if all of it has arrived.
     fn read_plan(&self) -> Option<Vec<u8>>;
 
+    fn get_vote_progress(&self, now: MissionTime, log: LogId, index: u64) -> VoteProgress;
+
     fn get_status(&self, now: MissionTime) -> GatewayStatus;
 }

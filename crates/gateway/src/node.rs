@@ -2,7 +2,7 @@
 
 use crate::outbox::Outbox;
 use crate::validator_feed::{ValidatorFeed, list_initial_messages};
-use crate::vote_status::{list_blocks_in_flight, list_last_vote_heights};
+use crate::vote_status::{list_blocks_in_flight, list_last_vote_heights, read_vote_progress};
 use crate::{GatewayEffects, GatewayMachine, WanMessage};
 use orbital_command::courier::{self, SessionKind, Source, UploadError};
 use orbital_net::gateway::GatewayStatus;
@@ -239,6 +239,10 @@ impl GatewayMachine for GatewayNode {
             true => Some(setup.plan.encode()),
             false => self.relay.get_courier().read_blob(plan),
         }
+    }
+
+    fn get_vote_progress(&self, now: MissionTime, log: LogId, index: u64) -> VoteProgress {
+        read_vote_progress(&self.relay, now, log, index)
     }
 
     fn get_status(&self, now: MissionTime) -> GatewayStatus {

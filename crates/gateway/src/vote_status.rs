@@ -1,17 +1,31 @@
 //! Summarizes the root votes that a gateway holds, for operators.
 
 use orbital_net::gateway::BlockVotes;
-use orbital_protocol::{NodeId, Phase};
-use orbital_root::Replica;
+use orbital_protocol::{LogId, MissionTime, NodeId, Phase, RootState, VoteProgress};
+use orbital_relay::Relay;
+use orbital_root::{Proposer, Replica};
 use std::collections::BTreeMap;
+
+/// A satellite that has not voted for a block of this age counts as silent.
+const SILENCE_TIMEOUT_MS: u64 = 18 * 3_600_000;
+/// So does one whose newest vote is this many times the number of blocks in flight below the final head. The blocks in
+/// flight span about two sweeps on any plan.
+const SILENCE_DEPTH_FACTOR: u64 = 2;
+const MIN_SILENCE_DEPTH: u64 = 16;
+
+/// Lists the satellites whose newest vote in the replica's view is for `height` or a greater one.
+fn list_voters(replica: &Replica, phase: Phase, height: u64) -> impl Iterator<Item = NodeId> {
+    let view = replica.get_view();
+    let votes = replica.list_newest_votes(phase);
+    votes
+        .filter(move |vote| vote.statement.block.view == view && vote.statement.block.height >= height)
+        .map(|vote| vote.voter)
+}
 
 pub fn list_blocks_in_flight(replica: &Replica) -> Vec<BlockVotes> {
     let status = replica.get_status();
     let quorum_size = replica.get_final_state().registry.committee.get_quorum_size() as u32;
-    let count_votes = |phase, height| {
-        let blocks = replica.list_newest_votes(phase).map(|vote| vote.statement.block);
-        blocks.filter(|block| block.view == status.view && block.height >= height).count() as u32
-    };
+    let count_votes = |phase, height| list_voters(replica, phase, height).count() as u32;
     let summarize_block = |height| BlockVotes {
         height,
         prepare_count: count_votes(Phase::Prepare, height).max(if height <= status.certified_height {
@@ -31,4 +45,53 @@ pub fn list_last_vote_heights(replica: &Replica) -> Vec<(NodeId, u64)> {
         *height = vote.statement.block.height.max(*height);
     }
     heights.into_iter().collect()
+}
+
+/// Returns how far the entry at `index` of `log` is from root-final, as far as the gateway with `relay` knows.
+pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u64) -> VoteProgress {
+    let (replica, status) = (relay.get_replica(), relay.get_replica().get_status());
+    let holds_entry = |state: &RootState| state.chain.logs.get(&log).is_some_and(|log| index < log.get_size());
+    let is_final = holds_entry(replica.get_final_state());
+    let block = replica.list_tip_chain().find(|(block, _)| !is_final && holds_entry(block.state));
+    let height = block.map(|(block, _)| block.id.height);
+    let collect_voters = |phase| height.into_iter().flat_map(|height| list_voters(replica, phase, height)).collect();
+    let registry = &replica.get_final_state().registry;
+    let is_cut_off = |center: &NodeId| {
+        registry.parameters.has_wan
+            && *center != relay.get_setup().node
+            && relay.list_peers().all(|peer| peer != *center)
+    };
+    VoteProgress {
+        proposer: match status.proposer {
+            Proposer::Sequencer => None,
+            Proposer::Node(node) => Some(node),
+        },
+        height,
+        is_prepared: height.is_some_and(|height| height <= status.certified_height),
+        is_final,
+        prepare_voters: collect_voters(Phase::Prepare),
+        commit_voters: collect_voters(Phase::Commit),
+        silent_nodes: list_silent_satellites(replica, now)
+            .into_iter()
+            .chain(registry.centers.keys().copied().filter(is_cut_off))
+            .collect(),
+    }
+}
+
+fn list_silent_satellites(replica: &Replica, now: MissionTime) -> Vec<NodeId> {
+    let committee = &replica.get_final_state().registry.committee;
+    let last_heights = BTreeMap::from_iter(list_last_vote_heights(replica));
+    let list_satellites_below = |height: u64| -> Vec<NodeId> {
+        let satellites = committee.members.iter().map(|member| member.id);
+        satellites.filter(|satellite| last_heights.get(satellite).copied().unwrap_or(0) < height).collect()
+    };
+    if let Some((block, _)) =
+        replica.list_tip_chain().rfind(|(_, arrival)| now.get_ms_since(*arrival) > SILENCE_TIMEOUT_MS)
+    {
+        return list_satellites_below(block.id.height);
+    }
+    let depth = (SILENCE_DEPTH_FACTOR * replica.list_tip_chain().count() as u64).max(MIN_SILENCE_DEPTH);
+    let satellites = list_satellites_below(replica.get_final_height().saturating_sub(depth));
+    // A quorum has voted for the final head, so a longer list only means that this gateway has just started.
+    if committee.members.len() - satellites.len() >= committee.get_quorum_size() { satellites } else { Vec::new() }
 }

@@ -3,7 +3,7 @@
 //! The gateway answers each [`GatewayRequest`] with one [`GatewayResponse`], in order.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{BlobId, Hash, MissionTime, NodeId, RootUpdate, View};
+use orbital_protocol::{BlobId, Hash, LogId, MissionTime, NodeId, RootUpdate, View, VoteProgress};
 use serde::Serialize;
 
 /// The largest software image or contact plan. At 16 kbps it needs about 10 passes of 8 minutes.
@@ -20,6 +20,8 @@ pub enum GatewayRequest {
     UploadBlob(Vec<u8>),
     /// Answered by [`GatewayResponse::Plan`].
     GetPlan,
+    /// Answered by [`GatewayResponse::VoteProgress`].
+    GetVoteProgress { log: LogId, index: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +33,7 @@ pub enum GatewayResponse {
     Refused(String),
     /// The encoding of the contact plan that the gateway's head names. Check it against the registry.
     Plan(Vec<u8>),
+    VoteProgress(VoteProgress),
 }
 
 /// A gateway's own account of its state. Nothing in it is proven.

@@ -22,3 +22,19 @@ pub enum FromGateway {
     /// A pending anchor certificate of the validator's center, to compare with its own log.
     Certificate(CheckpointCertificate),
 }
+
+/// A gateway's unproven account of the root's votes on one entry.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct VoteProgress {
+    /// The proposer of the gateway's view. `None`: the sequencer.
+    pub proposer: Option<NodeId>,
+    /// The lowest block above the final head whose anchor holds the entry.
+    pub height: Option<u64>,
+    /// Whether that block has a prepare certificate.
+    pub is_prepared: bool,
+    pub is_final: bool,
+    pub prepare_voters: Vec<NodeId>,
+    pub commit_voters: Vec<NodeId>,
+    /// Satellites that have not voted for a long time, and centers that the WAN does not reach.
+    pub silent_nodes: Vec<NodeId>,
+}

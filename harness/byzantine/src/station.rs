@@ -138,6 +138,10 @@ impl GatewayMachine for ByzantineStation {
         Some(vec![0; 64])
     }
 
+    fn get_vote_progress(&self, _now: MissionTime, _log: LogId, _index: u64) -> VoteProgress {
+        VoteProgress { is_final: true, proposer: Some(NodeId(0)), ..VoteProgress::default() }
+    }
+
     fn get_status(&self, now: MissionTime) -> GatewayStatus {
         GatewayStatus {
             center: self.center,

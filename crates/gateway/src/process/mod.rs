@@ -173,6 +173,9 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                 let is_newer = snapshot.head.header.get_position() > known_position;
                 GatewayResponse::Head(is_newer.then(|| Box::new(snapshot.create_update(Some(known_registry_hash)))))
             }
+            GatewayRequest::GetVoteProgress { log, index } => {
+                GatewayResponse::VoteProgress(self.node.get_vote_progress(now, log, index))
+            }
             GatewayRequest::GetPlan => match self.node.read_plan() {
                 Some(bytes) => GatewayResponse::Plan(bytes),
                 None => GatewayResponse::Refused("the contact plan has not reached this gateway yet".into()),

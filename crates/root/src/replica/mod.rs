@@ -277,6 +277,11 @@ impl Replica {
         self.pool.list_certificates(log).chain(tip)
     }
 
+    /// Lists the blocks above the final head up to the tip, lowest first, each with the time of its arrival.
+    pub fn list_tip_chain(&self) -> impl DoubleEndedIterator<Item = (Parent<'_>, MissionTime)> {
+        self.tree.get_tip_chain().iter().map(|node| (node.as_parent(), node.arrival))
+    }
+
     /// Returns the block that this replica votes for, forwards and extends.
     pub fn get_tip(&self) -> Parent<'_> {
         self.tree.get_tip()

@@ -52,6 +52,11 @@ impl Observer {
         }
     }
 
+    /// Returns the entry with which the command with `index` was first logged.
+    pub fn get_command_entry(&self, index: usize) -> Option<EntryKey> {
+        self.commands.get(index)?.entries.first().copied()
+    }
+
     pub fn was_executed(&self, command: CommandId) -> bool {
         let index = self.command_indexes.get(&command);
         index.is_some_and(|&index| self.commands[index].executed_time.is_some())

@@ -1,0 +1,296 @@
+//! Predicts when a hazardous command becomes root-final and reaches its satellite.
+//!
+//! The forecast replays the command over the contact plan: to the proposer, two voting phases, back to the center, and
+//! on to the target. It does so many times, each with a random share of the passes missed, and reports the median and
+//! a late case. Votes that the gateway should have heard by now and has not mark past passes as missed. The result is
+//! advice from unproven data; no rule of the protocol depends on it.
+
+use orbital_contact_plan::{Contact, ContactPlan, Topology};
+use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+
+/// Odd, so that one trial is the median. The late case is the third latest.
+const TRIAL_COUNT: usize = 21;
+const LATE_TRIAL_INDEX: usize = 18;
+/// Bounds the work. A command that would take longer has no forecast.
+const HORIZON_MS: u64 = 7 * 86_400_000;
+/// From an anchor to the block that holds it.
+const PROPOSAL_DELAY_MS: u64 = 15_000;
+/// The trials end at the start of a pass. The late case also allows for the transfer within it.
+const TRANSFER_ALLOWANCE_MS: u64 = 120_000;
+
+pub const DEFAULT_MISS_PROBABILITY: f64 = 0.05;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ForecastInput<'a> {
+    pub now: MissionTime,
+    /// The plan that `registry` names.
+    pub plan: &'a ContactPlan,
+    pub registry: &'a Registry,
+    /// The center that logged the command.
+    pub center: NodeId,
+    pub target: NodeId,
+    /// The time of the leaf with both signatures, or `now` for a command that is not approved yet.
+    pub logged_at: MissionTime,
+    /// The end of the command's validity window.
+    pub not_after: MissionTime,
+    /// What the center's gateway knows about the votes on the command's entry. Its silent nodes are left out.
+    pub progress: &'a VoteProgress,
+    /// The share of planned passes that do not occur, from 0 to 1.
+    pub miss_probability: f64,
+}
+
+/// Both times are `None` if the plan has no way to get there within a week.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Estimate {
+    /// The median.
+    #[serde(rename = "expected_ms")]
+    pub expected: Option<MissionTime>,
+    /// About the 90th percentile.
+    #[serde(rename = "late_ms")]
+    pub late: Option<MissionTime>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum WindowWarning {
+    /// The late case reaches the target after the validity window.
+    MayMissWindow,
+    /// The expected case does.
+    ExpectedToMissWindow,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Forecast {
+    /// When the center holds the root proof. `now` if it does already.
+    pub root_final: Estimate,
+    /// When the target holds the command with its proof.
+    pub uplinked: Estimate,
+    pub warning: Option<WindowWarning>,
+}
+
+/// Equal inputs give equal forecasts.
+pub fn compute_forecast(input: &ForecastInput<'_>) -> Forecast {
+    let contacts = input.list_possible_contacts();
+    let trials: Vec<_> = (0..TRIAL_COUNT as u64).map(|trial| input.run_trial(&contacts, trial)).collect();
+    let uplinked = Estimate::from_trials(trials.iter().map(|trial| trial.and_then(|times| times.1)));
+    let is_too_late = |time: Option<MissionTime>| time.is_none_or(|time| time > input.not_after);
+    let warning = match (is_too_late(uplinked.expected), is_too_late(uplinked.late)) {
+        (true, _) => Some(WindowWarning::ExpectedToMissWindow),
+        (false, true) => Some(WindowWarning::MayMissWindow),
+        (false, false) => None,
+    };
+    Forecast {
+        root_final: Estimate::from_trials(trials.iter().map(|trial| trial.map(|times| times.0))),
+        uplinked,
+        warning,
+    }
+}
+
+impl Estimate {
+    fn from_trials(times: impl Iterator<Item = Option<MissionTime>>) -> Self {
+        let mut times: Vec<_> = times.collect();
+        times.sort_by_key(|time| time.unwrap_or(MissionTime::MAX));
+        Self {
+            expected: times[TRIAL_COUNT / 2],
+            late: times[LATE_TRIAL_INDEX].map(|time| time.add_ms(TRANSFER_ALLOWANCE_MS)),
+        }
+    }
+}
+
+impl ForecastInput<'_> {
+    fn get_anchor_time(&self) -> MissionTime {
+        self.logged_at.add_ms(self.registry.parameters.anchor_delay_ms.saturating_mul(3) / 2)
+    }
+
+    fn create_topology(&self, contacts: impl IntoIterator<Item = Contact>) -> Topology {
+        let is_available = |node: &NodeId| !self.progress.silent_nodes.contains(node);
+        let satellites = self.registry.committee.members.iter().map(|member| member.id).filter(is_available);
+        let centers = self.registry.centers.keys().copied().filter(is_available);
+        Topology::new(&ContactPlan::new(contacts), satellites, centers, self.registry.parameters.has_wan)
+    }
+
+    /// Returns when the proposer makes the command's block.
+    fn compute_proposal_time(&self, topology: &Topology) -> Option<MissionTime> {
+        let arrival = topology.compute_arrival(self.center, self.get_proposer(), self.get_anchor_time())?;
+        Some(arrival.add_ms(PROPOSAL_DELAY_MS))
+    }
+
+    /// The sequencer is as near as the center's own gateway.
+    fn get_proposer(&self) -> NodeId {
+        self.progress.proposer.unwrap_or(self.center)
+    }
+
+    fn compute_phase_end(
+        &self,
+        topology: &Topology,
+        origin: NodeId,
+        start: MissionTime,
+        phase_count: usize,
+    ) -> Option<MissionTime> {
+        topology.compute_quorum_time(origin, self.center, start, self.registry.committee.get_quorum_size(), phase_count)
+    }
+
+    /// Lists the planned contacts from the command's entry to the horizon, without the past ones that would have
+    /// brought a vote that the gateway lacks.
+    fn list_possible_contacts(&self) -> Vec<Contact> {
+        let (start, end) = (self.logged_at.min(self.now), self.now.add_ms(HORIZON_MS));
+        let planned = self.plan.get_contacts().iter().take_while(|contact| contact.start < end);
+        let mut contacts: Vec<Contact> = planned.filter(|contact| contact.end > start).copied().collect();
+        if self.progress.is_final {
+            return contacts;
+        }
+        for (phase, voters) in [&self.progress.prepare_voters, &self.progress.commit_voters].into_iter().enumerate() {
+            let topology = self.create_topology(contacts.iter().copied());
+            let phase_start = self.compute_proposal_time(&topology).and_then(|time| match phase {
+                0 => topology.compute_arrival(self.get_proposer(), self.center, time),
+                _ => self.compute_phase_end(&topology, self.get_proposer(), time, 1),
+            });
+            let is_complete = phase == 0 && self.progress.is_prepared;
+            let Some(phase_start) = phase_start.filter(|_| !is_complete) else { continue };
+            contacts.retain(|contact| {
+                let (satellite, center) = (contact.sender.min(contact.receiver), contact.sender.max(contact.receiver));
+                let is_heard = center == self.center || (center.is_center() && self.registry.parameters.has_wan);
+                !(is_heard && phase_start < contact.end && contact.end <= self.now && !voters.contains(&satellite))
+            });
+        }
+        contacts
+    }
+
+    /// Returns when the command is root-final and when it is uplinked, if random passes are missed.
+    fn run_trial(&self, contacts: &[Contact], trial: u64) -> Option<(MissionTime, Option<MissionTime>)> {
+        // Both directions of a pass share one draw, and the draw does not change as time passes.
+        let is_missed = |contact: &Contact| {
+            let (low, high) = (contact.sender.min(contact.receiver), contact.sender.max(contact.receiver));
+            let mut random = ChaCha8Rng::seed_from_u64(contact.start.0);
+            random.set_stream(trial << 32 | u64::from(low.0) << 16 | u64::from(high.0));
+            contact.end > self.now && random.random::<f64>() < self.miss_probability
+        };
+        let topology = self.create_topology(contacts.iter().filter(|contact| !is_missed(contact)).copied());
+        if self.progress.is_final {
+            return Some((self.now, topology.compute_arrival(self.center, self.target, self.now)));
+        }
+        let replayed =
+            self.compute_phase_end(&topology, self.get_proposer(), self.compute_proposal_time(&topology)?, 2)?;
+        // The replay can end in the past if crosslinks were missed, which no gateway can tell.
+        let root_final = if replayed > self.now { replayed } else { self.compute_overdue_end(&topology)? };
+        Some((root_final, topology.compute_arrival(self.center, self.target, root_final)))
+    }
+
+    /// Returns when the missing votes can be here, if no vote is under way.
+    fn compute_overdue_end(&self, topology: &Topology) -> Option<MissionTime> {
+        if !self.progress.is_prepared {
+            return self.compute_phase_end(topology, self.center, self.now, 2);
+        }
+        let missing_count = self.registry.committee.get_quorum_size().saturating_sub(self.progress.commit_voters.len());
+        let arrivals = topology.compute_arrivals(self.center, self.now).into_iter();
+        let voters = arrivals.filter(|(node, _)| node.is_satellite() && !self.progress.commit_voters.contains(node));
+        let mut returns: Vec<_> =
+            voters.filter_map(|(node, time)| topology.compute_arrival(node, self.center, time)).collect();
+        returns.sort_unstable();
+        missing_count.checked_sub(1).map_or(Some(self.now), |index| returns.get(index).copied())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_fixtures::TestFleet;
+    use orbital_protocol::FleetSpec;
+
+    const CENTER: NodeId = NodeId::FIRST_CENTER;
+
+    fn convert_hours(hours: u64) -> MissionTime {
+        MissionTime::from_seconds(hours * 3600)
+    }
+
+    /// Satellite `s` of 4 passes over the only center at the hours `s`, `s + 4` and so on. The quorum is 3.
+    fn forecast_command(change_input: impl FnOnce(&mut ForecastInput<'_>), progress: &VoteProgress) -> Forecast {
+        let plan = ContactPlan::new((1..40).flat_map(|hour| {
+            let (satellite, start) = (NodeId((hour - 1) % 4 + 1), convert_hours(hour.into()));
+            [(satellite, CENTER), (CENTER, satellite)].map(|(sender, receiver)| Contact {
+                start,
+                end: start.add_ms(480_000),
+                sender,
+                receiver,
+                bytes_per_s: 2000,
+            })
+        }));
+        let genesis = TestFleet::create_stand_in(&FleetSpec::new(4, 1)).genesis;
+        let mut input = ForecastInput {
+            now: MissionTime::ZERO,
+            plan: &plan,
+            registry: &genesis.registry,
+            center: CENTER,
+            target: NodeId(3),
+            logged_at: MissionTime::ZERO,
+            not_after: convert_hours(24),
+            progress,
+            miss_probability: 0.0,
+        };
+        change_input(&mut input);
+        compute_forecast(&input)
+    }
+
+    #[test]
+    fn forecast_two_phases_and_next_pass_of_target() {
+        let forecast = forecast_command(|_| {}, &VoteProgress::default());
+        // Satellites 1 to 3 prepare; 3, 4 and 1 commit.
+        assert_eq!(
+            forecast.root_final,
+            Estimate { expected: Some(convert_hours(5)), late: Some(convert_hours(5).add_ms(TRANSFER_ALLOWANCE_MS)) }
+        );
+        assert_eq!((forecast.uplinked.expected, forecast.warning), (Some(convert_hours(7)), None));
+    }
+
+    #[test]
+    fn add_detour_to_satellite_proposer() {
+        let progress = VoteProgress { proposer: Some(NodeId(2)), ..VoteProgress::default() };
+        assert_eq!(forecast_command(|_| {}, &progress).root_final.expected, Some(convert_hours(6)));
+    }
+
+    #[test]
+    fn postpone_forecast_when_vote_is_missing() {
+        let forecast_with_voters = |voters: &[u16]| {
+            let progress = VoteProgress {
+                prepare_voters: voters.iter().copied().map(NodeId).collect(),
+                ..VoteProgress::default()
+            };
+            forecast_command(|input| input.now = convert_hours(2).add_ms(600_000), &progress).root_final.expected
+        };
+        assert_eq!(forecast_with_voters(&[1, 2]), Some(convert_hours(5)));
+        assert_eq!(forecast_with_voters(&[1]), Some(convert_hours(6)));
+    }
+
+    #[test]
+    fn forecast_only_uplink_of_final_command() {
+        let progress = VoteProgress { is_final: true, ..VoteProgress::default() };
+        let forecast = forecast_command(|input| input.now = convert_hours(8), &progress);
+        assert_eq!(
+            (forecast.root_final.expected, forecast.uplinked.expected),
+            (Some(convert_hours(8)), Some(convert_hours(11)))
+        );
+    }
+
+    #[test]
+    fn warn_if_window_ends_first() {
+        let progress = VoteProgress::default();
+        let warning = forecast_command(|input| input.not_after = convert_hours(6), &progress).warning;
+        assert_eq!(warning, Some(WindowWarning::ExpectedToMissWindow));
+        let warning =
+            forecast_command(|input| (input.not_after, input.miss_probability) = (convert_hours(8), 0.2), &progress)
+                .warning;
+        assert_eq!(warning, Some(WindowWarning::MayMissWindow));
+    }
+
+    #[test]
+    fn give_no_time_without_quorum() {
+        let forecast = forecast_command(
+            |_| {},
+            &VoteProgress { silent_nodes: vec![NodeId(1), NodeId(2)], ..VoteProgress::default() },
+        );
+        assert_eq!((forecast.root_final.expected, forecast.warning), (None, Some(WindowWarning::ExpectedToMissWindow)));
+    }
+}
