@@ -50,6 +50,9 @@ fn run_seed(seed: u64) -> (usize, u16) {
     // Byzantine and wiped satellites share the budget of f. The lowest numbers propose first.
     let faulty: Vec<u16> = (1..=(satellite_count - 1) / 3).collect();
     let (byzantine, wiped) = faulty.split_at(if rng.random_bool(0.7) { faulty.len() } else { faulty.len() - 1 });
+    if rng.random_bool(0.5) {
+        spec.proposers = vec![NodeId(1), NodeId(satellite_count)];
+    }
     let twins: Vec<_> = byzantine.iter().flat_map(|&number| [NodeId(number), NodeId(number + TWIN_OFFSET)]).collect();
     let honest_nodes: Vec<_> = list_nodes(&spec).into_iter().filter(|node| !twins.contains(node)).collect();
     let nodes = [&honest_nodes[..], &twins].concat();
@@ -60,10 +63,18 @@ fn run_seed(seed: u64) -> (usize, u16) {
     let next_signer = network.forge.create_signer(NodeId(99));
     network.extra_signers.insert(NodeId(satellite_count), next_signer.clone());
     network.start_nodes(&nodes);
+    let blind_probability = *[0.0, 0.9, 1.0].choose(&mut rng).unwrap();
     let rekey_round = rng.random_range(0..3 * FAULTY_ROUND_COUNT);
     for round in 0..FAULTY_ROUND_COUNT {
         let dropped_kind = rng.random_range(0..12);
-        network.filter = Box::new(move |_, _, _, message| {
+        // A twin that hears of no block or certificate proposes on an old base.
+        let blind_twins = if rng.random_bool(blind_probability) { twins.clone() } else { Vec::new() };
+        network.filter = Box::new(move |_, _, receiver, message| {
+            if blind_twins.contains(&receiver)
+                && matches!(message, Message::Block(_) | Message::Certificate(_) | Message::Jump(_))
+            {
+                return false;
+            }
             let has_phase = |votes: &[Vote], phase| votes.iter().any(|vote| vote.statement.phase == phase);
             !match (dropped_kind, message) {
                 (0, Message::Votes(votes)) => has_phase(votes, Phase::Prepare),
