@@ -16,11 +16,24 @@ import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from contact_floor import evaluate_scenario
 
+Result = dict[str, Any]
+
 REPOSITORY = Path(__file__).resolve().parent.parent
-SHAPES = "random polar-orbits inclined-orbits ring fleet-windows one-way asymmetric drift weather".split()
+SHAPES = [
+    "random",
+    "polar-orbits",
+    "inclined-orbits",
+    "ring",
+    "fleet-windows",
+    "one-way",
+    "asymmetric",
+    "drift",
+    "weather",
+]
 COLUMNS = [
     "Scenario",
     "Floor p50 / p99 (h)",
@@ -41,20 +54,38 @@ def locate_scenario(name: str, binary: Path, output_directory: Path) -> Path:
     shape, *options = name.split(":")[1:]
     if not any(option.startswith("--days") for option in options):
         options.append("--days=9")
-    command = [binary, "scenario", "generate", "--shape", shape, *options, "--output-directory", output_directory]
+    command: list[str | Path] = [
+        binary,
+        "scenario",
+        "generate",
+        "--shape",
+        shape,
+        *options,
+        "--output-directory",
+        output_directory,
+    ]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     return output_directory / "scenario.toml"
 
 
-def run_scenario(name: str, binary: Path, settings: list[str]) -> dict:
+def run_scenario(name: str, binary: Path, settings: list[str]) -> Result:
     """Return the floor evaluation and the report of one run, or its error."""
     with tempfile.TemporaryDirectory(prefix="orbital-") as directory:
         scenario_path = locate_scenario(name, binary, Path(directory))
         report_path = Path(directory) / "report.json"
-        command = [binary, "scenario", "run", scenario_path, "--mode", "simulation", "--report", report_path]
+        command: list[str | Path] = [
+            binary,
+            "scenario",
+            "run",
+            scenario_path,
+            "--mode",
+            "simulation",
+            "--report",
+            report_path,
+        ]
         start_s = time.monotonic()
         process = subprocess.run(
-            [*command, *(f"--set={setting}" for setting in settings)], capture_output=True, text=True
+            [*command, *(f"--set={setting}" for setting in settings)], check=False, capture_output=True, text=True
         )
         run_time_s = time.monotonic() - start_s
         if not report_path.exists():
@@ -63,7 +94,7 @@ def run_scenario(name: str, binary: Path, settings: list[str]) -> dict:
         return {"name": name, "run_time_s": run_time_s, "report": json.loads(report_path.read_text()), **evaluation}
 
 
-def list_failures(result: dict) -> list[str]:
+def list_failures(result: Result) -> list[str]:
     if "error" in result:
         return [result["error"]]
     failures = [
@@ -72,11 +103,11 @@ def list_failures(result: dict) -> list[str]:
     return failures + [f"{key} is {result[key]}" for key in ("never_final_count", "below_floor_count") if result[key]]
 
 
-def format_row(result: dict) -> list[str]:
+def format_row(result: Result) -> list[str]:
     if "error" in result:
         return [result["name"], "failed"]
 
-    def format_pair(values: dict, suffix: str = "", divisor: float = 1) -> str:
+    def format_pair(values: dict[str, float], suffix: str = "", divisor: float = 1) -> str:
         pair = (values[f"{key}{suffix}"] / divisor for key in ("p50", "p99"))
         return " / ".join(f"{value:.2f}" if math.isfinite(value) else "never" for value in pair)
 
