@@ -44,7 +44,8 @@ def format_text(x: float, y: float, text: str, attributes: str = "") -> str:
 
 
 def format_plot(title: str, series: dict[str, list[tuple[float, float]]]) -> str:
-    floors, waits = zip(*(point for points in series.values() for point in points))
+    floors = [floor for points in series.values() for floor, _ in points]
+    waits = [wait for points in series.values() for _, wait in points]
     first_hour, last_floor, last_wait = math.floor(min(floors)), math.ceil(max(floors)), math.ceil(max(waits))
 
     def scale_x(hours: float) -> float:
