@@ -1,0 +1,128 @@
+//! One fuzz target per decoder of network, disk or proof data.
+//!
+//! No input may cause a panic. A borsh value that decodes must encode to the same bytes, so no message has two forms.
+//! Where a verifier takes the value next, it runs too, and must accept nothing but the authentic seeds.
+
+mod samples;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_link::modem::{FromModem, ModemPacket, ToModem};
+use orbital_protocol::*;
+use orbital_storage::{StateCopies, transfer};
+use samples::SAMPLES;
+
+pub struct Target {
+    pub name: &'static str,
+    pub run_input: fn(&[u8]),
+}
+
+const fn define_target(name: &'static str, run_input: fn(&[u8])) -> Target {
+    Target { name, run_input }
+}
+
+const fn define_borsh_target<T: BorshSerialize + BorshDeserialize>(name: &'static str) -> Target {
+    define_target(name, |bytes| drop(decode_canonical::<T>(bytes)))
+}
+
+pub const TARGETS: &[Target] = &[
+    // Proofs and files.
+    define_target("proof-binary", |bytes| check_proof(decode_canonical(bytes))),
+    define_target("proof-json", |bytes| check_proof(EntryProof::from_json(&String::from_utf8_lossy(bytes)).ok())),
+    define_target("genesis", |bytes| {
+        drop(Genesis::from_json(&String::from_utf8_lossy(bytes), &*SAMPLES.fleet.context.scheme))
+    }),
+    define_target("plan-text", |bytes| drop(orbital_contact_plan::ContactPlan::parse(&String::from_utf8_lossy(bytes)))),
+    define_target("plan-binary", |bytes| drop(orbital_contact_plan::ContactPlan::decode(bytes))),
+    define_target("ccsds-capture", |bytes| drop(orbital_ccsds::Capture::parse_with_detected_prefix(bytes))),
+    define_target("access-token", |bytes| drop(String::from_utf8_lossy(bytes).parse::<orbital_api::AccessToken>())),
+    // The ground network.
+    define_borsh_target::<orbital_net::ledger::ClientMessage>("client-message"),
+    define_borsh_target::<orbital_net::ledger::ServerMessage>("server-message"),
+    define_borsh_target::<orbital_net::gateway::GatewayRequest>("gateway-request"),
+    define_borsh_target::<orbital_net::gateway::GatewayResponse>("gateway-response"),
+    define_borsh_target::<orbital_validator::Hello>("validator-hello"),
+    define_borsh_target::<orbital_validator::PeerMessage>("validator-message"),
+    define_borsh_target::<transfer::LogRequest>("log-request"),
+    define_borsh_target::<transfer::LogResponse>("log-response"),
+    define_borsh_target::<orbital_gateway::WanMessage>("wan-message"),
+    define_target("to-gateway", check_gateway_input),
+    define_target("from-gateway", check_gateway_output),
+    // Space links.
+    define_target("link-frame", |bytes| _ = orbital_link::check_frame_format(bytes)),
+    define_target("to-modem", |bytes| drop(ToModem::decode_packet(bytes))),
+    define_target("from-modem", |bytes| drop(FromModem::decode_packet(bytes))),
+    define_target("relay-message", |bytes| drop(orbital_relay::Message::decode_message(bytes))),
+    define_target("root-messages", run_root_messages),
+    // Disks.
+    define_target("wal-frames", |bytes| drop(orbital_storage::wal::decode_frames(0, bytes))),
+    define_borsh_target::<orbital_ledger::WalRecord>("wal-record"),
+    define_target("log-records", |bytes| drop(orbital_storage::log::decode_records(bytes, 0))),
+    define_target("state-copies", load_state_copies),
+    define_borsh_target::<orbital_finality::RootKnowledge>("root-knowledge"),
+    define_borsh_target::<(orbital_relay::VoteState, orbital_command::GateState)>("vote-and-gate-state"),
+    define_borsh_target::<orbital_command::courier::CourierState>("courier-state"),
+    define_borsh_target::<orbital_sequencer::DurableState>("sequencer-state"),
+    define_target("blob", |bytes| {
+        drop(decode_canonical::<orbital_command::Blob>(bytes).map(|blob| blob.verify_chunks()))
+    }),
+];
+
+/// Lists well-formed inputs from which mutation starts. Each suits some of the targets.
+pub fn list_seeds() -> Vec<Vec<u8>> {
+    SAMPLES.encode_seeds()
+}
+
+fn decode_canonical<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    let value = codec::decode(bytes).ok()?;
+    assert_eq!(codec::encode(&value), bytes, "the encoding is not canonical");
+    Some(value)
+}
+
+fn load_state_copies(bytes: &[u8]) {
+    let mut state = StateCopies::default();
+    state.copies = decode_canonical(bytes).unwrap_or_default();
+    state.load_state();
+}
+
+fn check_proof(proof: Option<EntryProof>) {
+    if let Some(proof) = proof.filter(|proof| proof.verify(&SAMPLES.fleet.create_verifier()).is_ok()) {
+        assert!(SAMPLES.proofs.iter().any(|sample| sample.leaf_bytes == proof.leaf_bytes), "a forged entry verifies");
+    }
+}
+
+fn check_gateway_input(bytes: &[u8]) {
+    let Some(message) = decode_canonical::<ToGateway>(bytes) else { return };
+    let (context, mut state) = (&SAMPLES.fleet.context, SAMPLES.fleet.genesis.create_snapshot().state);
+    let is_accepted = match &message {
+        ToGateway::Anchor(anchor) => state.apply_anchor(context, anchor).is_ok(),
+        ToGateway::Evidence(evidence) => state.apply_evidence(context, evidence).is_ok(),
+        ToGateway::Governance(governance) => state.apply_governance(context, governance).is_ok(),
+        ToGateway::Command(bundle) => bundle.verify(&SAMPLES.fleet.create_verifier(), &state).is_ok(),
+        ToGateway::OutcomeLogged(outcome) => outcome.verify(context, &state.registry).is_ok(),
+    };
+    assert!(!is_accepted || SAMPLES.gateway_inputs.contains(&message), "a forged message verifies");
+}
+
+fn check_gateway_output(bytes: &[u8]) {
+    let Some(FromGateway::Head(update)) = decode_canonical(bytes) else { return };
+    let genesis = SAMPLES.fleet.genesis.create_snapshot();
+    let snapshot = update.into_snapshot(&genesis);
+    let is_accepted = SAMPLES.fleet.create_verifier().verify_snapshot(&snapshot).is_ok();
+    assert!(!is_accepted || snapshot == SAMPLES.head || snapshot == genesis, "a forged head verifies");
+}
+
+/// Feeds a sequence of messages from one peer to a satellite, and polls its answers.
+fn run_root_messages(bytes: &[u8]) {
+    let Some(messages) = decode_canonical::<Vec<orbital_root::Message>>(bytes) else { return };
+    let (peer, now) = (NodeId::FIRST_CENTER, MissionTime::from_seconds(100));
+    let mut replica = samples::create_replica(&SAMPLES.fleet, NodeId(1));
+    replica.open_session(now, peer, orbital_root::SessionKind::Pass);
+    for message in messages {
+        replica.handle_message(now, peer, message);
+        replica.handle_timeout(replica.get_deadline().min(now.add_ms(60_000)));
+        assert!(
+            std::iter::from_fn(|| replica.poll_message(now, peer)).take(10_000).count() < 10_000,
+            "answers do not end"
+        );
+    }
+}

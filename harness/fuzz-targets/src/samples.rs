@@ -1,0 +1,116 @@
+//! Authentic values of a small fleet under the stand-in scheme, whose signatures a fuzzer cannot guess either.
+
+use orbital_contact_plan::ContactPlan;
+use orbital_finality::{Prover, RootKnowledge};
+use orbital_fixtures::{FillerLog, TestFleet};
+use orbital_protocol::*;
+use orbital_root::{Item, Message, Replica, ReplicaConfig, SessionKind, StoredState};
+use std::sync::{Arc, LazyLock};
+
+const LOG: LogId = TestFleet::LOG;
+const PLAN_TEXT: &str = "@ +5\na contact +0 +480 1001 1 2000\na contact +0 +480 1 1001 2000\n";
+const HDTN_TEXT: &str = r#"{"contacts":[{"source":1,"dest":2,"startTime":0,"endTime":9,"rateBitsPerSec":8}]}"#;
+
+pub(crate) static SAMPLES: LazyLock<Samples> = LazyLock::new(Samples::create);
+
+pub(crate) struct Samples {
+    pub fleet: TestFleet,
+    pub head: RootSnapshot,
+    pub proofs: Vec<EntryProof>,
+    pub gateway_inputs: Vec<ToGateway>,
+}
+
+impl Samples {
+    fn create() -> Self {
+        let mut spec = FleetSpec::new(4, 1);
+        spec.parameters.has_sequencer = false;
+        let fleet = TestFleet::create_stand_in(&spec);
+        let order = TestFleet::create_order(NodeId(1), BURN_APID, 0);
+        let command = fleet.sign_command(order, &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
+        let mut log = FillerLog::default();
+        log.fill_to_size(1000);
+        let index = log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, Entry::Command(Box::new(command))));
+        let anchor = fleet.sign_anchor(&log, LOG, 0, 1..=5);
+        let head = fleet.finalize_log(&fleet.genesis.create_snapshot(), &log, LOG);
+        log.fill_to_size(1500);
+
+        let checkpoint = Checkpoint::read(&log, LOG, 1500).expect("the log has 1500 entries");
+        let sign_receipt = |checkpoint| CheckpointCertificate::Receipt(fleet.sign_receipt(checkpoint, 1..=5));
+        let receipt = sign_receipt(checkpoint);
+        let knowledge = RootKnowledge::from_snapshot(Arc::new(head.clone()));
+        let prover = Prover::new(fleet.context.genesis_hash, LOG, knowledge).expect("the head knows the log");
+        let prove_entry =
+            |index| prover.prove_entry(&log, Some(&receipt), None, index).expect("the entry is certified");
+        let proofs = vec![prove_entry(index), prove_entry(1200)];
+        let rival = sign_receipt(Checkpoint { root: Hash::default(), ..checkpoint });
+        let finality = CommandFinality::RootFinal(Arc::clone(prover.get_record()));
+        let gateway_inputs = vec![
+            ToGateway::Anchor(anchor),
+            ToGateway::Evidence(Box::new(ForkEvidence { smaller: receipt, larger: rival, prefix: None })),
+            ToGateway::Governance(fleet.sign_governance(0, vec![GovernanceAction::RetireSatellite { id: NodeId(4) }])),
+            ToGateway::Command(Box::new(TestFleet::create_bundle(&log, index, finality))),
+        ];
+        Self { fleet, head, proofs, gateway_inputs }
+    }
+
+    pub fn encode_seeds(&self) -> Vec<Vec<u8>> {
+        let mut seeds = vec![
+            vec![0; 64],
+            PLAN_TEXT.into(),
+            HDTN_TEXT.into(),
+            create_plan().encode(),
+            create_telecommand_packet(BURN_APID, &[1; 8]).expect("the packet is valid"),
+            self.fleet.genesis.to_json().into(),
+            codec::encode(&FromGateway::Head(Box::new(self.head.create_update(None)))),
+            codec::encode(&RootKnowledge::from_snapshot(Arc::new(self.head.clone()))),
+        ];
+        seeds.extend(self.proofs.iter().flat_map(|proof| [codec::encode(proof), proof.to_json().into()]));
+        seeds.extend(self.gateway_inputs.iter().map(codec::encode));
+        seeds.extend(self.record_root_messages().iter().map(codec::encode));
+        seeds
+    }
+
+    /// Returns what each satellite receives while the fleet finalizes one anchor.
+    fn record_root_messages(&self) -> Vec<Vec<Message>> {
+        let nodes = [1, 2, 3, 4].map(NodeId);
+        let mut replicas = nodes.map(|node| create_replica(&self.fleet, node));
+        let mut received = vec![Vec::new(); nodes.len()];
+        let pairs: Vec<_> = (0..4)
+            .flat_map(|sender| (0..4).map(move |receiver| (sender, receiver)))
+            .filter(|pair| pair.0 != pair.1)
+            .collect();
+        pairs.iter().for_each(|&(sender, receiver)| {
+            replicas[sender].open_session(MissionTime::ZERO, nodes[receiver], SessionKind::Pass)
+        });
+        let ToGateway::Anchor(anchor) = &self.gateway_inputs[0] else { unreachable!("the first input is the anchor") };
+        replicas[1].submit_item(MissionTime::ZERO, Item::Anchor(anchor.clone().into()));
+        for now in (0..100).map(MissionTime::from_seconds) {
+            for &(sender, receiver) in &pairs {
+                replicas[sender].handle_timeout(now);
+                while let Some(message) = replicas[sender].poll_message(now, nodes[receiver]) {
+                    received[receiver].push(message.clone());
+                    replicas[receiver].handle_message(now, nodes[sender], message);
+                }
+            }
+        }
+        assert!(replicas[0].get_final_height() > 0, "the seeds must include a final block");
+        received
+    }
+}
+
+fn create_plan() -> ContactPlan {
+    ContactPlan::parse(PLAN_TEXT).expect("the plan is valid")
+}
+
+pub(crate) fn create_replica(fleet: &TestFleet, node: NodeId) -> Replica {
+    let config = ReplicaConfig {
+        genesis: Arc::new(fleet.genesis.clone()),
+        scheme: Arc::clone(&fleet.context.scheme),
+        signers: vec![fleet.create_signer(KeyOwner::Satellite(node))],
+        node,
+        plan: Arc::new(create_plan()),
+        entropy: [0; 32],
+        tuning: Default::default(),
+    };
+    Replica::new(config, StoredState::Provisioned, MissionTime::ZERO)
+}
