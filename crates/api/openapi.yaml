@@ -68,6 +68,14 @@ paths:
                 required: [digest, size]
                 properties: { digest: { $ref: "#/components/schemas/Hash" }, size: { $ref: "#/components/schemas/Count" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/checkpoint:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    get:
+      operationId: getCheckpoint
+      summary: A recent checkpoint of the current epoch as a C2SP signed note, with a quorum's signatures.
+      responses:
+        "200": { description: The note., content: { text/plain: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/centers/{center}/sequence:
     parameters: [{ $ref: "#/components/parameters/Center" }]
     get:

@@ -109,3 +109,14 @@ def test_require_tls_beyond_loopback(deployment):
     finally:
         server.kill()
         server.communicate()
+
+
+def test_serve_checkpoint_as_signed_note(deployment, operator):
+    entry = operator.submit_entries([create_operator_action("noted")])
+    http = deployment.open_http("auditor")
+
+    def read_covering_note():
+        body, signatures = http.get(f"/v1/centers/{CENTER}/checkpoint").text.split("\n\n")
+        return int(body.splitlines()[1]) > entry.position.entry_index and signatures.splitlines()
+
+    assert [line[0] for line in wait_until(read_covering_note)] == ["\u2014"] * 5

@@ -57,6 +57,12 @@ impl ProvenEntryBody {
     }
 }
 
+/// Returns a C2SP signed note.
+pub(super) async fn get_checkpoint(State(state): SharedState, Path(center): Path<NodeId>) -> ApiResult<String> {
+    state.get_current_log(center)?;
+    Ok(state.client.get_signed_note(center).await?.note)
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct ReadParameters {

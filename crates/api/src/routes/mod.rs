@@ -52,6 +52,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route("/v1/registry", get(fleet::get_registry))
         .route("/v1/passes", get(fleet::list_passes))
         .route("/v1/blobs", post(submissions::upload_blob).layer(DefaultBodyLimit::max(MAX_BLOB_BYTES as usize)))
+        .route("/v1/centers/{center}/checkpoint", get(entries::get_checkpoint))
         .route("/v1/centers/{center}/sequence", get(submissions::get_next_sequence))
         .route("/v1/centers/{center}/entries", get(entries::search_entries).post(submissions::submit_entries))
         .route("/v1/centers/{center}/entries/{position}", get(entries::get_entry))
