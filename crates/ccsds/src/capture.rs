@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 /// The longest per-packet prefix that detection tries.
 const MAX_DETECTED_PREFIX_SIZE: usize = 32;
 /// This many zero bytes would parse as a continuation segment of APID 0. They are fill.
-const MIN_PADDING_SIZE: usize = 7;
+pub const MIN_PADDING_SIZE: usize = 7;
 
 /// The packets of a capture file.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

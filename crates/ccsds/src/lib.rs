@@ -3,5 +3,5 @@
 mod capture;
 mod packet;
 
-pub use capture::{ApidSummary, Capture, CaptureError};
+pub use capture::{ApidSummary, Capture, CaptureError, MIN_PADDING_SIZE};
 pub use packet::{Packet, PacketError};

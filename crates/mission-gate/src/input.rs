@@ -6,7 +6,7 @@ use anyhow::Context;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use orbital_ccsds::{Capture, Packet, PacketError};
+use orbital_ccsds::{Capture, MIN_PADDING_SIZE, Packet, PacketError};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -17,8 +17,6 @@ const MAX_CONNECTION_COUNT: usize = 64;
 const MAX_DATAGRAM_SIZE: usize = 65_536;
 const SOCKET_BUFFER_SIZE: usize = 8 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// This many zero bytes are fill, not a packet of APID 0.
-const MIN_PADDING_SIZE: usize = 7;
 
 /// One unit of input.
 pub(crate) enum Arrival {
