@@ -92,7 +92,8 @@ impl HeartbeatTable {
                 && heartbeat.time > last_time
                 && heartbeat.silent_proposers.contains(&source)
         });
-        reports.count() > registry.centers.len() - compute_sequencer_quorum(registry.centers.len())
+        !crate::is_experiment("no-silence-reports")
+            && reports.count() > registry.centers.len() - compute_sequencer_quorum(registry.centers.len())
     }
 }
 
