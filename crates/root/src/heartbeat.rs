@@ -92,8 +92,7 @@ impl HeartbeatTable {
                 && heartbeat.time > last_time
                 && heartbeat.silent_proposers.contains(&source)
         });
-        !crate::is_experiment("no-silence-reports")
-            && reports.count() > registry.centers.len() - compute_sequencer_quorum(registry.centers.len())
+        reports.count() > registry.centers.len() - compute_sequencer_quorum(registry.centers.len())
     }
 }
 

@@ -46,10 +46,3 @@ pub use view_change::{Complaint, Complaints, Justification, Report, SignedReport
 const SECOND_MS: u64 = 1000;
 const MINUTE_MS: u64 = 60 * SECOND_MS;
 const HOUR_MS: u64 = 60 * MINUTE_MS;
-
-/// Whether `ROOT_EXPERIMENT` names this alternative. For one comparison only; the next commit removes it.
-fn is_experiment(name: &str) -> bool {
-    static NAME: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("ROOT_EXPERIMENT").unwrap_or_default());
-    *NAME == name
-}

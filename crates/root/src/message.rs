@@ -29,8 +29,6 @@ pub enum Message {
     Equivocation(Arc<Equivocation>),
     Heartbeat(Arc<SignedHeartbeat>),
     Item(Item),
-    /// Stands for the individual votes that the inner message replaces.
-    Padded(Vec<u8>, Box<Message>),
 }
 
 pub fn decode_message(bytes: &[u8]) -> Result<Message, DecodeError> {

@@ -156,11 +156,6 @@ pub fn order_proposers(
     order.splice(0..0, centers.iter().copied());
     let measured_count = order.len().min(centers.len() + MEASURED_SATELLITE_COUNT);
     sort_candidates(&mut order[..measured_count], true);
-    if crate::is_experiment("numbered-gateways") {
-        order = [centers, satellites].concat();
-    } else if crate::is_experiment("numbered-satellites") {
-        order = satellites.to_vec();
-    }
     limit_gateway_runs(order)
 }
 

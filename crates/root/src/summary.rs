@@ -73,7 +73,7 @@ pub(crate) struct Knowledge {
     pub progress: Progress,
     pub blocks: BTreeSet<BlockKey>,
     /// By [`NodeId`] and [`Phase`]. Every poll compares all votes, so this is no map.
-    pub votes: Vec<[Position; 2]>,
+    votes: Vec<[Position; 2]>,
     /// The replica's count of received votes at which the peer lacked none that it could use.
     pub drained_vote_count: Option<u64>,
     pub complaints: BTreeSet<(Complaint, NodeId)>,
@@ -151,7 +151,7 @@ impl Knowledge {
     /// Records that the peer has the content of `message`. The callers record final heads and certificates.
     pub fn record_message(&mut self, message: &Message) {
         match message {
-            Message::Padded(..) | Message::Summary(_) | Message::Jump(_) | Message::Certificate(_) => {}
+            Message::Summary(_) | Message::Jump(_) | Message::Certificate(_) => {}
             Message::View(certificate) => self.record_view(certificate.complaint.target),
             Message::Block(signed) => {
                 self.drained_vote_count = None;

@@ -160,8 +160,7 @@ impl Replica {
             for rank in (self.view.rank..=u16::MAX).skip(1).take(MAX_RANK_STEP.into()) {
                 let target = View { rank, ..self.view };
                 targets.push(target);
-                if crate::is_experiment("no-skipping")
-                    || monitor.failed_view_count >= MAX_SKIPPING_VIEW_COUNT
+                if monitor.failed_view_count >= MAX_SKIPPING_VIEW_COUNT
                     || !self.is_silent(monitor, Proposer::select(registry, target))
                 {
                     break;

@@ -23,9 +23,6 @@ type Outcome = Result<Verdict, BlockError>;
 impl Replica {
     /// Handles a message from an authenticated `peer`.
     pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: Message) {
-        if let Message::Padded(_, inner) = message {
-            return self.handle_message(now, peer, *inner);
-        }
         self.set_time(now);
         let is_new_peer = !self.sessions.contains_key(&peer);
         let session = self.sessions.entry(peer).or_default();
@@ -147,7 +144,6 @@ impl Replica {
             Message::Equivocation(equivocation) => self.receive_equivocation(equivocation),
             Message::Heartbeat(signed) => self.receive_heartbeat(signed),
             Message::Item(item) => Ok(self.receive_item(item)),
-            Message::Padded(..) => Ok(Verdict::Ignored),
         };
         let verdict = outcome.unwrap_or_else(Verdict::Invalid);
         let Some(session) = self.sessions.get_mut(&peer) else { return verdict };

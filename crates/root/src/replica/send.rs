@@ -29,29 +29,7 @@ impl Replica {
         }
         let mut knowledge = session.knowledge.take()?;
         let block_streak = session.block_streak;
-        let before = knowledge.progress;
-        let is_padded = crate::is_experiment("individual-signatures") && session.kind == Some(crate::SessionKind::Pass);
         let message = self.select_message(&mut knowledge, block_streak);
-        // One signature of 48 bytes, with a signer number, per satellite, block and phase.
-        let (head, quorum_size) = (self.get_final_height(), self.get_committee().get_quorum_size() as u64);
-        let signature_count = match &message {
-            Some(Message::Jump(_)) => quorum_size,
-            Some(Message::Certificate(certificate)) if certificate.phase == Phase::Commit => quorum_size,
-            Some(Message::Certificate(certificate)) => {
-                quorum_size * certificate.height.saturating_sub(before.certified.height.max(head))
-            }
-            Some(Message::Votes(votes)) => votes
-                .iter()
-                .map(|vote| {
-                    let phase = vote.statement.phase;
-                    let known =
-                        knowledge.votes.get(usize::from(vote.voter.0)).map_or(0, |known| known[phase as usize].height);
-                    let floor = if phase == Phase::Commit { before.head } else { before.certified };
-                    vote.statement.block.height.saturating_sub(known.max(floor.height) + 1)
-                })
-                .sum(),
-            _ => 0,
-        };
         let (revision, has_new_registry) = (self.revision, self.get_final_state().registry.governance_sequence > 0);
         let session = self.sessions.get_mut(&peer)?;
         session.block_streak = if matches!(message, Some(Message::Block(_))) { block_streak + 1 } else { 0 };
@@ -66,12 +44,7 @@ impl Replica {
             None => session.idle_revision = Some(revision),
         }
         session.knowledge = Some(knowledge);
-        match message {
-            Some(message) if is_padded && signature_count > 0 => {
-                Some(Message::Padded(vec![0; 50 * signature_count as usize], Box::new(message)))
-            }
-            message => message,
-        }
+        message
     }
 
     pub(super) fn handle_session_timeouts(&mut self) {
