@@ -45,6 +45,8 @@ pub(crate) struct Session {
     pub last_block: Option<Hash>,
     summary_sent: Option<MissionTime>,
     summary_deadline: Option<MissionTime>,
+    /// How many summaries in a row were sent early, on request.
+    repair_count: u32,
     one_way_deadline: Option<MissionTime>,
     deferred: VecDeque<(Message, usize)>,
     invalid_count: u32,
@@ -106,14 +108,17 @@ impl Session {
 
     pub fn record_summary_sent(&mut self, now: MissionTime) {
         self.is_summary_due = false;
+        let is_early = self.summary_sent.is_some_and(|sent| now.get_ms_since(sent) < SUMMARY_INTERVAL_MS);
+        self.repair_count = if is_early { self.repair_count + 1 } else { 0 };
         self.summary_sent = Some(now);
         self.summary_deadline = Some(now.add_ms(SUMMARY_INTERVAL_MS));
     }
 
-    /// Schedules a summary for the earliest time that the rate limit allows.
+    /// Schedules an early summary. The delay doubles each time, since some messages, such as the anchors of another
+    /// branch, stay unusable however often they are repeated.
     pub fn request_summary(&mut self) {
         if let (Some(sent), Some(deadline)) = (self.summary_sent, &mut self.summary_deadline) {
-            *deadline = sent.add_ms(MIN_SUMMARY_INTERVAL_MS).min(*deadline);
+            *deadline = sent.add_ms(MIN_SUMMARY_INTERVAL_MS << self.repair_count.min(u8::BITS)).min(*deadline);
         }
     }
 

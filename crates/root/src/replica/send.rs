@@ -128,7 +128,10 @@ impl Replica {
         if (peer.progress.committee_epoch, peer.progress.head) < (own.committee_epoch, own.head) {
             return Some(self.select_head(peer, &own));
         }
-        if let Some(message) = self.select_heartbeat(peer).or_else(|| self.select_complaints(peer, &own)) {
+        // Byzantine satellites can sign many complaints, so those that need not have an honest signer go last.
+        let committee = self.get_committee();
+        let honest_threshold = committee.members.len() - committee.get_quorum_size() + 1;
+        if let Some(message) = self.select_heartbeat(peer).or_else(|| self.select_complaints(peer, honest_threshold)) {
             return Some(message);
         }
         if block_streak.is_multiple_of(MAX_BLOCK_STREAK)
@@ -140,6 +143,7 @@ impl Replica {
             .or_else(|| self.select_votes(peer))
             .or_else(|| self.select_reports(peer))
             .or_else(|| self.select_item(peer))
+            .or_else(|| self.select_complaints(peer, 1))
     }
 
     fn select_head(&self, peer: &mut Knowledge, own: &Progress) -> Message {
@@ -161,19 +165,21 @@ impl Replica {
         Some(Message::Heartbeat(Arc::clone(signed)))
     }
 
-    fn select_complaints(&self, peer: &Knowledge, own: &Progress) -> Option<Message> {
-        if peer.progress.view > own.view {
+    fn select_complaints(&self, peer: &Knowledge, min_signer_count: usize) -> Option<Message> {
+        if peer.progress.view > self.view {
             return None;
         }
         if let Some(equivocation) = self.equivocation.as_ref().filter(|_| !peer.progress.has_equivocation) {
             return Some(Message::Equivocation(Arc::clone(equivocation)));
         }
         // The highest target goes first, so that the peer skips the dead proposers before it.
-        self.complaints.iter().rev().find_map(|(&complaint, signatures)| {
-            let missing = signatures.iter().filter(|(signer, _)| !peer.complaints.contains(&(complaint, **signer)));
-            let signatures = collect_batch(missing.map(|(signer, signature)| (*signer, *signature)))?;
-            Some(Message::Complaints(Complaints { complaint, signatures }))
-        })
+        self.complaints.iter().rev().filter(|entry| entry.1.len() >= min_signer_count).find_map(
+            |(&complaint, signatures)| {
+                let missing = signatures.iter().filter(|(signer, _)| !peer.complaints.contains(&(complaint, **signer)));
+                let signatures = collect_batch(missing.map(|(signer, signature)| (*signer, *signature)))?;
+                Some(Message::Complaints(Complaints { complaint, signatures }))
+            },
+        )
     }
 
     /// The certified block's chain precedes the tip's. They differ only around a view change.

@@ -52,7 +52,7 @@ fn bound_the_anchors_of_a_flooding_center_and_keep_its_newest() {
 }
 
 #[test]
-fn drop_complaints_for_distant_views_and_periods() {
+fn bound_the_complaints_of_a_flooding_satellite_and_send_them_last() {
     let forge = Forge::create_small(LockRule::Unlock);
     let mut replica = forge.start_voter(StoredState::Provisioned);
     for (term, rank, period) in
@@ -61,6 +61,8 @@ fn drop_complaints_for_distant_views_and_periods() {
         let complaint = Complaint { committee_epoch: 0, target: View { term, rank }, period };
         deliver(&mut replica, Message::Complaints(forge.sign_complaints(complaint, &[4])));
     }
+    deliver(&mut replica, forge.sign_block(&forge.build_child(&forge.get_genesis_block(), 1, 0), None));
+    assert!(matches!(list_messages(&replica)[..], [Message::Summary(_), Message::Block(_), Message::Votes(_), ..]));
     // Five ranks and the next term, in the current period and two ahead.
     assert_eq!(
         list_messages(&replica).iter().filter(|message| matches!(message, Message::Complaints(_))).count(),
