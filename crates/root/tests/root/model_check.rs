@@ -6,8 +6,11 @@
 //! restart any replica from its disk, and present any certificate or justification with as many
 //! signers as the signatures so far allow; the replica decides whether that is enough.
 //!
-//! The satellites enter each view together. That loses no execution: a step in one view depends only on signatures
-//! from that view and earlier ones, so the steps of any execution can be sorted by view.
+//! Two reductions keep the search small. Both rest on the fact that a signature, once made, stays available.
+//! - The satellites enter each view together. A step in one view depends only on signatures from that view and earlier
+//!   ones, so the steps of any execution can be sorted by view.
+//! - A *silent* step, which signs nothing new, is postponed until it enables a signature of the same satellite. Blocks
+//!   and certificates of a view can still be delivered in later ones.
 
 use crate::forge::*;
 use orbital_protocol::*;
@@ -49,6 +52,13 @@ struct LocalState {
     transitions: Vec<Option<u32>>,
 }
 
+/// What one satellite can do with silent steps and one signature.
+struct Expansion {
+    /// None of them follows from an earlier one by silent steps.
+    successors: Vec<u32>,
+    final_blocks: BTreeSet<usize>,
+}
+
 struct Model<'a> {
     forge: &'a Forge,
     shape: &'a Shape,
@@ -61,6 +71,8 @@ struct Model<'a> {
     actions: Vec<Action>,
     /// The actions that are possible, by the histories of the three satellites and the view.
     enabled_actions: HashMap<([u32; 3], u16), Rc<[u32]>>,
+    /// By state and possible actions.
+    expansions: HashMap<(u32, Rc<[u32]>), Rc<Expansion>>,
 }
 
 impl<'a> Model<'a> {
@@ -79,6 +91,7 @@ impl<'a> Model<'a> {
             history_indexes: HashMap::new(),
             actions: Vec::new(),
             enabled_actions: HashMap::new(),
+            expansions: HashMap::new(),
         }
     }
 
@@ -202,7 +215,42 @@ impl<'a> Model<'a> {
         Rc::clone(&self.enabled_actions[&key])
     }
 
-    /// Returns the number of global states, and the blocks that became final in any of them.
+    /// Returns the states that silent steps reach from `start`, and those one signature further, nearest first.
+    fn list_reachable_states(&mut self, start: u32, actions: &[u32]) -> (Vec<u32>, Vec<u32>) {
+        let (mut silent, mut signed, mut seen) = (vec![start], Vec::new(), HashSet::from([start]));
+        let mut index = 0;
+        while let Some(&state) = silent.get(index) {
+            index += 1;
+            for &action in actions {
+                let next = self.apply_action(state, action);
+                let is_silent = self.states[next as usize].history_index == self.states[start as usize].history_index;
+                if next != state && seen.insert(next) {
+                    if is_silent { silent.push(next) } else { signed.push(next) }
+                }
+            }
+        }
+        (silent, signed)
+    }
+
+    fn expand_state(&mut self, state: u32, actions: &Rc<[u32]>) -> Rc<Expansion> {
+        let key = (state, Rc::clone(actions));
+        if !self.expansions.contains_key(&key) {
+            let (silent, mut successors) = self.list_reachable_states(state, actions);
+            let mut covered = HashSet::new();
+            successors.retain(|&successor| {
+                let is_new = !covered.contains(&successor);
+                if is_new {
+                    covered.extend(self.list_reachable_states(successor, actions).0);
+                }
+                is_new
+            });
+            let final_blocks = silent.iter().map(|&state| self.states[state as usize].final_block).collect();
+            self.expansions.insert(key.clone(), Rc::new(Expansion { successors, final_blocks }));
+        }
+        Rc::clone(&self.expansions[&key])
+    }
+
+    /// Returns the number of global states, and the blocks that can become final in any of them.
     fn explore_states(&mut self) -> (usize, BTreeSet<usize>) {
         let initial = self.intern_state(self.forge.start_voter(StoredState::Provisioned), None, History::default());
         let (mut visited, mut state_count) = (BTreeSet::from([[initial; 3]]), 0);
@@ -212,14 +260,14 @@ impl<'a> Model<'a> {
             visited = visited.into_iter().map(enter_view).collect();
             let mut stack: Vec<_> = visited.iter().copied().collect();
             while let Some(global) = stack.pop() {
-                for &action in &*self.get_enabled_actions(global, rank) {
-                    for index in 0..3 {
+                let actions = self.get_enabled_actions(global, rank);
+                let expansions = global.map(|state| self.expand_state(state, &actions));
+                self.check_finality(global, &expansions);
+                for (index, expansion) in expansions.iter().enumerate() {
+                    for &successor in &expansion.successors {
                         let mut next = global;
-                        next[index] = self.apply_action(global[index], action);
-                        if next != global && visited.insert(sort_states(next)) {
-                            self.check_finality(global, next[index], action);
-                            stack.push(sort_states(next));
-                        }
+                        next[index] = successor;
+                        stack.extend(Some(sort_states(next)).filter(|next| visited.insert(*next)));
                     }
                 }
             }
@@ -228,16 +276,16 @@ impl<'a> Model<'a> {
         (state_count, self.states.iter().map(|state| state.final_block).collect())
     }
 
-    fn check_finality(&self, previous: [u32; 3], next: u32, action: u32) {
-        let block = self.states[next as usize].final_block;
-        for other in previous.map(|index| self.states[index as usize].final_block) {
+    /// A block's index is greater than those of its ancestors.
+    fn check_finality(&self, global: [u32; 3], expansions: &[Rc<Expansion>; 3]) {
+        let final_blocks = || expansions.iter().flat_map(|expansion| &expansion.final_blocks).copied();
+        let highest = final_blocks().max().unwrap();
+        for block in final_blocks() {
             assert!(
-                self.list_ancestry(block).any(|ancestor| ancestor == other)
-                    || self.list_ancestry(other).any(|ancestor| ancestor == block),
-                "blocks {block} and {other} of shape {:?} conflict and are both final after {:?}; histories: {:?}",
+                self.list_ancestry(highest).any(|ancestor| ancestor == block),
+                "blocks {block} and {highest} of shape {:?} conflict and can both be final; histories: {:?}",
                 self.shape,
-                self.actions[action as usize],
-                previous.map(|index| &self.states[index as usize].history),
+                global.map(|index| &self.states[index as usize].history),
             );
         }
     }
