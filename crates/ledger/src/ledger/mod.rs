@@ -100,6 +100,8 @@ pub struct Ledger<Log, Ticket> {
 
     /// The state after the block that was last proposed or validated.
     tip: Option<Tip>,
+    /// No sync has completed since this validator's last proposal.
+    has_unsynced_proposal: bool,
     block_jobs: BTreeMap<BlockId, ordering::BlockJobs>,
     /// When this validator learned that the root has replaced its set.
     closing_since: Option<Duration>,
@@ -165,6 +167,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             forwarded_view: 0,
             inspect_mempool_at: None,
             tip: None,
+            has_unsynced_proposal: false,
             block_jobs: BTreeMap::new(),
             closing_since: None,
             deferred_closing: None,
@@ -247,6 +250,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
 
     pub fn handle_wal_synced(&mut self, sync_id: SyncId) {
         self.has_new_input = true;
+        self.has_unsynced_proposal = false;
         self.replica.handle_synced(self.now, sync_id);
         self.drain_replica();
     }

@@ -2,7 +2,7 @@
 
 use super::{
     ConsensusHandle, Event, Heartbeat, Input, MAX_QUEUED_INPUT_COUNT, PeerMessage, lease::Lease, mesh::Mesh,
-    wal_writer::WalWriter,
+    signer::ConsensusSigner, wal_writer::WalWriter,
 };
 use crate::{
     clients::Ticket,
@@ -61,7 +61,8 @@ impl Driver {
         let max_clock_difference_ms =
             (defaults.max_clock_difference_ms as f64 * node.clock.get_speed().max(1.0)) as u64;
         let limits = Limits { max_clock_difference_ms, ..defaults };
-        let (context, signer) = (node.get_context().clone(), epoch.identity.keys.clone());
+        let (context, signer) =
+            (node.get_context().clone(), Arc::new(ConsensusSigner::new(epoch.identity.keys.clone())));
         let config = LedgerConfig { log: epoch.log, context, registry, signer, limits };
         let ledger = Ledger::new(Duration::ZERO, config, log, records, rand::random())?;
         Ok(Self {

@@ -3,6 +3,7 @@
 mod driver;
 mod lease;
 mod mesh;
+mod signer;
 mod wal_writer;
 mod wire;
 

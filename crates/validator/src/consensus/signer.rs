@@ -1,0 +1,54 @@
+//! The signer of the consensus thread, which signs three times per block.
+
+use aws_lc_rs::signature::Ed25519KeyPair;
+use orbital_protocol::{
+    BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, NodeKeys, SecretKeys, Signer, X25519PublicKey,
+};
+use std::sync::Arc;
+
+/// Makes the same signatures as [`SecretKeys`], in about a third of the time. It is separate so that flight software
+/// does not link AWS-LC, which a validator has for TLS anyway.
+pub(crate) struct ConsensusSigner {
+    keys: Arc<SecretKeys>,
+    key_pair: Ed25519KeyPair,
+}
+
+impl ConsensusSigner {
+    pub fn new(keys: Arc<SecretKeys>) -> Self {
+        let key_pair = Ed25519KeyPair::from_seed_unchecked(&keys.get_ed25519_secret());
+        Self { key_pair: key_pair.expect("any 32 bytes are an Ed25519 private key"), keys }
+    }
+}
+
+impl Signer for ConsensusSigner {
+    fn sign_ed25519(&self, message: &Hash) -> Ed25519Signature {
+        Ed25519Signature(self.key_pair.sign(&message.0).as_ref().try_into().expect("a signature has 64 bytes"))
+    }
+
+    fn get_ed25519_key(&self) -> Ed25519PublicKey {
+        self.keys.get_ed25519_key()
+    }
+
+    fn get_node_keys(&self) -> NodeKeys {
+        self.keys.get_node_keys()
+    }
+
+    fn sign_bls(&self, message: &Hash) -> BlsSignature {
+        self.keys.sign_bls(message)
+    }
+
+    fn derive_shared_secret(&self, peer_key: &X25519PublicKey) -> [u8; 32] {
+        self.keys.derive_shared_secret(peer_key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn make_same_signature_as_secret_keys() {
+        let (keys, message) = (Arc::new(SecretKeys::from_seed([3; 32])), Hash::compute(b"vote"));
+        assert_eq!(ConsensusSigner::new(keys.clone()).sign_ed25519(&message), keys.sign_ed25519(&message));
+    }
+}
