@@ -102,7 +102,7 @@ def check_overload(arguments, orbital_command):
         }
         ratio, others, busiest = uniform["entries_per_s"] / capacity, skewed["other_clients"], skewed["busiest_client"]
         rss_bytes = max(report["validator_max_rss_bytes"] for report in (uniform, skewed))
-        other_p99_ms, busiest_p99_ms = others["latency_ms"]["p99"], busiest["latency_ms"]["p99"]
+        other_p99_ms, max_p99_ms = others["latency_ms"]["p99"], MAX_LATENCY_RATIO * closed_loop["latency_ms"]["p99"]
         checks += [
             (ratio >= MIN_THROUGHPUT_RATIO, f"{path.stem}: throughput under overload is {ratio:.2f} of the capacity"),
             (

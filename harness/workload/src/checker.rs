@@ -167,9 +167,10 @@ impl ReplicaScan<'_> {
 /// Counts the entries of one client whose receipts place them before, or on top of, those of an earlier call.
 pub(crate) fn count_inverted_entries(acknowledged: &[AcknowledgedSubmission]) -> u64 {
     let mut calls: Vec<_> = acknowledged.iter().collect();
-    calls.sort_by_key(|call| call.call_index);
+    calls.sort_by_key(|call| call.call_id);
     let is_inverted = |pair: &&[&AcknowledgedSubmission]| {
-        (pair[1].log, pair[1].submission.first_index) < (pair[0].log, pair[0].submission.get_end_index())
+        pair[0].call_id.caller_index == pair[1].call_id.caller_index
+            && (pair[1].log, pair[1].submission.first_index) < (pair[0].log, pair[0].submission.get_end_index())
     };
     calls.windows(2).filter(is_inverted).map(|pair| u64::from(pair[1].submission.entry_count)).sum()
 }
@@ -257,7 +258,7 @@ mod tests {
             let acknowledge = |(submission, call_index)| AcknowledgedSubmission {
                 log: LOG,
                 submission,
-                call_index,
+                call_id: crate::record::CallId { caller_index: 0, call_index },
                 wait: Default::default(),
             };
             count_inverted_entries(

@@ -2,8 +2,10 @@
 
 use crate::entries::{EntryFactory, compute_checksum};
 use crate::pacing::{LoadClock, run_open_loop};
-use crate::record::{AcknowledgedSubmission, CenterRecord, ClientRecord, LoadRecord, LoggedSubmission, ReadRecord};
-use crate::schedule::{ArrivalSchedule, ShapeSampler, SubmissionShape, compute_submissions_per_entry, create_rng};
+use crate::record::{
+    AcknowledgedSubmission, CallId, CenterRecord, ClientRecord, LoadRecord, LoggedSubmission, ReadRecord,
+};
+use crate::schedule::{Arrival, ArrivalSchedule, ShapeSampler, compute_submissions_per_entry, create_rng};
 use crate::specification::{Workload, format_client_name};
 use anyhow::{Context, bail};
 use futures::future::join_all;
@@ -13,7 +15,7 @@ use orbital_client::{
 use orbital_cluster::Cluster;
 use orbital_config::{ClientProfile, ConfigFile, ValidatorAddress};
 use orbital_protocol::{Genesis, NodeId, PrincipalId, ValidatorId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rand::rngs::SmallRng;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,8 +27,8 @@ use tokio::runtime::{Handle, Runtime};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
 /// After the load, a center that gives no result for this long is taken to be down.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// A pacing thread creates and signs this much with half a core.
-const SUBMISSIONS_PER_PACER_S: f64 = 15_000.0;
+/// A pacing thread creates and signs this much with less than half a core.
+const SUBMISSIONS_PER_PACER_S: f64 = 10_000.0;
 const ENTRIES_PER_PACER_S: f64 = 1_500_000.0;
 const CLOSED_LOOP_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_ERROR_TEXT_COUNT: usize = 16;
@@ -64,15 +66,26 @@ pub(crate) struct CenterLoad {
 pub(crate) struct LoadClient {
     pub client: Client,
     principal: PrincipalId,
-    /// Held across a call to submit, so that `call_index` is the order of the calls. `None` once the load is over.
-    sender: Mutex<Option<Sender>>,
+    /// `None` once the load is over.
+    submitter: RwLock<Option<Submitter>>,
+    closed_loop_caller: Mutex<Caller>,
     record: Mutex<ClientRecord>,
 }
 
-struct Sender {
-    submitter: Submitter,
-    call_index: u64,
+/// Makes one call to submit after another: a pacing thread, or a client in a closed loop. Calls of different callers
+/// have no order, so they need no common lock.
+struct Caller {
+    last_call: CallId,
     rng: SmallRng,
+}
+
+impl Caller {
+    fn new(workload: &Workload, center: NodeId, caller_index: u32) -> Self {
+        Self {
+            last_call: CallId { caller_index, call_index: 0 },
+            rng: create_rng(workload.seed, ("entries", center, caller_index)),
+        }
+    }
 }
 
 impl LoadGenerator {
@@ -133,11 +146,10 @@ impl LoadGenerator {
         for pacer_index in 0..pacer_count {
             let schedule =
                 ArrivalSchedule::create_for_pacer(self.workload.clone(), center.center, pacer_index, pacer_count);
-            let (center, clock) = (center.clone(), clock.clone());
+            let (mut caller, center, clock) =
+                (Caller::new(&self.workload, center.center, pacer_index), center.clone(), clock.clone());
             self.threads.push(std::thread::spawn(move || {
-                run_open_loop(&clock, schedule, |arrival| {
-                    center.send_submission(&clock, arrival.client_index, arrival.time, Some(arrival.shape))
-                });
+                run_open_loop(&clock, schedule, |arrival| center.send_submission(&clock, &mut caller, arrival));
             }));
         }
     }
@@ -210,12 +222,11 @@ impl CenterLoad {
         let limits = if workload.is_closed_loop() { SubmitLimits::UNLIMITED } else { SubmitLimits::default() };
         let create_client = |index| {
             let client = session.create_client(orbital_config::read_secret_keys(&read_profile(index)?.key)?);
-            let rng = create_rng(workload.seed, ("entries", center, index));
-            let sender = Sender { submitter: client.open_submitter_with_limits(center, limits), call_index: 0, rng };
             Ok(LoadClient {
                 principal: client.get_principal()?,
+                submitter: RwLock::new(Some(client.open_submitter_with_limits(center, limits))),
                 client,
-                sender: Mutex::new(Some(sender)),
+                closed_loop_caller: Mutex::new(Caller::new(workload, center, index)),
                 record: Mutex::default(),
             })
         };
@@ -234,26 +245,21 @@ impl CenterLoad {
 
     /// In a closed loop, sends the client's next submission.
     fn refill_window(self: &Arc<Self>, clock: &Arc<LoadClock>, client_index: usize) {
-        if self.shapes.is_some() && clock.is_running() {
-            self.send_submission(clock, client_index, clock.get_time(), None);
+        if let Some(shapes) = self.shapes.as_ref().filter(|_| clock.is_running()) {
+            let mut caller = self.clients[client_index].closed_loop_caller.lock();
+            let arrival = Arrival { time: clock.get_time(), client_index, shape: shapes.draw_shape(&mut caller.rng) };
+            self.send_submission(clock, &mut caller, arrival);
         }
     }
 
-    fn send_submission(
-        self: &Arc<Self>,
-        clock: &Arc<LoadClock>,
-        client_index: usize,
-        scheduled_time: Duration,
-        shape: Option<SubmissionShape>,
-    ) {
-        let mut sender = self.clients[client_index].sender.lock();
-        let Some(Sender { submitter, call_index, rng }) = &mut *sender else { return };
-        let Some(shape) = shape.or_else(|| Some(self.shapes.as_ref()?.draw_shape(rng))) else { return };
-        let entries = self.entries.create_entries(shape, rng);
-        *call_index += 1;
+    fn send_submission(self: &Arc<Self>, clock: &Arc<LoadClock>, caller: &mut Caller, arrival: Arrival) {
+        let Arrival { time: scheduled_time, client_index, shape } = arrival;
+        let Some(submitter) = &*self.clients[client_index].submitter.read() else { return };
+        let entries = self.entries.create_entries(shape, &mut caller.rng);
+        caller.last_call.call_index += 1;
         let call = Call {
             client_index,
-            call_index: *call_index,
+            id: caller.last_call,
             scheduled_time,
             entry_count: shape.entry_count,
             entries_checksum: compute_checksum(&entries),
@@ -286,12 +292,12 @@ impl CenterLoad {
 
     fn record_acknowledgement(&self, call: Call, wait: std::ops::Range<Duration>, acknowledgement: &Acknowledgement) {
         let Acknowledgement { log, client, sequence, first_index, time, .. } = *acknowledgement;
-        let Call { call_index, entry_count, entries_checksum, .. } = call;
+        let Call { id: call_id, entry_count, entries_checksum, .. } = call;
         let submission = LoggedSubmission { client, sequence, first_index, entry_count, time, entries_checksum };
         self.clients[call.client_index].record.lock().acknowledged.push(AcknowledgedSubmission {
             log,
             submission,
-            call_index,
+            call_id,
             wait,
         });
         self.acknowledged_count.fetch_add(entry_count.into(), Ordering::Relaxed);
@@ -323,9 +329,8 @@ impl CenterLoad {
     }
 
     async fn drain_submissions(&self) {
-        let count_pending = |client: &LoadClient| {
-            client.sender.lock().as_ref().map_or(0, |sender| sender.submitter.get_pending_count())
-        };
+        let count_pending =
+            |client: &LoadClient| client.submitter.read().as_ref().map_or(0, Submitter::get_pending_count);
         let (mut last_count, mut last_change_time) = (usize::MAX, Instant::now());
         while last_count > 0 && last_change_time.elapsed() < DRAIN_TIMEOUT {
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -335,8 +340,8 @@ impl CenterLoad {
             }
         }
         for client in &self.clients {
-            let sender = client.sender.lock().take();
-            drop(sender);
+            let submitter = client.submitter.write().take();
+            drop(submitter);
         }
         // The last callbacks may still be running.
         tokio::time::sleep(Duration::from_millis(20)).await;
@@ -361,7 +366,7 @@ impl CenterLoad {
 #[derive(Clone, Copy)]
 struct Call {
     client_index: usize,
-    call_index: u64,
+    id: CallId,
     scheduled_time: Duration,
     entry_count: u32,
     entries_checksum: u32,
@@ -369,8 +374,8 @@ struct Call {
 
 impl LoadClient {
     fn wait_until_connected(&self, runtime: &Runtime, deadline: Instant) -> anyhow::Result<()> {
-        let sender = self.sender.lock();
-        let submitter = &sender.as_ref().context("the load is over")?.submitter;
+        let submitter = self.submitter.read();
+        let submitter = submitter.as_ref().context("the load is over")?;
         runtime
             .block_on(async { tokio::time::timeout_at(deadline.into(), submitter.wait_until_connected()).await })
             .map_err(|_| {

@@ -60,6 +60,9 @@ impl LoadClock {
 /// Calls `send_submission` for each arrival, never before its time. An arrival that is late is not skipped, so a slow
 /// generator shows as latency.
 pub fn run_open_loop(clock: &LoadClock, mut schedule: ArrivalSchedule, mut send_submission: impl FnMut(Arrival)) {
+    // Linux otherwise extends each sleep by up to 50 µs, which would count as latency.
+    #[cfg(target_os = "linux")]
+    let _keeps_the_default = rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1));
     loop {
         let (window_start, arrivals) = schedule.draw_window();
         if !clock.sleep_until(window_start) {

@@ -25,12 +25,18 @@ impl LoggedSubmission {
     }
 }
 
+/// Identifies a call to submit. Only the calls of one caller have an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CallId {
+    pub caller_index: u32,
+    pub call_index: u64,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct AcknowledgedSubmission {
     pub log: LogId,
     pub submission: LoggedSubmission,
-    /// Counts the client's calls to submit.
-    pub call_index: u64,
+    pub call_id: CallId,
     /// From the scheduled send time until the receipt was verified.
     pub wait: Range<Duration>,
 }

@@ -101,6 +101,7 @@ impl<'a> SubmitConnection<'a> {
         // Aborted at the end, so that a validator that was left receives no backlog when it resumes.
         let _writer_task = AbortOnDropHandle::new(tokio::spawn(write_frames));
         shared.pipeline.lock().attach_connection(sender.clone());
+        shared.send_submissions(usize::MAX);
         let mut connection = Self {
             shared,
             slot,
@@ -150,6 +151,7 @@ impl<'a> SubmitConnection<'a> {
         let now = Instant::now();
         if self.resend_time.take_if(|time| *time <= now).is_some() {
             self.shared.pipeline.lock().resume_transmission();
+            self.shared.send_submissions(usize::MAX);
         }
         if self.deadline.is_none_or(|deadline| now < deadline) {
             return Ok(());
@@ -169,7 +171,7 @@ impl<'a> SubmitConnection<'a> {
         let _full_or_closed = self.sender.try_send_frame(probe);
         self.is_probe_unanswered = true;
         self.deadline = Some(now + self.timeout.get_timeout());
-        self.shared.pipeline.lock().send_submissions();
+        self.shared.send_submissions(usize::MAX);
         Ok(())
     }
 
@@ -257,7 +259,7 @@ impl<'a> SubmitConnection<'a> {
         if latency > self.timeout.get_timeout() * MAX_RESPONSIVE_TIMEOUT_COUNT {
             return Err(self.create_timeout_error(latency));
         }
-        self.shared.pipeline.lock().send_submissions();
+        self.shared.send_submissions(usize::MAX);
         self.restart_timeout();
         Ok(())
     }

@@ -10,9 +10,10 @@ mod driver;
 mod pipeline;
 
 use crate::{Client, ClientError};
-use orbital_net::ledger::EntryLocation;
+use orbital_net::Frame;
+use orbital_net::ledger::{ClientMessage, EntryLocation};
 use orbital_protocol::{CheckpointCertificate, Entry, Hash, LogId, MissionTime, NodeId, PrincipalId, Submission};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use pipeline::Pipeline;
 use std::sync::Arc;
 use std::time::Duration;
@@ -94,7 +95,7 @@ impl Client {
         let shared = Arc::new(SharedState {
             client: self.clone(),
             center,
-            pipeline: Mutex::new(Pipeline::new(self.clone(), limits)),
+            pipeline: Mutex::new(Pipeline::new(limits)),
             work_added: Notify::new(),
             connected: Default::default(),
             last_failure: Mutex::default(),
@@ -135,6 +136,7 @@ impl Submitter {
         let submission = Submission { log, client: PrincipalId(0), sequence: 0, entries };
         submission.check_limits()?;
         let was_empty = self.shared.pipeline.lock().queue_submission(submission, Box::new(handle_result))?;
+        self.shared.send_submissions(1);
         if was_empty {
             self.shared.work_added.notify_one();
         }
@@ -170,6 +172,22 @@ impl Drop for Submitter {
 }
 
 impl SharedState {
+    /// Fills the window, signing up to `max_count` submissions. Signatures are the client's main cost, so they are made
+    /// outside the lock: threads that share a submitter sign in parallel, and a refusal never waits for a signature.
+    fn send_submissions(&self, max_count: usize) {
+        let mut pipeline = self.pipeline.lock();
+        pipeline.transmit_signed();
+        for _ in 0..max_count {
+            let Some(submission) = pipeline.assign_sequence() else { return };
+            let frame = MutexGuard::unlocked(&mut pipeline, || {
+                let signed = (*submission).clone().sign(self.client.get_session().get_context(), &self.client.0.keys);
+                Frame::encode_message(&ClientMessage::Submit(signed))
+            });
+            pipeline.attach_frame(&submission, frame);
+            pipeline.transmit_signed();
+        }
+    }
+
     /// Ends every submission: signed ones with an unknown result, the others with `cause` itself.
     fn fail_submissions(&self, cause: &ClientError) {
         self.fail_signed(cause);

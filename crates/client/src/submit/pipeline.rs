@@ -1,8 +1,7 @@
 //! The submissions of one submitter that have no result yet, and its send window.
 
 use super::{Acknowledgement, SubmitLimits};
-use crate::{Client, ClientError};
-use orbital_net::ledger::ClientMessage;
+use crate::ClientError;
 use orbital_net::{Frame, FrameSender};
 use orbital_protocol::{LogId, PrincipalId, Submission, codec};
 use std::collections::{BTreeMap, VecDeque};
@@ -37,7 +36,8 @@ struct QueuedSubmission {
 
 struct SignedSubmission {
     submission: Arc<Submission>,
-    frame: Frame,
+    /// `None` while a thread is signing it.
+    frame: Option<Frame>,
     byte_count: usize,
     completion: Completion,
     /// Copies on the current connection that have no answer. Only the answer to the last one is acted on.
@@ -56,7 +56,6 @@ struct Transmission {
 }
 
 pub(super) struct Pipeline {
-    client: Client,
     limits: SubmitLimits,
     queued: VecDeque<QueuedSubmission>,
     signed: BTreeMap<u64, SignedSubmission>,
@@ -71,10 +70,9 @@ pub(super) struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(client: Client, limits: SubmitLimits) -> Self {
+    pub fn new(limits: SubmitLimits) -> Self {
         let (queued, signed) = Default::default();
         Self {
-            client,
             limits,
             queued,
             signed,
@@ -100,7 +98,6 @@ impl Pipeline {
         }
         self.byte_count += byte_count;
         self.queued.push_back(QueuedSubmission { submission, byte_count, completion, queue_time: Instant::now() });
-        self.send_submissions();
         Ok(submission_count == 0)
     }
 
@@ -109,35 +106,26 @@ impl Pipeline {
             && self.queued.front().is_some_and(|oldest| oldest.queue_time.elapsed() > self.limits.max_overload_delay)
     }
 
-    /// Sends every signed submission again, on a new connection.
+    /// Arranges for every signed submission to be sent again, on a new connection.
     pub fn attach_connection(&mut self, sender: FrameSender) {
         self.signed.values_mut().for_each(|signed| signed.unanswered_count = 0);
         self.transmission =
             Some(Transmission { sender, next_sequence: 0, sent_count: 0, sent_bytes: 0, is_paused: false });
-        self.send_submissions();
     }
 
     pub fn detach_connection(&mut self) {
         self.transmission = None;
     }
 
-    /// Fills the window, in order of sequence number.
-    pub fn send_submissions(&mut self) {
-        while let Some(transmission) = &self.transmission
-            && !transmission.is_paused
-            && transmission.sent_count < self.window as usize
-            && transmission.sent_bytes < MAX_WINDOW_BYTES
-        {
-            let next_sequence = transmission.next_sequence;
-            if self.signed.range(next_sequence..).next().is_none() && !self.sign_next_submission() {
-                return;
-            }
-            let (Some(transmission), Some((sequence, signed))) =
-                (&mut self.transmission, self.signed.range_mut(next_sequence..).next())
-            else {
-                return;
-            };
-            if transmission.sender.try_send_frame(signed.frame.clone()).is_err() {
+    /// Sends, in order of sequence number, as many signed submissions as the window allows.
+    pub fn transmit_signed(&mut self) {
+        let Some(transmission) = self.transmission.as_mut().filter(|transmission| !transmission.is_paused) else {
+            return;
+        };
+        for (sequence, signed) in self.signed.range_mut(transmission.next_sequence..) {
+            let has_room = transmission.sent_count < self.window as usize && transmission.sent_bytes < MAX_WINDOW_BYTES;
+            let Some(frame) = signed.frame.as_ref().filter(|_| has_room) else { return };
+            if transmission.sender.try_send_frame(frame.clone()).is_err() {
                 return;
             }
             signed.unanswered_count += 1;
@@ -148,29 +136,37 @@ impl Pipeline {
         }
     }
 
-    fn sign_next_submission(&mut self) -> bool {
-        let Some(position) = &mut self.position else { return false };
-        let Some(QueuedSubmission { submission, byte_count, completion, .. }) = self.queued.pop_front() else {
-            return false;
-        };
+    /// Gives the oldest queued submission its sequence number, if the window has room. The caller signs it without
+    /// holding the lock, and then calls [`Self::attach_frame`].
+    pub fn assign_sequence(&mut self) -> Option<Arc<Submission>> {
+        let transmission = self.transmission.as_ref().filter(|transmission| !transmission.is_paused)?;
+        if self.signed.len() >= self.window as usize || transmission.sent_bytes >= MAX_WINDOW_BYTES {
+            return None;
+        }
+        let position = self.position.as_mut()?;
+        let QueuedSubmission { submission, byte_count, completion, .. } = self.queued.pop_front()?;
         let Position { log, client, next_sequence: sequence } = *position;
         position.next_sequence += 1;
-        let submission = Submission { log, client, sequence, entries: submission.entries };
-        let message =
-            ClientMessage::Submit(submission.sign(self.client.get_session().get_context(), &self.client.0.keys));
-        let frame = Frame::encode_message(&message);
-        let ClientMessage::Submit(signed) = message else { unreachable!("the message was just built") };
-        let submission = Arc::new(signed.submission);
+        let submission = Arc::new(Submission { log, client, sequence, entries: submission.entries });
         let signed = SignedSubmission {
-            submission,
-            frame,
+            submission: submission.clone(),
+            frame: None,
             byte_count,
             completion,
             unanswered_count: 0,
             send_time: Instant::now(),
         };
         self.signed.insert(sequence, signed);
-        true
+        Some(submission)
+    }
+
+    /// Discards the frame if the submission was ended or queued again while it was being signed.
+    pub fn attach_frame(&mut self, submission: &Arc<Submission>, frame: Frame) {
+        if let Some(signed) =
+            self.signed.get_mut(&submission.sequence).filter(|signed| Arc::ptr_eq(&signed.submission, submission))
+        {
+            signed.frame = Some(frame);
+        }
     }
 
     /// Counts a refusal, and returns whether it answers the last copy of a submission that is awaited.
@@ -195,7 +191,6 @@ impl Pipeline {
         if let Some(transmission) = &mut self.transmission {
             transmission.is_paused = false;
         }
-        self.send_submissions();
     }
 
     /// Halves the window relative to what the validator accepted. Call it after [`Self::rewind_transmission`].

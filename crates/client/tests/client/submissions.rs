@@ -35,6 +35,30 @@ async fn log_pipelined_submissions_in_call_order() {
     assert_eq!(fleet.list_entries(LOG), create_entries(0..150));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keep_the_order_of_each_thread_that_shares_a_submitter() {
+    let fleet = MockFleet::start_fleet();
+    let submitter = fleet.create_client(OPERATOR).open_submitter(CENTER);
+    submitter.wait_until_connected().await;
+    let submit_tags = |thread: u8| {
+        Vec::from_iter((0..50).map(|index| submitter.submit_entries(create_entries([thread * 50 + index]))))
+    };
+    let receipts = std::thread::scope(|scope| {
+        [0, 1, 2, 3].map(|thread| scope.spawn(move || submit_tags(thread))).map(|thread| thread.join().unwrap())
+    });
+    for (receipts, thread) in receipts.into_iter().zip(0..) {
+        let indexes: Vec<_> =
+            try_join_all(receipts).await.unwrap().iter().map(|acknowledgement| acknowledgement.first_index).collect();
+        let entries = fleet.list_entries(LOG);
+        assert!(indexes.is_sorted());
+        assert_eq!(
+            Vec::from_iter(indexes.iter().map(|index| entries[*index as usize].clone())),
+            create_entries(thread * 50..thread * 50 + 50)
+        );
+    }
+    assert_eq!(fleet.list_entries(LOG).len(), 200);
+}
+
 #[tokio::test]
 async fn log_once_when_receipts_are_withheld() {
     let fleet = MockFleet::start_fleet();
