@@ -21,6 +21,8 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parent.parent
 MAX_RSS_BYTES = 512 << 20
 MIN_THROUGHPUT_RATIO = 0.8
+# Beside one busy client, the others may wait this much longer than in a closed loop that saturates the center.
+MAX_LATENCY_RATIO = 2
 FIGURES = {
     "entries/s": lambda report: report["entries_per_s"],
     "p50 ms": lambda report: report["latency_ms"]["p50"],
@@ -115,8 +117,12 @@ def check_overload(arguments, orbital_command):
                 f"{path.stem}: {others['rejected_count']:,} entries of the other clients were refused",
             ),
             (
-                other_p99_ms <= busiest_p99_ms,
-                f"{path.stem}: p99 is {other_p99_ms} ms for them and {busiest_p99_ms} ms for the busy client",
+                busiest["rejected_count"] > 0,
+                f"{path.stem}: {busiest['rejected_count']:,} entries of the busy client were refused",
+            ),
+            (
+                other_p99_ms <= max_p99_ms,
+                f"{path.stem}: p99 of the other clients is {other_p99_ms} ms, limit {max_p99_ms:.0f} ms",
             ),
         ]
     print_table(rows)

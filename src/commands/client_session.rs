@@ -98,6 +98,10 @@ impl ClientSession {
         Ok(self.profile.read_clock()?.get_time())
     }
 
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
     /// Returns the center's log of `epoch`, by default its newest.
     pub fn select_log(&self, epoch: Option<u32>) -> anyhow::Result<LogId> {
         let current_log = self.client.get_session().get_current_log(self.center)?;

@@ -3,8 +3,10 @@
 use super::client_session::{ClientArguments, ClientSession, parse_hex_bytes, read_input_file, start_spinner};
 use super::command_history;
 use anyhow::{Context, bail, ensure};
-use orbital_client::{ClientError, CommandReport, CommandStage, OrderOptions};
-use orbital_protocol::{CommandAction, CommandId, MissionTime, NodeId, OutcomeKind, create_telecommand_packet};
+use orbital_client::{ClientError, CommandReport, CommandStage, Estimate, Forecast, OrderOptions, WindowWarning};
+use orbital_protocol::{
+    CommandAction, CommandClass, CommandId, MissionTime, NodeId, OutcomeKind, create_telecommand_packet,
+};
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -245,9 +247,15 @@ async fn report_command(session: &ClientSession, TrackArguments { id, wait }: Tr
         if report.stage == CommandStage::AwaitingApproval {
             eprintln!("waiting for a second operator to run `orbital command approve {id}`");
         }
+        if let Some(forecast) = fetch_forecast(session, &report).await {
+            eprintln!("{}", format_forecast(&forecast, session.get_time()?));
+        }
         report = wait_for_outcome(session, id).await?;
     }
-    session.print_result(&report, format_report(session, &report)?)?;
+    let forecast = fetch_forecast(session, &report).await;
+    let mut value = serde_json::to_value(&report)?;
+    value["forecast"] = serde_json::to_value(forecast)?;
+    session.print_result(&value, format_report(session, &report, forecast)?)?;
     ensure!(
         !wait || report.get_terminal_outcome() == Some(OutcomeKind::Executed),
         "command {id} ended as {}",
@@ -256,7 +264,52 @@ async fn report_command(session: &ClientSession, TrackArguments { id, wait }: Tr
     Ok(())
 }
 
-fn format_report(session: &ClientSession, report: &CommandReport) -> anyhow::Result<String> {
+/// A forecast is advice, so its absence is only a warning.
+async fn fetch_forecast(session: &ClientSession, report: &CommandReport) -> Option<Forecast> {
+    if report.class != CommandClass::Hazardous || !report.outcomes.is_empty() {
+        return None;
+    }
+    let compute_forecast = async {
+        let plan = session.client.get_contact_plan().await?;
+        anyhow::Ok(session.client.forecast_command(report, &plan, session.get_time()?).await?)
+    };
+    let result = tokio::time::timeout(session.get_timeout(), compute_forecast).await.context("no gateway answered");
+    result.flatten().inspect_err(|error| eprintln!("warning: no forecast: {error:#}")).ok()?
+}
+
+fn format_forecast(forecast: &Forecast, now: MissionTime) -> String {
+    let format_delay = |time: MissionTime| match time.get_ms_since(now).div_ceil(60_000) {
+        0 => "now".to_owned(),
+        minutes => format!("in {} h {:02} min", minutes / 60, minutes % 60),
+    };
+    let format_estimate = |estimate: &Estimate| match (estimate.expected, estimate.late) {
+        (None, _) => "not within a week".to_owned(),
+        (Some(expected), late) => {
+            let late = late.map_or("not within a week".to_owned(), format_delay);
+            format!("{} ({expected}); with missed passes {late}", format_delay(expected))
+        }
+    };
+    let warning = match forecast.warning {
+        None => "",
+        Some(WindowWarning::MayMissWindow) => {
+            "\nWARNING: if passes are missed, the command arrives after its validity window."
+        }
+        Some(WindowWarning::ExpectedToMissWindow) => {
+            "\nWARNING: the command is expected to arrive after its validity window."
+        }
+    };
+    format!(
+        "  forecast   root-final {}\n             at the target {}{warning}",
+        format_estimate(&forecast.root_final),
+        format_estimate(&forecast.uplinked)
+    )
+}
+
+fn format_report(
+    session: &ClientSession,
+    report: &CommandReport,
+    forecast: Option<Forecast>,
+) -> anyhow::Result<String> {
     let (order, mut text) = (&report.command.order, report.stage.to_string());
     write!(text, "\n  command    {} ({})", report.id, command_history::format_variant(report.class))?;
     write!(text, "\n  target     satellite {}, incarnation {}", order.satellite, order.incarnation)?;
@@ -275,6 +328,9 @@ fn format_report(session: &ClientSession, report: &CommandReport) -> anyhow::Res
     }
     for outcome in &report.outcomes {
         write!(text, "\n  satellite  {} at {}", CommandStage::Reported(outcome.kind), outcome.time)?;
+    }
+    if let Some(forecast) = forecast {
+        write!(text, "\n{}", format_forecast(&forecast, session.get_time()?))?;
     }
     if report.stage == CommandStage::AwaitingApproval {
         write!(text, "\nA second operator must run: orbital command approve {}", report.id)?;

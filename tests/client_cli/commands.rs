@@ -10,6 +10,8 @@ fn issue_approve_cancel_and_list_commands() {
 
     let burn = issue_command("--apid 0x100 --data 0102");
     assert_eq!((&burn["class"], &burn["stage"]), (&"hazardous".into(), &"awaiting-approval".into()));
+    assert!(burn["forecast"]["uplinked"]["expected_ms"].as_u64() > burn["issued_at_ms"].as_u64(), "{burn}");
+    assert!(burn["forecast"]["warning"].is_null());
     let burn = get_id(&burn);
     assert!(get_error(cluster.run_client(&format!("command approve {burn}"))).contains("a different operator"));
     let executed = cluster.run_json(&format!("command approve {burn} --as operator-2 --wait"));
@@ -36,4 +38,11 @@ fn issue_approve_cancel_and_list_commands() {
         ["software-load", "operator-1, operator-2", "executed"],
     ];
     assert_eq!(summary, expected);
+}
+
+#[test]
+fn warn_when_the_forecast_misses_the_window() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    let output = get_stdout(cluster.run_client("command issue --satellite 3 --apid 0x100 --data 01 --valid-for 5s"));
+    assert!(output.contains("expected to arrive after its validity window"), "{output}");
 }

@@ -58,6 +58,9 @@ pub struct CommandReport {
     /// When the first copy was logged.
     #[serde(rename = "issued_at_ms")]
     pub issued_at: MissionTime,
+    /// When the copy at `location` was logged.
+    #[serde(rename = "logged_at_ms")]
+    pub logged_at: MissionTime,
     pub deliveries: Vec<Delivery>,
     /// Verified against the target's key.
     pub outcomes: Vec<Outcome>,
@@ -143,14 +146,14 @@ impl Client {
                         has_operator,
                         entry.status == EntryStatus::RootFinal,
                     );
-                    copies.push((rank, std::cmp::Reverse(location), entry.status, *command));
+                    copies.push((rank, std::cmp::Reverse(location), entry.status, entry.leaf.time, *command));
                 }
                 Entry::Delivery(delivery) => deliveries.push(*delivery),
                 Entry::Outcome(signed) => outcomes.push(*signed),
                 _ => {}
             }
         }
-        let ((_, is_authorized, ..), location, status, command) =
+        let ((_, is_authorized, ..), location, status, logged_at, command) =
             copies.into_iter().max_by_key(|copy| (copy.0, copy.1))?;
         outcomes.retain(|signed| {
             signed.outcome.satellite == command.order.satellite && self.is_signed_by_satellite(&head, signed)
@@ -171,7 +174,18 @@ impl Client {
             _ if deliveries.is_empty() => CommandStage::AwaitingUplink,
             _ => CommandStage::Uplinked,
         };
-        Some(CommandReport { id, stage, class, command, location: location.0, status, issued_at, deliveries, outcomes })
+        Some(CommandReport {
+            id,
+            stage,
+            class,
+            command,
+            location: location.0,
+            status,
+            issued_at,
+            logged_at,
+            deliveries,
+            outcomes,
+        })
     }
 
     /// Accepts the satellite's key in any committee, so that an outcome stays valid after a key rotation.

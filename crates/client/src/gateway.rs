@@ -1,15 +1,16 @@
 //! Requests to gateways.
 
 use crate::read::limit_request;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, CommandReport, CommandStage};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use orbital_config::GatewayAddress;
 use orbital_contact_plan::ContactPlan;
+use orbital_forecast::{DEFAULT_MISS_PROBABILITY, Forecast, ForecastInput, compute_forecast};
 use orbital_net::gateway::{GatewayRequest, GatewayResponse, GatewayStatus, MAX_BLOB_BYTES};
 use orbital_net::ledger::Refusal;
 use orbital_net::{Frame, RemotePeer, Service};
-use orbital_protocol::{BlobId, NodeId};
+use orbital_protocol::{BlobId, CommandClass, MissionTime, NodeId};
 
 impl Client {
     /// Uploads a software image or contact plan to every gateway that the client can reach, since any antenna may
@@ -65,12 +66,52 @@ impl Client {
 
     /// Asks the gateway of `center` for its own, unproven account of its state.
     pub async fn get_gateway_status(&self, center: NodeId) -> Result<GatewayStatus, ClientError> {
-        let gateway = self.get_session().0.gateways.iter().find(|gateway| gateway.center == center);
-        let request = Frame::encode_message(&GatewayRequest::GetStatus);
-        match self.send_gateway_request(gateway.ok_or(ClientError::UnknownCenter(center))?, &request).await? {
+        match self.query_gateway(center, &GatewayRequest::GetStatus).await? {
             GatewayResponse::Status(status) => Ok(status),
             _ => Err(ClientError::from_invalid_answer("expected Status")),
         }
+    }
+
+    /// Predicts when a hazardous command becomes root-final and reaches its target, from `plan` and the votes that the
+    /// gateway of its center has seen. For a command that awaits approval it assumes approval at `now`. Returns `None`
+    /// for a routine command, and for one that the target has answered or that can no longer be sent.
+    pub async fn forecast_command(
+        &self,
+        report: &CommandReport,
+        plan: &ContactPlan,
+        now: MissionTime,
+    ) -> Result<Option<Forecast>, ClientError> {
+        use CommandStage::{AwaitingApproval, AwaitingRoot, AwaitingUplink, Uplinked};
+        let is_in_progress = matches!(report.stage, AwaitingApproval | AwaitingRoot | AwaitingUplink | Uplinked);
+        if report.class != CommandClass::Hazardous || !is_in_progress {
+            return Ok(None);
+        }
+        // The approved copy does not exist yet, so no block covers its index.
+        let (index, logged_at) =
+            if report.stage == AwaitingApproval { (u64::MAX, now) } else { (report.location.index, report.logged_at) };
+        let (log, order) = (report.location.log, &report.command.order);
+        let GatewayResponse::VoteProgress(progress) =
+            self.query_gateway(log.center, &GatewayRequest::GetVoteProgress { log, index }).await?
+        else {
+            return Err(ClientError::from_invalid_answer("expected VoteProgress"));
+        };
+        Ok(Some(compute_forecast(&ForecastInput {
+            now,
+            plan,
+            registry: &self.get_session().get_head().state.registry,
+            center: log.center,
+            target: order.satellite,
+            logged_at,
+            not_after: order.not_after,
+            progress: &progress,
+            miss_probability: DEFAULT_MISS_PROBABILITY,
+        })))
+    }
+
+    async fn query_gateway(&self, center: NodeId, request: &GatewayRequest) -> Result<GatewayResponse, ClientError> {
+        let gateway = self.get_session().0.gateways.iter().find(|gateway| gateway.center == center);
+        self.send_gateway_request(gateway.ok_or(ClientError::UnknownCenter(center))?, &Frame::encode_message(request))
+            .await
     }
 
     async fn send_gateway_request(

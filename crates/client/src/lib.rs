@@ -56,6 +56,7 @@ pub use client::Client;
 pub use command::{CommandReport, CommandStage, OrderOptions};
 pub use error::ClientError;
 pub use note::SignedNote;
+pub use orbital_forecast::{Estimate, Forecast, WindowWarning};
 pub use orbital_net::ledger::{EntryLocation, Refusal, ValidatorStatus};
 pub use proof::ProvenEntry;
 pub use read::VerifiedBatch;
