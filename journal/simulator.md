@@ -59,6 +59,10 @@ The first 1,000 seeds had 14 failures, with three causes.
 
 No seed broke a safety promise.
 
+The seeds are weak against rare safety bugs of the root. With every quorum one smaller (`mutants/root-quorum-too-small.patch`),
+32 of 200 seeds fail, but only one of them with conflicting root blocks; the others fail on liveness. The root's own model check
+and twins test cover those rules.
+
 ## Wrong guesses
 
 - 44 of the first 100 seeds failed because the simulated validator never synced its entry log, so a restart left the stored
