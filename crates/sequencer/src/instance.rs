@@ -267,7 +267,7 @@ impl Instance {
     }
 
     /// Votes for the pending proposal if it is valid and the previous one is released. Otherwise a heartbeat could
-    /// bury a committed block that never got its signatures, and every later block would have to extend it.
+    /// replace a committed block that still lacks its signatures, and every later block would have to extend that block.
     fn check_proposal(&mut self, clock: Clock, root: &RootReplica) {
         let Some(mut check) = self.pending_check.take_if(|check| check.due_at <= clock.elapsed) else { return };
         let bft::Block { parent, position, payload } = &*check.block;
