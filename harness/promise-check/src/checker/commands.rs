@@ -1,0 +1,243 @@
+//! Rules about commands: the satellites' execution logs against the ledger. Keys and classes are those of genesis.
+
+use super::signatures::verify_statement;
+use super::{Checker, Rule};
+use crate::node_log::Execution;
+use crate::record::{Event, Location, Record};
+use crate::tree::hash_parts;
+use orbital_protocol::{
+    CommandAction, CommandId, CommandOrder, DeliveryEvent, Entry, Hash, NodeId, OutcomeKind, SignedCommand, codec,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What the records and logs hold about one command.
+#[derive(Default)]
+struct CommandFacts<'a> {
+    order: Option<CommandOrder>,
+    /// The Unix time at which a recorder first sent it.
+    send_us: Option<u64>,
+    /// Each stored copy, and each copy that has a receipt from a forked log.
+    copies: Vec<LoggedCopy>,
+    /// Outcomes with the target's signature that are not orphaned.
+    outcomes: BTreeSet<OutcomeKind>,
+    is_uplink_logged: bool,
+    executions: Vec<(NodeId, &'a Execution)>,
+}
+
+struct LoggedCopy {
+    location: Location,
+    is_authorized: bool,
+    is_root_final: bool,
+}
+
+type Commands<'a> = BTreeMap<CommandId, CommandFacts<'a>>;
+
+impl Checker<'_> {
+    pub(super) fn check_commands(&self) {
+        let mut commands = self.collect_logged_facts();
+        self.run.records.iter().for_each(|record| self.collect_recorded_facts(record, &mut commands));
+        for (&node, log) in &self.run.nodes {
+            for execution in &log.executions {
+                commands.entry(execution.command).or_default().executions.push((node, execution));
+            }
+        }
+        for (&id, facts) in &commands {
+            self.require(Rule::ExecutedOnce, facts.executions.len() <= 1, || format!("{id}: {:?}", facts.executions));
+            if let Some(&(node, execution)) = facts.executions.first() {
+                self.require(Rule::ExecutedIsLogged, !facts.copies.is_empty(), || format!("{node}: {execution:?}"));
+                facts.order.iter().for_each(|order| self.check_execution(node, execution, order, &commands));
+            }
+            facts.order.iter().for_each(|order| self.check_outcomes(id, order, &commands));
+        }
+    }
+
+    fn collect_logged_facts(&self) -> Commands<'_> {
+        let mut commands = Commands::new();
+        for (log, index, entry) in self.list_control_entries() {
+            let location = Location { log, index };
+            let is_orphaned = self.run.faults.has_forked(log) && !self.is_anchored(location);
+            match entry {
+                Entry::Command(command) => self.add_copy(&mut commands, command, location, self.is_anchored(location)),
+                Entry::Delivery(delivery) if matches!(delivery.event, DeliveryEvent::Uplinked { .. }) => {
+                    commands.entry(delivery.command).or_default().is_uplink_logged = true;
+                }
+                Entry::Outcome(signed) if !is_orphaned => {
+                    let (outcome, statement) = (&signed.outcome, codec::encode(&signed.outcome));
+                    let is_signed =
+                        self.run.genesis.registry.committee.get_keys(outcome.satellite).is_some_and(|keys| {
+                            verify_statement(
+                                self.genesis_hash,
+                                "orbital/1/outcome",
+                                &statement,
+                                &keys.ed25519,
+                                &signed.signature,
+                            )
+                        });
+                    self.require(Rule::OutcomeIsTrue, is_signed, || format!("{location:?} has an invalid signature"));
+                    commands.entry(outcome.command).or_default().outcomes.insert(outcome.kind);
+                }
+                _ => {}
+            }
+        }
+        commands
+    }
+
+    fn collect_recorded_facts(&self, record: &Record, commands: &mut Commands) {
+        let (mut sent, mut center) = (BTreeMap::new(), NodeId(0));
+        for timed in &record.events {
+            let (content, location) = match &timed.event {
+                Event::Start { center: id } => {
+                    center = *id;
+                    continue;
+                }
+                Event::Send(request) => {
+                    if let Ok(command) = codec::decode::<SignedCommand>(&request.command) {
+                        commands.entry(command.order.compute_id()).or_default().send_us.get_or_insert(timed.time_us);
+                        sent.insert(request.content, command);
+                    }
+                    continue;
+                }
+                Event::Reported { command, kind } => {
+                    let is_logged = commands.get(command).is_some_and(|facts| facts.outcomes.contains(kind));
+                    self.require(Rule::OutcomeIsLogged, is_logged, || format!("{command} was reported as {kind:?}"));
+                    continue;
+                }
+                Event::Acknowledged { content, acknowledgement } => (
+                    content,
+                    Some(Location { log: acknowledgement.checkpoint.log, index: acknowledgement.first_index }),
+                ),
+                // The receipt may have reached a gateway on a losing branch, but not the recorder.
+                Event::Failed { content, is_definite: false, .. } => {
+                    let mut logs = self.run.faults.forks.iter().map(|fork| fork.log);
+                    (content, logs.find(|log| log.center == center).map(|log| Location { log, index: u64::MAX }))
+                }
+                _ => continue,
+            };
+            if let Some((command, location)) = sent.get(content).zip(location)
+                && self.run.faults.has_forked(location.log)
+            {
+                self.add_copy(commands, command, location, false);
+            }
+        }
+    }
+
+    fn add_copy(&self, commands: &mut Commands, command: &SignedCommand, location: Location, is_root_final: bool) {
+        let statement = codec::encode(&command.order);
+        let valid_keys = command.signatures.iter().filter_map(|(id, signature)| {
+            let principal = self.run.genesis.registry.principals.get(id)?;
+            verify_statement(self.genesis_hash, "orbital/1/command", &statement, &principal.key, signature)
+                .then_some(principal.key)
+        });
+        let required_count = if self.is_hazardous(&command.order) { 2 } else { 1 };
+        let is_authorized = valid_keys.collect::<BTreeSet<_>>().len() >= required_count;
+        let facts = commands.entry(command.order.compute_id()).or_default();
+        facts.order = Some(command.order.clone());
+        facts.copies.push(LoggedCopy { location, is_authorized, is_root_final });
+    }
+
+    fn is_hazardous(&self, order: &CommandOrder) -> bool {
+        match &order.action {
+            CommandAction::Cancel { .. } => false,
+            CommandAction::SoftwareLoad { .. } => true,
+            CommandAction::Packet { bytes } => {
+                let apid = bytes.first_chunk().map(|word| u16::from_be_bytes(*word) & 0x7ff);
+                !self.run.genesis.registry.hazard_table.routine.iter().any(|rule| Some(rule.apid) == apid)
+            }
+        }
+    }
+
+    fn check_execution(&self, node: NodeId, execution: &Execution, order: &CommandOrder, commands: &Commands) {
+        let (facts, time) = (&commands[&execution.command], execution.time);
+        let describe_execution = || format!("satellite {node}: {execution:?} of {order:?}");
+        let expected_digest: Option<Hash> = match &order.action {
+            CommandAction::Packet { bytes } => Some(hash_parts([bytes])),
+            CommandAction::SoftwareLoad { image } => Some(image.digest),
+            CommandAction::Cancel { .. } => None,
+        };
+        let mut earlier =
+            self.run.nodes[&node].executions.iter().take_while(|other| other.command != execution.command);
+        let is_as_ordered = (node, Some(execution.payload_digest)) == (order.satellite, expected_digest)
+            && (order.execute_at.unwrap_or(order.not_before)..=order.not_after).contains(&time)
+            && order.predecessor.is_none_or(|predecessor| earlier.any(|other| other.command == predecessor));
+        self.require(Rule::ExecutedAsOrdered, is_as_ordered, describe_execution);
+        self.require(
+            Rule::ExecutedIsAuthorized,
+            facts.copies.iter().any(|copy| copy.is_authorized),
+            describe_execution,
+        );
+        // Only outcomes are logged again after a fork.
+        if !facts.copies.iter().any(|copy| self.run.faults.has_forked(copy.location.log)) {
+            self.require(Rule::UplinkIsLogged, facts.is_uplink_logged, describe_execution);
+        }
+        let is_hazardous = self.is_hazardous(order);
+        self.add_count(if is_hazardous { "executions, hazardous" } else { "executions, routine" }, 1);
+        if !is_hazardous {
+            return;
+        }
+        let latest_ms = time.0 + (self.run.faults.max_clock_skew_ms as f64 * self.run.speed) as u64;
+        let final_copies = facts.copies.iter().filter(|copy| copy.is_authorized && copy.is_root_final);
+        let earliest_ms = final_copies.filter_map(|copy| self.find_earliest_finality_ms(copy.location)).min();
+        self.require(Rule::HazardousIsRootFinal, earliest_ms.is_some_and(|time_ms| time_ms <= latest_ms), || {
+            format!("{}; root-final no earlier than {earliest_ms:?}", describe_execution())
+        });
+        let latest_unix_ms = self.run.genesis.mission_start_unix_ms + (latest_ms as f64 / self.run.speed) as u64;
+        for outage in &self.run.faults.root_outages {
+            if facts.send_us.is_some_and(|send_us| (outage.start_ms..outage.end_ms).contains(&(send_us / 1000))) {
+                self.require(Rule::NoHazardousWithoutQuorum, latest_unix_ms >= outage.end_ms, describe_execution);
+            }
+        }
+    }
+
+    /// Returns the first mission time at which any node held a head above the last one known not to anchor `location`.
+    fn find_earliest_finality_ms(&self, Location { log, index }: Location) -> Option<u64> {
+        let heads = self.heads.values().filter(|head| head.get_anchor_size(log) <= index);
+        let position = heads.map(|head| head.position).max().unwrap_or_default();
+        let node_heads = self.run.nodes.values().flat_map(|log| &log.heads);
+        node_heads.filter(|head| (head.committee_epoch, head.height) > position).map(|head| head.time.0).min()
+    }
+
+    fn check_outcomes(&self, id: CommandId, order: &CommandOrder, commands: &Commands) {
+        let facts = &commands[&id];
+        let describe_command = || {
+            let locations: Vec<_> = facts.copies.iter().map(|copy| copy.location).collect();
+            format!("{id} {order:?} at {locations:?}: outcomes {:?}, executions {:?}", facts.outcomes, facts.executions)
+        };
+        let is_executed = !facts.executions.is_empty();
+        for kind in &facts.outcomes {
+            let is_true = match (kind, order.compute_cancelled_id()) {
+                (OutcomeKind::Executed, Some(target)) => {
+                    commands.get(&target).is_none_or(|facts| facts.executions.is_empty())
+                }
+                (OutcomeKind::Executed, None) => is_executed,
+                (OutcomeKind::Accepted | OutcomeKind::Failed | OutcomeKind::WrongIncarnation, _) => true,
+                _ => !is_executed,
+            };
+            self.require(Rule::OutcomeIsTrue, is_true, describe_command);
+            self.add_count(format!("outcomes, {kind:?}").to_lowercase(), 1);
+        }
+        let is_final = |facts: &CommandFacts| facts.copies.iter().any(|copy| copy.is_authorized && copy.is_root_final);
+        match (facts.copies.iter().any(|copy| copy.is_authorized), is_final(facts)) {
+            (false, _) => self.add_count("commands, unapproved", 1),
+            (true, false) if self.is_hazardous(order) => self.add_count("commands, hazardous and not root-final", 1),
+            _ => self.add_count("commands, other", 1),
+        }
+        if self.run.faults.wiped_satellites.contains(&order.satellite) {
+            return;
+        }
+        if is_executed {
+            let is_logged =
+                facts.outcomes.contains(&OutcomeKind::Executed) || facts.outcomes.contains(&OutcomeKind::Failed);
+            self.require(Rule::OutcomeIsLogged, is_logged, describe_command);
+        }
+        // A command whose predecessor is orphaned waits until its window ends.
+        if is_final(facts)
+            && order.predecessor.is_none_or(|predecessor| commands.get(&predecessor).is_some_and(is_final))
+        {
+            self.require(
+                Rule::EverythingSettles,
+                facts.outcomes.iter().any(|kind| kind.is_terminal()),
+                describe_command,
+            );
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Judges what was observed in a run against each [`Rule`].
+
+mod commands;
+mod reads;
+mod report;
+mod root;
+mod signatures;
+mod stores;
+mod submissions;
+mod subscription;
+
+pub use report::{Report, Rule};
+
+use crate::faults::Faults;
+use crate::node_log::NodeLog;
+use crate::record::{Head, Location, Record};
+use crate::store::{Fingerprint, StoredLog, StoredSubmission};
+use anyhow::Context;
+use orbital_config::{ClockConfig, ConfigFile};
+use orbital_protocol::{Genesis, Hash, LogId, NodeId};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, HashMap};
+use std::path::{Path, PathBuf};
+
+/// Everything that a run leaves behind.
+#[derive(Clone)]
+pub struct Observations {
+    pub genesis: Genesis,
+    /// Mission seconds per wall second.
+    pub speed: f64,
+    pub faults: Faults,
+    pub records: Vec<Record>,
+    /// One honest validator's copy of each log.
+    pub logs: BTreeMap<LogId, StoredLog>,
+    pub fingerprints: Vec<Fingerprint>,
+    pub nodes: BTreeMap<NodeId, NodeLog>,
+}
+
+impl Observations {
+    /// Reads everything but the fingerprints and the faults. `stores` are data directories.
+    pub fn read_files(cluster_directory: &Path, records: &[PathBuf], stores: &[PathBuf]) -> anyhow::Result<Self> {
+        let genesis = orbital_config::read_genesis(&cluster_directory.join("genesis.json"))?;
+        let satellites = genesis.registry.committee.members.iter().map(|member| ("satellite", member.id));
+        let gateways = genesis.registry.centers.keys().map(|center| ("gateway", *center));
+        let read_node = |(role, node)| {
+            anyhow::Ok((node, NodeLog::read_directory(&cluster_directory.join(format!("{role}-{node}/logs")))?))
+        };
+        let logs = read_in_parallel(stores, StoredLog::read_logs)?.into_iter().flatten();
+        Ok(Self {
+            speed: ClockConfig::read_file(&cluster_directory.join("clock.toml"))?.speed,
+            faults: Faults::default(),
+            logs: logs.map(|log| (log.id, log)).collect(),
+            records: read_in_parallel(records, Record::read_file)?,
+            fingerprints: Vec::new(),
+            nodes: satellites.chain(gateways).map(read_node).collect::<Result<_, _>>()?,
+            genesis,
+        })
+    }
+}
+
+fn read_in_parallel<T: Send>(paths: &[PathBuf], read_path: fn(&Path) -> anyhow::Result<T>) -> anyhow::Result<Vec<T>> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = paths.iter().map(|path| scope.spawn(move || read_path(path))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a reader does not panic")).collect()
+    })
+}
+
+struct Checker<'a> {
+    run: &'a Observations,
+    genesis_hash: Hash,
+    /// The heads of all records, by position, and the newest of them.
+    heads: BTreeMap<(u32, u64), &'a Head>,
+    final_head: &'a Head,
+    /// The first stored submission with each content.
+    stored: HashMap<Hash, (LogId, &'a StoredSubmission)>,
+    report: Mutex<Report>,
+}
+
+pub fn check_run(run: &Observations) -> anyhow::Result<Report> {
+    let heads: BTreeMap<_, _> =
+        run.records.iter().flat_map(Record::list_heads).map(|(_, head)| (head.position, head)).collect();
+    let final_head = *heads.values().next_back().context("no record holds a root head")?;
+    let genesis_hash = signatures::compute_genesis_hash(&run.genesis);
+    let mut checker =
+        Checker { run, genesis_hash, heads, final_head, stored: HashMap::new(), report: Mutex::default() };
+    checker.index_logs();
+    let checker = &checker;
+    std::thread::scope(|scope| {
+        for record in &run.records {
+            scope.spawn(|| checker.check_submissions(record));
+            scope.spawn(|| checker.check_reads(record));
+            scope.spawn(|| checker.check_subscription(record));
+        }
+        checker.check_stores();
+        checker.check_root();
+        checker.check_commands();
+    });
+    Ok(std::mem::take(&mut checker.report.lock()))
+}
+
+impl Checker<'_> {
+    /// Counts one evaluation of `rule`, and a violation unless `condition` holds.
+    fn require(&self, rule: Rule, condition: bool, describe_violation: impl FnOnce() -> String) {
+        self.report.lock().add_evaluation(rule, (!condition).then(describe_violation));
+    }
+
+    fn add_count(&self, name: impl Into<String>, count: u64) {
+        *self.report.lock().counts.entry(name.into()).or_default() += count;
+    }
+
+    /// Returns whether the final head has anchored `location`.
+    fn is_anchored(&self, location: Location) -> bool {
+        location.index < self.final_head.get_anchor_size(location.log)
+    }
+
+    fn compute_root(&self, log: LogId, size: u64) -> Option<Hash> {
+        self.run.logs.get(&log)?.tree.compute_root(size)
+    }
+
+    fn get_leaf_hashes(&self, start: Location, entry_count: u64) -> Option<&[Hash]> {
+        let leaf_hashes = self.run.logs.get(&start.log)?.tree.get_leaf_hashes();
+        leaf_hashes.get(start.index as usize..)?.get(..entry_count as usize)
+    }
+}
+
+/// Returns the newest of a session's `heads` that was recorded before `time_us`.
+fn find_known_head<'a>(heads: &[(u64, &'a Head)], time_us: u64) -> Option<&'a Head> {
+    heads[..heads.partition_point(|(head_us, _)| *head_us < time_us)].last().map(|(_, head)| *head)
+}

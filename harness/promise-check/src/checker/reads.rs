@@ -1,0 +1,72 @@
+//! Rules about one session's reads.
+
+use super::{Checker, Rule, find_known_head};
+use crate::record::{Answer, Event, Read, Record};
+use crate::tree::{compute_path_root, hash_leaf_bytes};
+use orbital_protocol::{EntryProof, EntryStatus, RootVerifier, StandardScheme};
+use std::collections::HashMap;
+use std::sync::Arc;
+
+impl Checker<'_> {
+    pub(super) fn check_reads(&self, record: &Record) {
+        let (name, heads) = (&record.name, record.list_heads().collect::<Vec<_>>());
+        let verifier = RootVerifier::new(&self.run.genesis, Arc::new(StandardScheme::default()));
+        let mut histories = HashMap::<_, Vec<(u64, EntryStatus)>>::new();
+        for timed in &record.events {
+            if let Event::InvalidAnswers { center, validator, reason } = &timed.event {
+                let mut forks = self.run.faults.forks.iter().filter(|fork| fork.log.center == *center);
+                let is_culprit = forks.any(|fork| fork.culprits.iter().any(|culprit| culprit.0 == *validator));
+                self.require(Rule::AnswersAreValid, is_culprit, || {
+                    format!("{name}: validator {validator} of center {center}: {reason}")
+                });
+            }
+            let Event::Read(read) = &timed.event else { continue };
+            let (location, has_forked) = (read.location, self.run.faults.has_forked(read.location.log));
+            let Answer::Proof(proof) = &read.answer else {
+                // During a fork, a quorum may be on the other branch.
+                let is_excused = !read.is_last && (has_forked || matches!(read.answer, Answer::Error(_)));
+                self.require(Rule::AcknowledgedIsReadable, is_excused, || format!("{name}: {read:?}"));
+                let is_absent = matches!(read.answer, Answer::Absent(_));
+                self.add_count(if is_absent { "reads, absent" } else { "reads, no answer" }, 1);
+                continue;
+            };
+            let status = proof.verdict.get_status();
+            let describe_read = || format!("{name}: {location:?} read as {status} at {} us", timed.time_us);
+            self.add_count(format!("reads, {status}"), 1);
+            self.require(Rule::AcknowledgedIsReadable, true, describe_read);
+            self.require(Rule::ProofVerifies, is_proof_valid(read, proof, &verifier), describe_read);
+
+            let is_stored = self.get_leaf_hashes(location, 1) == Some(&[read.leaf_hash]);
+            let is_winner = is_stored && self.is_anchored(location);
+            let (is_true, is_ruling) = match status {
+                EntryStatus::RootFinal => (is_winner, true),
+                EntryStatus::Orphaned => (has_forked && !is_winner, true),
+                EntryStatus::Contested => (has_forked, false),
+                _ => (has_forked || is_stored, false),
+            };
+            self.require(Rule::StatusMatchesRoot, is_true, describe_read);
+            let was_ruled = find_known_head(&heads, read.start_us).is_some_and(|head| head.has_ruled(location));
+            self.require(Rule::StatusIsCurrent, is_ruling || !(was_ruled || read.is_last), describe_read);
+
+            let history = histories.entry((location, read.leaf_hash)).or_default();
+            let is_regression = history.iter().any(|&(end_us, earlier)| {
+                let may_follow = earlier == status
+                    || earlier == EntryStatus::GroundFinal
+                    || (earlier == EntryStatus::Contested && is_ruling);
+                end_us < read.start_us && !may_follow
+            });
+            self.require(Rule::StatusNeverRegresses, !is_regression, || {
+                format!("{}, after {history:?}", describe_read())
+            });
+            history.push((timed.time_us, status));
+        }
+    }
+}
+
+/// The leaf and its path are checked here. The certificates are left to the verifier that `orbital verify` uses.
+fn is_proof_valid(read: &Read, proof: &EntryProof, verifier: &RootVerifier) -> bool {
+    hash_leaf_bytes(&proof.leaf_bytes) == read.leaf_hash
+        && proof.root_record.record.checkpoint.log == read.location.log
+        && compute_path_root(read.leaf_hash, read.location.index, proof.tree_size, &proof.inclusion) == Some(proof.root)
+        && proof.verify(verifier).is_ok()
+}

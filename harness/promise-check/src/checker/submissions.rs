@@ -1,0 +1,167 @@
+//! Rules about one session's submissions and their results.
+
+use super::report::LoadSummary;
+use super::signatures::verify_statement;
+use super::{Checker, Rule, find_known_head};
+use crate::record::{Acknowledged, Event, Head, Location, Record, Request};
+use orbital_protocol::{Entry, GovernanceAction, LogId, NodeId, Receipt, ValidatorSet, codec};
+use std::collections::{BTreeSet, HashMap};
+
+const QUORUM_SIZE: usize = 5;
+const MIN_REPORTED_STALL_MS: u64 = 200;
+
+impl Checker<'_> {
+    pub(super) fn check_submissions(&self, record: &Record) {
+        let (name, heads) = (&record.name, record.list_heads().collect::<Vec<_>>());
+        let (mut pending, mut acknowledged, mut last_locations) = (HashMap::new(), HashMap::new(), HashMap::new());
+        for timed in &record.events {
+            match &timed.event {
+                Event::Send(request) => {
+                    pending.insert(request.content, (timed.time_us, request));
+                    if let Some((log, stored)) = self.stored.get(&request.content) {
+                        let location = Location { log: *log, index: stored.first_index };
+                        let previous = last_locations.insert(request.client, location);
+                        self.require(Rule::ClientOrder, previous < Some(location), || {
+                            format!("{name}: client {} sent {previous:?} before {location:?}", request.client)
+                        });
+                    }
+                }
+                Event::Acknowledged { content, acknowledgement } => {
+                    let request = pending.remove(content);
+                    self.require(Rule::StoredWasSent, request.is_some(), || {
+                        format!("{name}: {content} is not pending")
+                    });
+                    let Some((send_us, request)) = request else { continue };
+                    self.check_acknowledgement(name, request, acknowledgement, find_known_head(&heads, send_us));
+                    acknowledged.insert(content, acknowledgement.first_index);
+                }
+                Event::Failed { content, is_definite, reason } => {
+                    let entry_count = pending.remove(content).map_or(0, |(_, request)| request.entry_count);
+                    let result = if *is_definite { "rejected entries" } else { "entries with an unknown result" };
+                    self.add_count(result, entry_count.into());
+                    if *is_definite {
+                        let stored = self.stored.get(content);
+                        self.require(Rule::RejectedIsAbsent, stored.is_none(), || {
+                            format!("{name}: {reason}: {stored:?}")
+                        });
+                    }
+                }
+                Event::Retried { content, first_index } => {
+                    let expected = acknowledged.get(content);
+                    self.require(Rule::RetryReturnsFirstResult, expected == Some(first_index), || {
+                        format!("{name}: the retry of {content} returned index {first_index}, expected {expected:?}")
+                    });
+                }
+                Event::Receipt(receipt) => self.check_receipt(name, receipt),
+                _ => {}
+            }
+        }
+        let is_finished = record.events.last().is_some_and(|timed| matches!(timed.event, Event::Finish));
+        self.require(Rule::EverythingSettles, is_finished && pending.is_empty(), || {
+            format!("{name}: {} submissions have no result; is_finished = {is_finished}", pending.len())
+        });
+        self.check_load(record);
+    }
+
+    fn check_acknowledgement(&self, name: &str, request: &Request, result: &Acknowledged, known_head: Option<&Head>) {
+        let (log, describe_result) = (result.checkpoint.log, || format!("{name}: {request:?}: {result:?}"));
+        let first = Location { log, index: result.first_index };
+        let last = Location { log, index: first.index + u64::from(request.entry_count) - 1 };
+        let is_stored = self.stored.get(&request.content).is_some_and(|(stored_log, stored)| {
+            (*stored_log, stored.first_index, stored.sequence, stored.time)
+                == (log, first.index, result.sequence, result.time)
+        });
+        if !self.run.faults.has_forked(log) {
+            self.require(Rule::AcknowledgedIsStored, is_stored, describe_result);
+            let is_same_tree = self.compute_root(log, result.checkpoint.size) == Some(result.checkpoint.root);
+            self.require(Rule::ReceiptMatchesLog, is_same_tree && last.index < result.checkpoint.size, describe_result);
+        }
+        self.require(
+            Rule::NoReceiptAgainstRoot,
+            !known_head.is_some_and(|head| head.has_ruled(first)),
+            describe_result,
+        );
+        self.require(Rule::EverythingSettles, self.final_head.has_ruled(last), describe_result);
+        let status = if is_stored && self.is_anchored(last) { "root-final" } else { "not root-final" };
+        self.add_count(format!("acknowledged entries, {status}"), request.entry_count.into());
+    }
+
+    fn check_receipt(&self, name: &str, receipt: &Receipt) {
+        let (validators, statement) =
+            (self.find_validators(receipt.checkpoint.log), codec::encode(&receipt.checkpoint));
+        let valid_signatures = receipt.signatures.iter().filter(|(number, signature)| {
+            let keys = validators.and_then(|validators| validators.members.get(usize::from(number.0).wrapping_sub(1)));
+            keys.is_some_and(|keys| {
+                verify_statement(self.genesis_hash, "orbital/1/checkpoint", &statement, &keys.ed25519, signature)
+            })
+        });
+        let signers: BTreeSet<_> = valid_signatures.map(|(number, _)| number).collect();
+        self.require(Rule::ReceiptHasQuorum, signers.len() >= QUORUM_SIZE, || format!("{name}: {receipt:?}"));
+    }
+
+    /// Takes later epochs from the root-final governance entries.
+    fn find_validators(&self, log: LogId) -> Option<&ValidatorSet> {
+        if log.epoch == 0 {
+            return self.run.genesis.registry.get_validators(log).map(|validators| &**validators);
+        }
+        let mut replacements = std::collections::BTreeMap::new();
+        for (entry_log, index, entry) in self.list_control_entries() {
+            let Entry::Governance(governance) = entry else { continue };
+            for action in &governance.operation.actions {
+                if let GovernanceAction::ReplaceValidators { center, validators } = action
+                    && *center == log.center
+                    && self.is_anchored(Location { log: entry_log, index })
+                {
+                    replacements.insert(governance.operation.sequence, validators);
+                }
+            }
+        }
+        replacements.into_values().nth(log.epoch as usize - 1)
+    }
+
+    /// Summarizes throughput and latency, and checks each period without an acknowledgement.
+    fn check_load(&self, record: &Record) {
+        let (mut center, mut start_ms, mut progress_ms, mut entry_count) = (NodeId(0), 0, 0, 0);
+        let (mut requests, mut latencies_us, mut stalls_ms) = (HashMap::new(), Vec::new(), Vec::new());
+        for timed in &record.events {
+            let now_ms = timed.time_us / 1000;
+            match &timed.event {
+                Event::Start { center: id } => (center, start_ms, progress_ms) = (*id, now_ms, now_ms),
+                Event::Send(request) => drop(requests.insert(request.content, request)),
+                Event::Acknowledged { .. } | Event::Stop => {
+                    let stall_ms = now_ms.saturating_sub(progress_ms);
+                    if stall_ms > MIN_REPORTED_STALL_MS {
+                        stalls_ms.push((progress_ms - start_ms, stall_ms));
+                    }
+                    let outages = self.run.faults.center_outages.iter().filter(|outage| outage.center == Some(center));
+                    let outage_ms: u64 = outages
+                        .map(|outage| outage.end_ms.min(now_ms).saturating_sub(outage.start_ms.max(progress_ms)))
+                        .sum();
+                    self.require(Rule::CenterAccepts, stall_ms <= outage_ms + self.run.faults.max_stall_ms, || {
+                        format!(
+                            "{}: no receipt for {stall_ms} ms from {progress_ms}; outage_ms = {outage_ms}",
+                            record.name
+                        )
+                    });
+                    progress_ms = now_ms;
+                    let Event::Acknowledged { content, .. } = &timed.event else { break };
+                    if let Some(request) = requests.remove(content) {
+                        entry_count += u64::from(request.entry_count);
+                        latencies_us.push(timed.time_us.saturating_sub(request.scheduled_us));
+                    }
+                }
+                _ => {}
+            }
+        }
+        latencies_us.sort_unstable();
+        let get_percentile = |percent| latencies_us.get(latencies_us.len() * percent / 100).copied().unwrap_or(0);
+        let summary = LoadSummary {
+            start_ms,
+            entries_per_s: entry_count * 1000 / progress_ms.saturating_sub(start_ms).max(1),
+            latency_p50_us: get_percentile(50),
+            latency_p99_us: get_percentile(99),
+            stalls_ms,
+        };
+        self.report.lock().load.insert(record.name.clone(), summary);
+    }
+}

@@ -1,0 +1,63 @@
+//! Rules about one session's subscription.
+
+use super::{Checker, Rule};
+use crate::record::{Event, Location, Record};
+use crate::tree::hash_parts;
+use orbital_protocol::LogId;
+
+impl Checker<'_> {
+    pub(super) fn check_subscription(&self, record: &Record) {
+        let name = &record.name;
+        let (mut position, mut root_final_end, mut last_acknowledged) = (None, None, None);
+        // The batches that no rewind has discarded.
+        let mut batches = Vec::new();
+        for timed in &record.events {
+            match timed.event {
+                Event::Start { center } => position = Some(Location { log: LogId { center, epoch: 0 }, index: 0 }),
+                Event::Acknowledged { ref acknowledgement, .. } => {
+                    let location = Location { log: acknowledgement.checkpoint.log, index: acknowledgement.first_index };
+                    last_acknowledged = last_acknowledged.max(Some(location));
+                }
+                Event::Batch { start, entry_count, digest, root_final_size } => {
+                    let is_next =
+                        position.is_some_and(|position| position == start || self.is_next_epoch(position, start));
+                    self.require(Rule::SubscriptionHasNoGap, is_next, || {
+                        format!("{name}: {start:?} after {position:?}")
+                    });
+                    let end = Location { index: start.index + entry_count, ..start };
+                    position = Some(end);
+                    root_final_end = Some(Location { index: root_final_size.min(end.index), ..start });
+                    batches.push((start, end, digest));
+                }
+                Event::Rewound(location) => {
+                    let is_allowed = self.run.faults.has_forked(location.log)
+                        && (root_final_end..=position).contains(&Some(location));
+                    self.require(Rule::SubscriptionHasNoGap, is_allowed, || {
+                        format!(
+                            "{name}: rewound to {location:?} from {position:?}; root-final until {root_final_end:?}"
+                        )
+                    });
+                    batches.retain(|(_, end, _)| *end <= location);
+                    position = Some(location);
+                }
+                _ => {}
+            }
+        }
+        for (start, end, digest) in batches {
+            let leaf_hashes = self.get_leaf_hashes(start, end.index - start.index);
+            let is_equal = leaf_hashes.is_some_and(|hashes| hash_parts(hashes.iter().map(|hash| hash.0)) == digest);
+            self.require(Rule::SubscriptionMatchesLog, is_equal, || format!("{name}: from {start:?} to {end:?}"));
+            self.add_count("subscribed entries", end.index - start.index);
+        }
+        self.require(Rule::EverythingSettles, position > last_acknowledged, || {
+            format!("{name}: the subscription ended at {position:?}, before {last_acknowledged:?}")
+        });
+    }
+
+    /// Returns whether `position` is the end of a closed log, and `start` is the first entry of the next one.
+    fn is_next_epoch(&self, position: Location, start: Location) -> bool {
+        let anchor = self.final_head.get_anchor(position.log);
+        anchor.is_some_and(|(anchor, status)| anchor.size == position.index && !status.is_active())
+            && start == Location { log: LogId { epoch: position.log.epoch + 1, ..position.log }, index: 0 }
+    }
+}

@@ -1,0 +1,53 @@
+//! The faults of a run that exceed what a promise tolerates. Tolerated faults are not declared, and excuse nothing.
+
+use orbital_protocol::{LogId, NodeId, ValidatorId};
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Faults {
+    /// The longest time without an acknowledgement, outside the outages of the center.
+    pub max_stall_ms: u64,
+    /// The greatest difference between the wall clocks of two satellites, gateways or recorders.
+    pub max_clock_skew_ms: u64,
+    pub forks: Vec<Fork>,
+    /// Periods in which a center has no quorum or no open epoch.
+    pub center_outages: Vec<Outage>,
+    /// Periods in which fewer than a quorum of the satellites run.
+    pub root_outages: Vec<Outage>,
+    /// Their outcomes may be lost. They must still execute nothing twice.
+    pub wiped_satellites: Vec<NodeId>,
+}
+
+impl Default for Faults {
+    fn default() -> Self {
+        let (forks, center_outages, root_outages, wiped_satellites) = Default::default();
+        Self { max_stall_ms: 10_000, max_clock_skew_ms: 100, forks, center_outages, root_outages, wiped_satellites }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fork {
+    pub log: LogId,
+    pub culprits: Vec<ValidatorId>,
+}
+
+/// Times are Unix times.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Outage {
+    pub center: Option<NodeId>,
+    pub start_ms: u64,
+    pub end_ms: u64,
+}
+
+impl Faults {
+    pub fn get_fork(&self, log: LogId) -> Option<&Fork> {
+        self.forks.iter().find(|fork| fork.log == log)
+    }
+
+    pub fn has_forked(&self, log: LogId) -> bool {
+        self.get_fork(log).is_some()
+    }
+}

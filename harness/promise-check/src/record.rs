@@ -1,0 +1,168 @@
+//! The record: one JSON line per event of one client session.
+
+use anyhow::Context;
+use orbital_protocol::{
+    Checkpoint, CommandId, EntryProof, EpochStatus, Hash, LogId, MissionTime, NodeId, OutcomeKind, PrincipalId, Receipt,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TimedEvent {
+    /// Unix time. It never decreases within a record.
+    pub time_us: u64,
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Event {
+    /// The load on `center` begins.
+    Start {
+        center: NodeId,
+    },
+    /// Written before the submission is handed to the client library.
+    Send(Request),
+    Acknowledged {
+        content: Hash,
+        acknowledgement: Acknowledged,
+    },
+    /// `is_definite`: the error states that the submission is not logged.
+    Failed {
+        content: Hash,
+        is_definite: bool,
+        reason: String,
+    },
+    /// The result of sending the signed bytes of an acknowledged submission again.
+    Retried {
+        content: Hash,
+        first_index: u64,
+    },
+    /// The signatures of a sample of the acknowledgements.
+    Receipt(Receipt),
+    Read(Box<Read>),
+    /// A subscription's batch. `digest` covers its leaf hashes.
+    Batch {
+        start: Location,
+        entry_count: u64,
+        digest: Hash,
+        root_final_size: u64,
+    },
+    Rewound(Location),
+    /// Written after the session has accepted the head.
+    Head(Head),
+    /// The terminal outcome that the center reports for a command.
+    Reported {
+        command: CommandId,
+        kind: OutcomeKind,
+    },
+    /// The client library discarded answers of a validator that did not verify.
+    InvalidAnswers {
+        center: NodeId,
+        validator: u8,
+        reason: String,
+    },
+    /// The load ends. The recorder now waits for results, root finality and outcomes.
+    Stop,
+    Finish,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub log: LogId,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// See [`crate::tree::hash_content`]. No two requests have the same content.
+    pub content: Hash,
+    pub client: PrincipalId,
+    pub entry_count: u32,
+    pub scheduled_us: u64,
+    /// The encoded `SignedCommand`, if the submission starts with one.
+    #[serde(with = "hex", default, skip_serializing_if = "Vec::is_empty")]
+    pub command: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Acknowledged {
+    pub sequence: u64,
+    pub first_index: u64,
+    pub time: MissionTime,
+    pub checkpoint: Checkpoint,
+}
+
+/// A read of an entry whose acknowledgement precedes `start_us`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub start_us: u64,
+    pub location: Location,
+    pub leaf_hash: Hash,
+    /// The read follows the end of all faults, and the wait for the root's ruling.
+    pub is_last: bool,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Answer {
+    Proof(Box<EntryProof>),
+    /// The center states that it does not have the entry.
+    Absent(String),
+    /// A timeout or a connection error.
+    Error(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Head {
+    /// The committee epoch and the height.
+    pub position: (u32, u64),
+    pub hash: Hash,
+    pub parent_hash: Hash,
+    pub anchors: Vec<(Checkpoint, EpochStatus)>,
+}
+
+impl Head {
+    pub fn get_anchor(&self, log: LogId) -> Option<&(Checkpoint, EpochStatus)> {
+        self.anchors.iter().find(|(anchor, _)| anchor.log == log)
+    }
+
+    pub fn get_anchor_size(&self, log: LogId) -> u64 {
+        self.get_anchor(log).map_or(0, |(anchor, _)| anchor.size)
+    }
+
+    /// Returns whether the entry at `location` is root-final or orphaned under this head.
+    pub fn has_ruled(&self, location: Location) -> bool {
+        self.get_anchor(location.log)
+            .is_some_and(|(anchor, status)| location.index < anchor.size || !status.is_active())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub name: String,
+    pub events: Vec<TimedEvent>,
+}
+
+impl Record {
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        Ok(Self { name: path.file_stem().unwrap_or_default().to_string_lossy().into(), events: read_json_lines(path)? })
+    }
+
+    pub fn list_heads(&self) -> impl Iterator<Item = (u64, &Head)> {
+        self.events.iter().filter_map(|timed| match &timed.event {
+            Event::Head(head) => Some((timed.time_us, head)),
+            _ => None,
+        })
+    }
+}
+
+pub fn read_json_lines<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Vec<T>> {
+    let file = std::fs::File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let parse_line = |(index, line): (usize, std::io::Result<String>)| {
+        serde_json::from_str(&line?).with_context(|| format!("invalid line {} in {}", index + 1, path.display()))
+    };
+    BufReader::new(file).lines().enumerate().map(parse_line).collect()
+}

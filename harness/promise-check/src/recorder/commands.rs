@@ -1,0 +1,152 @@
+//! Issues commands of every kind, including some that must never run.
+
+use super::Recorder;
+use super::load::{Sender, create_telemetry};
+use crate::record::Event;
+use futures::StreamExt;
+use orbital_client::{ClientError, CommandStage, OrderOptions};
+use orbital_protocol::{CommandAction, CommandId, CommandOrder, Entry, SignedCommand};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// The one routine APID of `orbital cluster init`.
+const ROUTINE_APID: u8 = 16;
+const HAZARDOUS_APID: u8 = 99;
+const HOUR_MS: u64 = 3_600_000;
+const VALIDITY_MS: u64 = 20 * 24 * HOUR_MS;
+const IMAGE_BYTES: usize = 6_000;
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const REPORT_CONCURRENCY: usize = 8;
+
+#[derive(Clone, Copy)]
+enum CommandKind {
+    Routine,
+    Hazardous,
+    /// Hazardous, with one operator's signature twice.
+    Unapproved,
+    /// Hazardous, and logged three times.
+    Repeated,
+    /// A timed hazardous command, and a routine one that has it as its predecessor.
+    Chained,
+    /// Hazardous, and cancelled at once.
+    Cancelled,
+    SoftwareLoad,
+}
+
+pub(super) struct Operator {
+    recorder: Arc<Recorder>,
+    operator: Sender,
+    approver: Sender,
+    /// The commands that have the signatures that they need.
+    authorized_commands: Mutex<Vec<CommandId>>,
+}
+
+impl Operator {
+    pub fn open(recorder: &Arc<Recorder>) -> anyhow::Result<Self> {
+        Ok(Self {
+            recorder: recorder.clone(),
+            operator: Sender::open_submitter(recorder, &recorder.options.operator)?,
+            approver: Sender::open_submitter(recorder, &recorder.options.approver)?,
+            authorized_commands: Mutex::default(),
+        })
+    }
+
+    pub async fn issue_commands(&self) {
+        use CommandKind::*;
+        for kind in [Hazardous, Routine, Unapproved, Chained, Repeated, Cancelled, SoftwareLoad].into_iter().cycle() {
+            self.issue_command(kind).await;
+            sleep(Duration::from_millis(self.recorder.options.command_interval_ms)).await;
+        }
+    }
+
+    async fn issue_command(&self, kind: CommandKind) {
+        let (client, now) = (self.operator.get_client(), self.recorder.clock.get_time());
+        let members = self.recorder.session.get_head().state.registry.committee.members.clone();
+        let satellite = members[rand::random_range(0..members.len())].id;
+        let options =
+            OrderOptions { not_before: now, not_after: now.add_ms(VALIDITY_MS), execute_at: None, predecessor: None };
+        let mut order = client.create_order(satellite, create_packet(HAZARDOUS_APID), options);
+        let (one_signer, two_signers) = ([&self.operator], [&self.operator, &self.approver]);
+        match kind {
+            CommandKind::Routine => {
+                self.send_authorized(CommandOrder { action: create_packet(ROUTINE_APID), ..order }, &one_signer);
+            }
+            CommandKind::Hazardous => {
+                self.send_command(self.sign_order(order.clone(), &one_signer));
+                self.send_authorized(order, &two_signers);
+            }
+            CommandKind::Unapproved => {
+                let mut command = self.sign_order(order, &one_signer);
+                command.signatures.push(command.signatures[0]);
+                self.send_command(command);
+            }
+            CommandKind::Repeated => (0..3).for_each(|_| self.send_authorized(order.clone(), &two_signers)),
+            CommandKind::Chained => {
+                order.execute_at = Some(now.add_ms(HOUR_MS));
+                let options = OrderOptions { predecessor: Some(order.compute_id()), ..options };
+                self.send_authorized(order, &two_signers);
+                self.send_authorized(client.create_order(satellite, create_packet(ROUTINE_APID), options), &one_signer);
+            }
+            CommandKind::Cancelled => {
+                self.send_authorized(order.clone(), &two_signers);
+                self.send_authorized(order.create_cancellation(rand::random()), &one_signer);
+            }
+            CommandKind::SoftwareLoad => {
+                if let Ok((image, _)) = client.upload_blob((0..IMAGE_BYTES).map(|_| rand::random()).collect()).await {
+                    self.send_authorized(
+                        CommandOrder { action: CommandAction::SoftwareLoad { image }, ..order },
+                        &two_signers,
+                    );
+                }
+            }
+        }
+    }
+
+    fn sign_order(&self, order: CommandOrder, signers: &[&Sender]) -> SignedCommand {
+        let (mut command, context) = (SignedCommand::create_unsigned(order), self.recorder.session.get_context());
+        signers.iter().for_each(|signer| command.add_signature(context, signer.principal, &*signer.keys));
+        command
+    }
+
+    fn send_authorized(&self, order: CommandOrder, signers: &[&Sender]) {
+        self.authorized_commands.lock().push(order.compute_id());
+        self.send_command(self.sign_order(order, signers));
+    }
+
+    /// The second entry makes the content of each submission unique.
+    fn send_command(&self, command: SignedCommand) {
+        let entries = vec![Entry::Command(Box::new(command)), create_telemetry()];
+        self.operator.send_entries(entries, self.recorder.get_time_us());
+    }
+
+    /// Waits until the center reports a terminal outcome for each command that it has logged and not orphaned.
+    pub async fn record_reports(&self) {
+        let mut commands = self.authorized_commands.lock().clone();
+        commands.dedup();
+        while !commands.is_empty() {
+            let results = futures::stream::iter(commands)
+                .map(|command| async move { (!self.record_report(command).await).then_some(command) });
+            commands = results.buffered(REPORT_CONCURRENCY).filter_map(std::future::ready).collect().await;
+            sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether nothing more is to be expected of `command`.
+    async fn record_report(&self, command: CommandId) -> bool {
+        match self.operator.get_client().get_command_report(self.recorder.options.center, command).await {
+            Ok(report) => {
+                let kind = report.get_terminal_outcome();
+                kind.inspect(|&kind| self.recorder.write_event(Event::Reported { command, kind }));
+                kind.is_some() || report.stage == CommandStage::Orphaned
+            }
+            Err(error) => matches!(error, ClientError::CommandNotFound { .. }),
+        }
+    }
+}
+
+/// Returns an unsegmented CCSDS telecommand with 8 random bytes.
+fn create_packet(apid: u8) -> CommandAction {
+    CommandAction::Packet { bytes: [&[0x10, apid, 0xc0, 0, 0, 7][..], &rand::random::<[u8; 8]>()].concat() }
+}

@@ -1,0 +1,188 @@
+//! A client of one center that submits, retries, reads, subscribes and issues commands, and records all of it.
+
+mod commands;
+mod load;
+mod reads;
+
+use crate::record::{Event, Head, Location, TimedEvent};
+use anyhow::Context;
+use orbital_client::{Client, Session, SessionOptions};
+use orbital_config::{ClientProfile, ConfigFile, MissionClock};
+use orbital_protocol::{NodeId, SecretKeys};
+use parking_lot::Mutex;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct RecorderOptions {
+    /// The cluster directory. Addresses come from the profile of --operator.
+    #[arg(long)]
+    pub cluster: PathBuf,
+    #[arg(long)]
+    pub center: NodeId,
+    /// The record file to create.
+    #[arg(long)]
+    pub output: PathBuf,
+    /// Telemetry entries per second.
+    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// Each submission has from 1 to this many entries.
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=4096))]
+    pub max_batch_size: u16,
+    /// Uses the principals submitter-N from this N. Two recorders of one center need different principals.
+    #[arg(long, default_value_t = 1)]
+    pub first_submitter: u16,
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
+    pub submitter_count: u16,
+    #[arg(long, default_value = "operator-1")]
+    pub operator: String,
+    #[arg(long, default_value = "operator-2")]
+    pub approver: String,
+    /// The wall time between two commands.
+    #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u64).range(1..))]
+    pub command_interval_ms: u64,
+    /// After the load, the longest wait for results, root finality and outcomes.
+    #[arg(long, default_value_t = 300)]
+    pub settle_timeout_s: u64,
+}
+
+/// The state that the recorder's tasks share.
+struct Recorder {
+    options: RecorderOptions,
+    session: Session,
+    clock: MissionClock,
+    start: (Instant, Duration),
+    /// Holds the first write error instead of the file, once there is one.
+    output: Mutex<std::io::Result<BufWriter<File>>>,
+    load: Mutex<load::LoadState>,
+    subscription_position: Mutex<Option<Location>>,
+}
+
+/// Runs the load until `stop_signal` resolves, then waits until the root has ruled on everything and reads it again.
+pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let recorder = Arc::new(Recorder::open_session(options)?);
+    let options = &recorder.options;
+    let reader = recorder.create_client("auditor")?;
+    let (senders, operator) = (load::Sender::open_submitters(&recorder)?, commands::Operator::open(&recorder)?);
+    let connect_senders = futures::future::join_all(senders.iter().map(load::Sender::wait_until_connected));
+    timeout(CONNECT_TIMEOUT, connect_senders).await.context("cannot connect to the center")?;
+
+    recorder.write_event(Event::Start { center: options.center });
+    let mut tasks = JoinSet::new();
+    tasks.spawn(record_heads(recorder.clone()));
+    tasks.spawn(reads::follow_log(recorder.clone(), reader.clone()));
+    tasks.spawn(reads::read_samples(recorder.clone(), reader.clone()));
+    tasks.spawn(load::retry_samples(recorder.clone(), recorder.create_client("relay")?));
+    tokio::select! {
+        () = load::send_telemetry(&recorder, &senders) => {}
+        () = operator.issue_commands() => {}
+        () = stop_signal => {}
+    }
+    recorder.write_event(Event::Stop);
+
+    // What is still missing after the timeout is the checker's concern.
+    let _ = timeout(Duration::from_secs(options.settle_timeout_s), async {
+        recorder.wait_until_settled().await;
+        operator.record_reports().await;
+    })
+    .await;
+    reads::read_all_samples(&recorder, &reader).await;
+    tasks.shutdown().await;
+    recorder.write_head();
+    for ((center, validator), (_, reason)) in recorder.session.get_statistics().invalid_answers {
+        recorder.write_event(Event::InvalidAnswers { center, validator: validator.0, reason });
+    }
+    recorder.write_event(Event::Finish);
+    let output = std::mem::replace(&mut *recorder.output.lock(), Err(std::io::ErrorKind::BrokenPipe.into()));
+    output.and_then(|mut file| file.flush()).with_context(|| format!("cannot write {}", options.output.display()))
+}
+
+async fn record_heads(recorder: Arc<Recorder>) {
+    let mut recorded_header = None;
+    loop {
+        let header = Some(recorder.session.get_head().head.header.clone());
+        if recorded_header != header {
+            recorded_header = header;
+            recorder.write_head();
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+impl Recorder {
+    fn open_session(options: RecorderOptions) -> anyhow::Result<Self> {
+        let profile = read_profile(&options, &options.operator)?;
+        let session_options = SessionOptions::new(profile.validators.clone(), profile.gateways.clone());
+        let output = &options.output;
+        let file = File::create_new(output).with_context(|| format!("cannot create {}", output.display()))?;
+        Ok(Self {
+            session: Session::new(&orbital_config::read_genesis(&profile.genesis)?, session_options),
+            clock: profile.read_clock()?,
+            start: (Instant::now(), SystemTime::now().duration_since(UNIX_EPOCH)?),
+            output: Mutex::new(Ok(BufWriter::new(file))),
+            load: Mutex::default(),
+            subscription_position: Mutex::default(),
+            options,
+        })
+    }
+
+    fn read_keys(&self, principal: &str) -> anyhow::Result<SecretKeys> {
+        Ok(orbital_config::read_secret_keys(&read_profile(&self.options, principal)?.key)?)
+    }
+
+    fn create_client(&self, principal: &str) -> anyhow::Result<Client> {
+        Ok(self.session.create_client(self.read_keys(principal)?))
+    }
+
+    fn get_time_us(&self) -> u64 {
+        (self.start.1 + self.start.0.elapsed()).as_micros() as u64
+    }
+
+    fn write_event(&self, event: Event) {
+        let mut output = self.output.lock();
+        let Ok(file) = &mut *output else { return };
+        let result = serde_json::to_writer(&mut *file, &TimedEvent { time_us: self.get_time_us(), event });
+        if let Err(error) = result.map_err(std::io::Error::from).and_then(|()| file.write_all(b"\n")) {
+            *output = Err(error);
+        }
+    }
+
+    fn get_head(&self) -> Head {
+        let snapshot = self.session.get_head();
+        let (header, logs) = (&snapshot.head.header, &snapshot.state.chain.logs);
+        Head {
+            position: header.get_position(),
+            hash: header.compute_id().hash,
+            parent_hash: header.parent_hash,
+            anchors: logs.iter().map(|(log, state)| (state.get_checkpoint(*log), state.status.clone())).collect(),
+        }
+    }
+
+    fn write_head(&self) {
+        self.write_event(Event::Head(self.get_head()));
+    }
+
+    /// Waits until every submission has a result and a ruling, and the subscription has passed all of them.
+    async fn wait_until_settled(&self) {
+        let is_settled = || {
+            let (load, position) = (self.load.lock(), *self.subscription_position.lock());
+            let is_passed = |last| self.get_head().has_ruled(last) && position > Some(last);
+            load.pending_count == 0 && load.last_location.is_none_or(is_passed)
+        };
+        while !is_settled() {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn read_profile(options: &RecorderOptions, principal: &str) -> anyhow::Result<ClientProfile> {
+    Ok(ClientProfile::read_file(&options.cluster.join("clients").join(principal).join("profile.toml"))?)
+}

@@ -1,0 +1,97 @@
+//! Reads the logs in the data directory of a stopped validator, and hashes them again.
+
+use crate::tree::{Tree, hash_content, hash_entry};
+use anyhow::{Context, ensure};
+use orbital_protocol::{Entry, Hash, LogId, MissionTime, NodeId, PrincipalId, ValidatorId};
+use orbital_storage::{Directory, LogReader};
+use orbital_validator::{get_log_directory, read_stored_head};
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+
+const READ_BYTES: usize = 4 << 20;
+const MAX_EPOCH_COUNT: u32 = 64;
+
+#[derive(Clone)]
+pub struct StoredLog {
+    pub id: LogId,
+    pub submissions: Vec<StoredSubmission>,
+    /// Commands, deliveries, outcomes and governance entries, with their indexes.
+    pub control_entries: Vec<(u64, Entry)>,
+    pub tree: Tree,
+    /// The size of the anchor in the validator's own root head.
+    pub anchor_size: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoredSubmission {
+    pub first_index: u64,
+    pub time: MissionTime,
+    pub client: PrincipalId,
+    pub sequence: u64,
+    pub content: Hash,
+}
+
+/// Stands for one validator's copy of a log, so that the copy need not leave its machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fingerprint {
+    pub log: LogId,
+    pub validator: ValidatorId,
+    /// The size and root at the validator's anchor, or at the end of the log if that comes first.
+    pub anchored: (u64, Hash),
+    pub complete: (u64, Hash),
+}
+
+impl StoredLog {
+    /// Returns every epoch in `data_directory`.
+    pub fn read_logs(data_directory: &Path) -> anyhow::Result<Vec<Self>> {
+        let mut logs = Vec::new();
+        for epoch in 0..MAX_EPOCH_COUNT {
+            // The path depends on the epoch only.
+            let path = get_log_directory(data_directory, LogId { center: NodeId::FIRST_CENTER, epoch });
+            if path.is_dir()
+                && let Some(reader) = LogReader::open_read_only(&Directory::open(&path)?)?
+            {
+                let log = Self::read_log(&reader, data_directory);
+                logs.push(log.with_context(|| format!("cannot read {}", path.display()))?);
+            }
+        }
+        ensure!(!logs.is_empty(), "{} holds no log", data_directory.display());
+        Ok(logs)
+    }
+
+    fn read_log(reader: &LogReader, data_directory: &Path) -> anyhow::Result<Self> {
+        let id = reader.get_log_id();
+        let head = read_stored_head(data_directory, id)?;
+        let anchor_size = head.and_then(|head| Some(head.state.chain.logs.get(&id)?.get_size())).unwrap_or(0);
+        let (mut submissions, mut control_entries, mut tree) = (Vec::new(), Vec::new(), Tree::default());
+        loop {
+            let records = reader.read_records(tree.get_size(), READ_BYTES)?;
+            if records.is_empty() {
+                return Ok(Self { id, submissions, control_entries, tree, anchor_size });
+            }
+            for record in records {
+                let (first_index, time, submission) = (tree.get_size(), record.time, record.signed.submission);
+                ensure!(
+                    record.first_index == first_index,
+                    "first_index {}, expected {first_index}",
+                    record.first_index
+                );
+                let (client, sequence, content) =
+                    (submission.client, submission.sequence, hash_content(&submission.entries));
+                submissions.push(StoredSubmission { first_index, time, client, sequence, content });
+                for (entry, position) in submission.entries.into_iter().zip(0..) {
+                    tree.append_leaf(hash_entry(time, client, sequence, position, &entry));
+                    if entry.is_control() {
+                        control_entries.push((tree.get_size() - 1, entry));
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn create_fingerprint(&self, validator: ValidatorId) -> Fingerprint {
+        let [anchored, complete] = [self.anchor_size.min(self.tree.get_size()), self.tree.get_size()]
+            .map(|size| (size, self.tree.compute_root(size).expect("size is within the tree")));
+        Fingerprint { log: self.id, validator, anchored, complete }
+    }
+}

@@ -1,0 +1,191 @@
+//! Changes to the observations of a correct run, each with the rule that must detect it.
+
+use orbital_promise_check::checker::{Observations, Rule, Rule::*};
+use orbital_promise_check::faults::{Fork, Outage};
+use orbital_promise_check::node_log::Execution;
+use orbital_promise_check::record::{Acknowledged, Answer, Event, Head, Location, Read, TimedEvent};
+use orbital_promise_check::store::{StoredLog, StoredSubmission};
+use orbital_protocol::*;
+
+const LOG: LogId = LogId { center: super::CENTER, epoch: 0 };
+const WRONG_HASH: Hash = Hash([7; 32]);
+
+/// Returns the bindings of the first event that matches `$pattern`.
+macro_rules! find_event {
+    ($run:expr, $pattern:pat $(if $guard:expr)? => $value:expr) => {
+        get_events($run).iter_mut().find_map(|timed| match &mut timed.event {
+            $pattern $(if $guard)? => Some($value),
+            _ => None,
+        }).unwrap()
+    };
+}
+
+type Corruption = fn(&mut Observations);
+
+pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
+    (AcknowledgedIsStored, |run| get_log(run).submissions.retain(|submission| submission.sequence != 1)),
+    (AcknowledgedIsStored, |run| get_acknowledgement(run).first_index += 1),
+    (ReceiptMatchesLog, |run| get_acknowledgement(run).checkpoint.root = WRONG_HASH),
+    (ReceiptHasQuorum, |run| find_event!(run, Event::Receipt(receipt) => receipt).signatures.truncate(4)),
+    (ReceiptHasQuorum, |run| find_event!(run, Event::Receipt(receipt) => receipt).checkpoint.size += 1),
+    (StoredOnce, |run| {
+        let submission = get_submission(run).clone();
+        get_log(run).submissions.push(submission);
+    }),
+    (StoredWasSent, |run| get_submission(run).content = WRONG_HASH),
+    (RejectedIsAbsent, |run| {
+        let content = get_submission(run).content;
+        insert_event(run, Event::Failed { content, is_definite: true, reason: String::new() });
+    }),
+    (RetryReturnsFirstResult, |run| *find_event!(run, Event::Retried { first_index, .. } => first_index) += 1),
+    (RetryReturnsFirstResult, |run| *find_event!(run, Event::Retried { content, .. } => content) = WRONG_HASH),
+    (ClientOrder, |run| get_submission(run).first_index = 1 << 40),
+    (LogOrder, |run| get_submission(run).sequence += 1),
+    (LogOrder, |run| get_submission(run).time = MissionTime(u64::MAX)),
+    (ReplicasAgree, |run| run.fingerprints.truncate(6)),
+    (ReplicasAgree, |run| {
+        let copy = &mut run.fingerprints[0];
+        (copy.anchored.1, copy.complete.1) = (WRONG_HASH, WRONG_HASH);
+    }),
+    (ReplicasAgree, |run| {
+        let prefix = (1, get_log(run).tree.compute_root(1).unwrap());
+        (run.fingerprints[0].anchored, run.fingerprints[0].complete) = (prefix, prefix);
+    }),
+    (HeadsAgree, |run| {
+        let heads = &mut run.nodes.get_mut(&NodeId(2)).unwrap().heads;
+        heads.iter_mut().for_each(|head| head.hash = WRONG_HASH);
+    }),
+    (HeadsAgree, |run| {
+        let head = get_final_head(run).clone();
+        insert_event(run, Event::Head(Head { position: (0, head.position.1 + 1), parent_hash: WRONG_HASH, ..head }));
+    }),
+    (HeadsAdvance, |run| get_final_head(run).position = (0, 0)),
+    (HeadsAdvance, |run| get_final_head(run).anchors[0].0.size = 0),
+    (AnchorMatchesLog, |run| get_final_head(run).anchors[0].0.root = WRONG_HASH),
+    (NoReceiptAgainstRoot, know_final_head_at_start),
+    (StatusIsCurrent, know_final_head_at_start),
+    (StatusIsCurrent, |run| get_read(run, EntryStatus::GroundFinal).is_last = true),
+    (StatusMatchesRoot, |run| get_read(run, EntryStatus::RootFinal).leaf_hash = WRONG_HASH),
+    (StatusMatchesRoot, |run| get_read(run, EntryStatus::GroundFinal).leaf_hash = WRONG_HASH),
+    (StatusMatchesRoot, |run| {
+        declare_fork(run);
+        let Answer::Proof(proof) = &mut get_read(run, EntryStatus::GroundFinal).answer else { unreachable!() };
+        proof.verdict =
+            Verdict::Orphaned { ground: proof.verdict.get_ground_certificate().unwrap().clone(), winner: None };
+    }),
+    (StatusNeverRegresses, |run| {
+        let read = Read { start_us: u64::MAX, ..get_read(run, EntryStatus::GroundFinal).clone() };
+        insert_event(run, Event::Read(Box::new(read)));
+    }),
+    (ForkIsAttributed, declare_fork),
+    (ForkIsAttributed, |run| convict_validators(run, [1, 2, 3])),
+    (ForkIsAttributed, |run| {
+        declare_fork(run);
+        convict_validators(run, [1, 2, 4]);
+    }),
+    (ProofVerifies, |run| get_proof(run).inclusion[0] = WRONG_HASH),
+    (ProofVerifies, |run| get_proof(run).root_record.head.header.body_hash = WRONG_HASH),
+    (AcknowledgedIsReadable, |run| get_read(run, EntryStatus::GroundFinal).answer = Answer::Absent(String::new())),
+    (AcknowledgedIsReadable, |run| {
+        find_event!(run, Event::Read(read) if read.is_last => read).answer = Answer::Error(String::new());
+    }),
+    (AnswersAreValid, |run| {
+        insert_event(run, Event::InvalidAnswers { center: LOG.center, validator: 4, reason: String::new() });
+    }),
+    (SubscriptionHasNoGap, |run| *find_event!(run, Event::Batch { entry_count, .. } => entry_count) -= 1),
+    (SubscriptionHasNoGap, |run| {
+        declare_fork(run);
+        insert_event(run, Event::Rewound(Location { log: LOG, index: 0 }));
+    }),
+    (SubscriptionMatchesLog, |run| *find_event!(run, Event::Batch { digest, .. } => digest) = WRONG_HASH),
+    (ExecutedOnce, |run| {
+        let execution = get_execution(run).clone();
+        run.nodes.get_mut(&NodeId(1)).unwrap().executions.push(execution);
+    }),
+    (ExecutedIsLogged, |run| get_log(run).control_entries.retain(|(_, entry)| !matches!(entry, Entry::Command(_)))),
+    (ExecutedAsOrdered, |run| get_execution(run).payload_digest = WRONG_HASH),
+    (ExecutedAsOrdered, |run| get_execution(run).time = MissionTime(1 << 50)),
+    (ExecutedAsOrdered, |run| run.nodes.values_mut().for_each(|node| node.executions.reverse())),
+    (ExecutedIsAuthorized, |run| {
+        for (_, entry) in &mut get_log(run).control_entries {
+            if let Entry::Command(command) = entry {
+                command.signatures = vec![command.signatures[0]; 2];
+            }
+        }
+    }),
+    (HazardousIsRootFinal, |run| get_log(run).control_entries.iter_mut().for_each(|(index, _)| *index += 1 << 40)),
+    (HazardousIsRootFinal, |run| {
+        run.nodes.values_mut().flat_map(|node| &mut node.heads).for_each(|head| head.time.0 += 1 << 40);
+    }),
+    (NoHazardousWithoutQuorum, |run| {
+        run.faults.root_outages.push(Outage { center: None, start_ms: 0, end_ms: 1 << 50 })
+    }),
+    (OutcomeIsTrue, |run| run.nodes.values_mut().for_each(|node| node.executions.clear())),
+    (OutcomeIsLogged, remove_outcomes),
+    (UplinkIsLogged, |run| get_log(run).control_entries.retain(|(_, entry)| !matches!(entry, Entry::Delivery(_)))),
+    (CenterAccepts, |run| get_events(run).iter_mut().skip(100).for_each(|timed| timed.time_us += 1 << 40)),
+    (EverythingSettles, remove_outcomes),
+    (EverythingSettles, |run| get_events(run).truncate(100)),
+];
+
+fn get_events(run: &mut Observations) -> &mut Vec<TimedEvent> {
+    &mut run.records[0].events
+}
+
+/// Inserts `event` before the record's last one.
+fn insert_event(run: &mut Observations, event: Event) {
+    let last = get_events(run).pop().unwrap();
+    get_events(run).extend([TimedEvent { time_us: last.time_us, event }, last]);
+}
+
+fn get_log(run: &mut Observations) -> &mut StoredLog {
+    run.logs.get_mut(&LOG).unwrap()
+}
+
+fn get_submission(run: &mut Observations) -> &mut StoredSubmission {
+    &mut get_log(run).submissions[0]
+}
+
+fn get_acknowledgement(run: &mut Observations) -> &mut Acknowledged {
+    find_event!(run, Event::Acknowledged { acknowledgement, .. } => acknowledgement)
+}
+
+fn get_read(run: &mut Observations, status: EntryStatus) -> &mut Read {
+    let has_status = |read: &Read| matches!(&read.answer, Answer::Proof(proof) if proof.verdict.get_status() == status);
+    find_event!(run, Event::Read(read) if has_status(read) => read)
+}
+
+fn get_proof(run: &mut Observations) -> &mut EntryProof {
+    let Answer::Proof(proof) = &mut get_read(run, EntryStatus::RootFinal).answer else { unreachable!() };
+    proof
+}
+
+fn get_final_head(run: &mut Observations) -> &mut Head {
+    let heads = get_events(run).iter_mut().filter_map(|timed| match &mut timed.event {
+        Event::Head(head) => Some(head),
+        _ => None,
+    });
+    heads.last().unwrap()
+}
+
+fn get_execution(run: &mut Observations) -> &mut Execution {
+    run.nodes.values_mut().find_map(|node| node.executions.first_mut()).unwrap()
+}
+
+fn know_final_head_at_start(run: &mut Observations) {
+    let event = Event::Head(get_final_head(run).clone());
+    get_events(run).retain(|timed| !matches!(timed.event, Event::Head(_)));
+    get_events(run).insert(0, TimedEvent { time_us: 0, event });
+}
+
+fn declare_fork(run: &mut Observations) {
+    run.faults.forks.push(Fork { log: LOG, culprits: [1, 2, 3].map(ValidatorId).into() });
+}
+
+fn convict_validators(run: &mut Observations, culprits: [u8; 3]) {
+    get_final_head(run).anchors[0].1 = EpochStatus::Forked { culprits: culprits.map(ValidatorId).into() };
+}
+
+fn remove_outcomes(run: &mut Observations) {
+    get_log(run).control_entries.retain(|(_, entry)| !matches!(entry, Entry::Outcome(_)));
+}

@@ -1,0 +1,113 @@
+//! Records a small cluster of real processes while nodes are killed and wiped, and checks the record. Then it corrupts
+//! the observations in one way at a time, to prove that each rule can fail.
+
+mod corruptions;
+
+use clap::{Parser, ValueEnum};
+use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster, wait_until};
+use orbital_contact_plan::ContactPlan;
+use orbital_promise_check::checker::{Observations, Rule, check_run};
+use orbital_promise_check::recorder::{RecorderOptions, run_recorder};
+use orbital_promise_check::store::StoredLog;
+use orbital_protocol::{NodeId, Role, ValidatorId};
+use std::path::Path;
+use std::time::Duration;
+
+const CENTER: NodeId = NodeId(1001);
+const SATELLITE_COUNT: u16 = 4;
+const SPEED: f64 = 300.0;
+const TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Parser)]
+struct RecorderArguments {
+    #[command(flatten)]
+    options: RecorderOptions,
+}
+
+fn get_validator(number: u8) -> ProcessId {
+    ProcessId::Validator { center: CENTER, number: ValidatorId(number) }
+}
+
+/// Every satellite has a pass of 250 s every 300 s.
+fn create_small_cluster(directory: &Path) -> Cluster {
+    let passes = (0..1_000).flat_map(|round| (1..=SATELLITE_COUNT).map(move |satellite| (round * 300, satellite)));
+    let format_pass = |(start_s, satellite)| {
+        let prefix = format!("a contact +{start_s} +{}", start_s + 250);
+        format!("{prefix} {CENTER} {satellite} 2000\n{prefix} {satellite} {CENTER} 2000\n")
+    };
+    let plan = ContactPlan::parse(&passes.map(format_pass).collect::<String>()).unwrap();
+    let mut options = ClusterOptions { speed: SPEED, ..ClusterOptions::new(SATELLITE_COUNT, 1, plan, true) };
+    for number in 1..=2 {
+        options.spec.add_principal(format!("submitter-{number}"), vec![Role::Submitter]);
+    }
+    create_cluster(directory, &options).unwrap()
+}
+
+/// Each fault lasts until the record has grown, so that a slow machine takes longer and sees the same faults.
+fn inject_faults(cluster: &Cluster, supervisor: &mut Supervisor, record_path: &Path) {
+    let count_events = |name: &str| std::fs::read_to_string(record_path).unwrap_or_default().matches(name).count();
+    let wait_for_progress = || {
+        for (name, added_count) in [(r#"{"acknowledged""#, 50), (r#"{"retried""#, 3), (r#"{"proof""#, 10)] {
+            let expected_count = count_events(name) + added_count;
+            assert!(wait_until(TIMEOUT, || count_events(name) >= expected_count), "no new {name} event");
+        }
+    };
+    wait_for_progress();
+    let victims = [get_validator(1), get_validator(2), ProcessId::Gateway(CENTER), ProcessId::Satellite(NodeId(1))];
+    victims.into_iter().for_each(|id| supervisor.kill_process(id));
+    cluster.wipe_data(get_validator(2)).unwrap();
+    wait_for_progress();
+    victims.into_iter().for_each(|id| supervisor.start_process(id).unwrap());
+    wait_for_progress();
+}
+
+fn record_run(directory: &Path) -> Observations {
+    let cluster = create_small_cluster(directory);
+    let mut supervisor = Supervisor::new(&cluster, Path::new(env!("CARGO_BIN_EXE_orbital")));
+    supervisor.start_processes(|_| true).unwrap();
+    let record_path = directory.join("record.jsonl");
+    let paths = ["record", "--cluster", directory.to_str().unwrap(), "--output", record_path.to_str().unwrap()];
+    let load = "--center 1001 --rate 500 --max-batch-size 8 --submitter-count 2 --command-interval-ms 200".split(' ');
+    let options = RecorderArguments::parse_from(paths.into_iter().chain(load)).options;
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
+    let recorder =
+        std::thread::spawn(move || runtime.block_on(run_recorder(options, async { drop(stop_receiver.await) })));
+    inject_faults(&cluster, &mut supervisor, &record_path);
+    drop(stop_sender);
+    recorder.join().unwrap().unwrap();
+    supervisor.check_processes().unwrap();
+    cluster.get_process_ids().into_iter().for_each(|id| supervisor.kill_process(id));
+
+    let get_store = |number| cluster.get_data_directory(get_validator(number));
+    let mut run = Observations::read_files(directory, &[record_path], &[get_store(3)]).unwrap();
+    for number in 1..=7 {
+        let logs = StoredLog::read_logs(&get_store(number)).unwrap();
+        run.fingerprints.extend(logs.iter().map(|log| log.create_fingerprint(ValidatorId(number))));
+    }
+    // Speed is not tested here.
+    run.faults.max_stall_ms = TIMEOUT.as_millis() as u64;
+    run
+}
+
+#[test]
+fn keep_promises_and_detect_each_corruption() {
+    let directory = TemporaryDirectory::create_directory().unwrap();
+    let run = record_run(directory.get_path());
+    let report = check_run(&run).unwrap();
+    assert_eq!(report.list_violated_rules(), [], "{report:#?}");
+    for name in ["executions, hazardous", "executions, routine", "commands, unapproved", "reads, root-final"] {
+        assert!(report.counts.contains_key(name), "the run has no {name}: {report:#?}");
+    }
+
+    for (index, (rule, corrupt_run)) in corruptions::CORRUPTIONS.iter().enumerate() {
+        let mut corrupt = run.clone();
+        corrupt_run(&mut corrupt);
+        let violated_rules = check_run(&corrupt).unwrap().list_violated_rules();
+        assert!(violated_rules.contains(rule), "corruption {index} violates {violated_rules:?}, expected {rule:?}");
+    }
+    for rule in Rule::value_variants() {
+        assert!(corruptions::CORRUPTIONS.iter().any(|(covered, _)| covered == rule), "no corruption for {rule:?}");
+    }
+}
