@@ -151,19 +151,15 @@ impl Pool {
         anchors.chain(self.applicable_keys.iter().map(|key| self.items[key].1)).min()
     }
 
-    /// Lists the items for a child of the tip, with one merged anchor per log. Evidence precedes the anchors, so that
-    /// a known fork finalizes nothing more; the anchors precede governance, which may close their epoch.
+    /// Lists the items for a child of the tip, with one merged anchor per log. The anchors go first, since evidence and
+    /// governance may close their epoch.
     pub fn list_candidates(&self) -> Vec<Item> {
-        let merge_path = |graph: &AnchorGraph| {
-            let anchors = graph.path.iter().map(|pending| Arc::clone(&pending.anchor));
+        let merge_path = |(_, path): (LogId, &[Arc<PendingAnchor>])| {
+            let anchors = path.iter().map(|pending| Arc::clone(&pending.anchor));
             anchors.reduce(|merged, next| Arc::new(merged.merge(&next).expect("anchors of a path are adjacent")))
         };
-        let (evidence, others): (Vec<_>, Vec<_>) = self
-            .applicable_keys
-            .iter()
-            .map(|key| self.items[key].0.clone())
-            .partition(|item| matches!(item, Item::Evidence(_)));
-        evidence.into_iter().chain(self.logs.values().filter_map(merge_path).map(Item::Anchor)).chain(others).collect()
+        let keyed_items = self.applicable_keys.iter().map(|key| self.items[key].0.clone());
+        self.list_paths().filter_map(merge_path).map(Item::Anchor).chain(keyed_items).collect()
     }
 
     /// Lists the items other than anchors, whether or not the tip holds them.
@@ -171,9 +167,19 @@ impl Pool {
         self.items.iter().map(|(key, entry)| (key, &entry.0))
     }
 
-    /// Lists the anchors beyond the tip, per log.
+    /// Lists the anchors beyond the tip, per log. Those of a forked log end before the known conflict.
     pub fn list_paths(&self) -> impl Iterator<Item = (LogId, &[Arc<PendingAnchor>])> {
-        self.logs.iter().map(|(log, graph)| (*log, &graph.path[..]))
+        self.logs.iter().map(|(&log, graph)| {
+            let Some((Item::Evidence(evidence), _)) = self.items.get(&ItemKey::Evidence(log)) else {
+                return (log, &graph.path[..]);
+            };
+            let conflict_size = evidence.smaller.get_checkpoint().size;
+            (
+                log,
+                &graph.path
+                    [..graph.path.partition_point(|pending| pending.anchor.get_checkpoint().size < conflict_size)],
+            )
+        })
     }
 
     pub fn list_certificates(&self, log: LogId) -> impl DoubleEndedIterator<Item = &AnchorCertificate> {

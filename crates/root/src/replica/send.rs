@@ -3,6 +3,7 @@
 use super::Replica;
 use crate::{
     Complaints, Item, Message, Position, Summary,
+    item::ItemKey,
     message::MAX_BATCH_SIZE,
     session::Session,
     summary::{Knowledge, Progress, VoteHeights, create_signer_bitmap},
@@ -226,15 +227,22 @@ impl Replica {
     }
 
     /// The log of which the peer lacks the fewest anchors goes first, so that a flood of one center delays no other.
+    /// Evidence follows the anchors of its log, or it would orphan the entries that both branches share.
     fn select_item(&self, peer: &Knowledge) -> Option<Message> {
-        if let Some((_, item)) = self.pool.list_keyed_items().find(|(key, _)| !peer.items.contains(key)) {
+        let list_missing_paths = || {
+            let paths = self.pool.list_paths().map(|(log, path)| {
+                let peer_size = peer.log_sizes.get(&log).copied().unwrap_or(0);
+                (log, &path[path.partition_point(|pending| pending.anchor.get_checkpoint().size <= peer_size)..])
+            });
+            paths.filter(|(_, path)| !path.is_empty())
+        };
+        let is_due = |key: &ItemKey| {
+            !peer.items.contains(key) && list_missing_paths().all(|(log, _)| *key != ItemKey::Evidence(log))
+        };
+        if let Some((_, item)) = self.pool.list_keyed_items().find(|(key, _)| is_due(key)) {
             return Some(Message::Item(item.clone()));
         }
-        let missing_paths = self.pool.list_paths().map(|(log, path)| {
-            let peer_size = peer.log_sizes.get(&log).copied().unwrap_or(0);
-            &path[path.partition_point(|pending| pending.anchor.get_checkpoint().size <= peer_size)..]
-        });
-        let path = missing_paths.filter(|path| !path.is_empty()).min_by_key(|path| path.len())?;
+        let (_, path) = list_missing_paths().min_by_key(|(_, path)| path.len())?;
         Some(Message::Item(Item::Anchor(Arc::clone(&path[0].anchor))))
     }
 }

@@ -103,6 +103,7 @@ fn close_a_forked_epoch_and_finalize_the_other_centers() {
         Entry::Telemetry { satellite: NodeId(2), digest: Hash::default() },
     ));
     branch.fill_to_size(network.log_sizes[&TestFleet::LOG]);
+    let conflict_size = branch.get_size();
     let anchor = network.forge.fleet.sign_anchor(&branch, TestFleet::LOG, 0, 3..=7);
     network.submit_item(PEER, &Item::Anchor(anchor.into()));
     assert_eq!(network.get_replica(1001).list_pending_evidence().count(), 1);
@@ -110,6 +111,8 @@ fn close_a_forked_epoch_and_finalize_the_other_centers() {
     network.wait_for_finality(24);
     let replica = network.get_replica(1002);
     let expected = EpochStatus::Forked { culprits: [3, 4, 5].map(ValidatorId).into() };
-    assert_eq!(replica.get_final_state().chain.logs[&TestFleet::LOG].status, expected);
+    let log = &replica.get_final_state().chain.logs[&TestFleet::LOG];
+    // Two of the three anchors precede the conflict.
+    assert_eq!((&log.status, log.get_size()), (&expected, conflict_size / 3 * 2));
     assert_eq!((replica.list_pending_evidence().count(), network.get_highest_view()), (0, create_view(1)));
 }

@@ -345,7 +345,7 @@ fn find_no_conflict_in_three_blocks_under_unlock() {
 }
 
 #[test]
-#[ignore = "takes minutes; run after a change to the rules"]
+#[ignore = "takes 30 CPU-minutes; run after a change to the rules"]
 fn find_no_conflict_in_four_blocks() {
     check_model(LockRule::Unlock, 4, 4);
     check_model(LockRule::Reports, 4, 4);
