@@ -62,3 +62,7 @@ With 92% of the load from one client and 256 entries per signature, the other cl
 not the limit. The submitter signed under its lock, so one key was limited to one core, and all pacing threads queued on
 that lock. The sequence number is now assigned under the lock and the signature made outside it, and the check requires
 that the busy client is really refused and that the others stay within twice the closed loop's p99.
+
+After the change there was one run, with a load average of about 200 and so a capacity of only 13,400 entries/s: the
+other clients lost nothing and had a p99 of 187 ms, against 826 ms overall, and 215,745 entries of the busy client were
+refused. The run at full capacity on an idle machine has not been repeated.
