@@ -1,0 +1,53 @@
+# Scenarios on real processes
+
+## Problem
+
+The simulator shares the protocol code but not the sockets, disks or scheduler. Runs on real processes must apply the
+same faults, and be judged by the same observer, without a test hook in any node.
+
+## Decisions
+
+- **Only a user's means.** The testbed kills, restarts and reconfigures processes, and reads through the client library and
+  log files. A clock skew is a restart with another offset. That adds a crash that the scenario did not ask for, which we
+  prefer to a control socket in flight software.
+- **One client session per center.** A session shares its newest head among all addresses that it knows. One session for
+  all centers would carry heads between centers that have no WAN, and report waits below the floor.
+- **A fork is made of honest code.** Each faulty validator runs twice with one key, and the honest ones are divided. No
+  forking validator had to be written, and real consensus produces both branches. The twins stop when they see the
+  evidence, so this does not cover a faulty validator that goes on, or that withholds its branch.
+- **Proxies only when needed.** At speed 600 the WAN's 60 ms is 0.1 ms, less than a proxy adds by itself.
+- **Tests wait for a condition,** on a plan that is many times longer than necessary, so a slow machine gets the same
+  result. The price showed at once: a test passed although its command was two hours late (see below).
+
+## Runs
+
+Each is a single run on a shared 32-core machine, and none had the machine to itself. Waits are p50 / p99 in hours.
+
+| Scenario | Proposers | Speed | Load average | Real processes | Simulator | Result |
+|---|---|---|---|---|---|---|
+| `short`, 120,000 entries/s | satellites | 600 | 65 to 115 | 5.70 / 8.28 | 5.55 / 8.18 | 300 of 300 executed; 119,929 entries/s; satellite 14.2 MB and 0.12 CPU-s per pass |
+| `center-fork` | satellites | 2,000 | 65 | 8.80 / 14.22 | 7.96 / 14.17 | 280 executed, 20 refused by the forked center; culprits 1, 2, 3 |
+| `no-quorum` | satellites | 2,000 | 65 to 100 | 9.08 / 30.95 | not run | 300 final, 299 executed; the other one's target was wiped |
+| `short` | sequencer | 2,000 | 97 | 15.33 / 17.50 | 4.81 / 5.71 | 300 final, 279 executed when the plan ended |
+| `short`, 120,000 entries/s, twice | sequencer | 600 | 260 to 400 | none | 4.81 / 5.71 | Stopped after 400 s, past the plan's end. Other jobs held 25 of the 32 cores. |
+
+No finished run had a violation or a view change. **The agreement with the simulator has not been measured with the
+sequencer on a machine that can carry the load.** The fourth row is a warning, and its cause was not isolated. At speed
+2,000 a pass lasts 240 ms, and a satellite needs 130 ms of CPU for it on a machine with three times more runnable threads than
+cores. The sequencer also makes seven times as many blocks (414 against 57 in the simulator), and each needs verifying.
+
+The demo took 153 s on 2 cores that other jobs also used, and 46 s at speed 900 on all cores.
+
+## What the runs found
+
+1. **A Byzantine satellite delayed another's command by hours.** The command was executed at 905 s in four runs, and at
+   6,514 to 8,105 s in three. The Byzantine satellite signed an outcome for it in its own name, and honest nodes then listed
+   the command as not needed. Only the test's duration, 51 s instead of 15, gave it away.
+2. **An orphaned entry read as missing for a moment.** Between the root's ruling and the arrival of the winning branch,
+   validators answer "unavailable". The client turned that into "no such entry", which the observer reported as a breach of P3.
+3. **Validators ignored `next_key`,** so a planned key rotation never ended.
+4. **A stall looked like a one-way pass.** At speed 2,000 the link's 15 s handshake timeout is 8 ms of wall time, and there were
+   190 fallbacks to blind repetition in about 1,150 pass directions. The timeout now also covers 200 ms of wall time. Its
+   gain by itself was not measured; the two overloaded runs at speed 600 still had 68 and 94 fallbacks.
+5. **The testbed reported `accepted_s` after `executed_s`,** because it took the time of the "executed" outcome, which is signed
+   when execution ends.
