@@ -271,13 +271,20 @@ components:
         deliveries: { type: array, items: { type: object, required: [command, event, time] } }
         outcomes: { type: array, items: { type: object, required: [command, center, satellite, kind, time] } }
         forecast:
-          description: A gateway's unproven estimate, for a command that is under way. A time is null if the plan never allows it.
+          description: For a hazardous command that is under way; from the plan and a gateway's unproven vote counts.
           type: [object, "null"]
-          required: [root_final_ms, uplink_ms, misses_window]
+          required: [root_final, uplinked, warning]
           properties:
-            root_final_ms: { type: [integer, "null"] }
-            uplink_ms: { type: [integer, "null"] }
-            misses_window: { type: boolean }
+            root_final: { $ref: "#/components/schemas/Estimate" }
+            uplinked: { $ref: "#/components/schemas/Estimate" }
+            warning: { enum: [null, may-miss-window, expected-to-miss-window] }
+    Estimate:
+      type: object
+      description: A time is null if the plan has no way to get there within a week.
+      required: [expected_ms, late_ms]
+      properties:
+        expected_ms: { type: [integer, "null"], description: The median. }
+        late_ms: { type: [integer, "null"], description: About the 90th percentile. }
     Pass:
       type: object
       required: [start_ms, end_ms, sender, receiver, bytes_per_s]

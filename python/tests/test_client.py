@@ -125,3 +125,11 @@ def test_verify_old_and_new_proofs_across_committee_change(deployment, operator)
         assert Verifier(deployment.read_genesis()).verify_proof(entry.proof).status == "root-final"
     (governance,) = operator.search_entries(kind="governance")
     assert governance.entry["operation"]["actions"][0]["id"] == 5
+
+
+def test_forecast_finality_and_warn_of_short_window(operator):
+    status = operator.get_command(operator.issue_command(1, BURN))
+    times_ms = [status.forecast[step]["expected_ms"] for step in ("root_final", "uplinked")]
+    assert status.command.time_ms < times_ms[0] <= times_ms[1] and status.forecast["warning"] is None
+    hurried = operator.get_command(operator.issue_command(1, BURN, valid_for_ms=600_000))
+    assert hurried.forecast["warning"] == "expected-to-miss-window"

@@ -13,7 +13,8 @@ import { formatCount, formatDuration, formatTime } from "./dom.js";
  * @typedef {{time_ms: number, head: {height: number, hash: string, view: {term: number, rank: number}},
  *   satellites: {satellite: number}[], quorum_size: number, centers: Center[], forks: Fork[]}} Overview
  * @typedef {{start_ms: number, end_ms: number, sender: number, receiver: number}} Pass
- * @typedef {{root_final_ms: number | null, uplink_ms: number | null, misses_window: boolean}} Forecast
+ * @typedef {{expected_ms: number | null}} Estimate
+ * @typedef {{root_final: Estimate, uplinked: Estimate, warning: string | null}} Forecast
  * @typedef {{id: string, stage: string, class: string, location: {log: {center: number, epoch: number}, index: number},
  *   command: {order: {satellite: number, not_before: number, not_after: number, action: {kind: string}},
  *   signatures: [number, string][]}, forecast: Forecast | null}} Command
@@ -167,9 +168,9 @@ export function renderCommands(commands, selectCommand) {
       order.action.kind,
       signatures.map(([principal]) => principal).join(", "),
       createStateLabel(stage),
-      formatForecast(forecast?.root_final_ms),
-      formatForecast(forecast?.uplink_ms),
-      forecast?.misses_window ? createLabel("bad", `${windowEnd}: will be missed`) : windowEnd,
+      formatForecast(forecast?.root_final.expected_ms),
+      formatForecast(forecast?.uplinked.expected_ms),
+      forecast?.warning ? createLabel("bad", `${windowEnd}: ${forecast.warning}`) : windowEnd,
     ];
   });
   const headings = ["Command", "Center", "Satellite", "Action", "Signers", "Stage"];

@@ -12,17 +12,23 @@ use crate::{
 use axum::{Extension, Json, extract::State, http::StatusCode};
 use futures::{StreamExt, TryStreamExt, stream};
 use orbital_client::{ClientError, CommandReport};
+use orbital_forecast::Forecast;
 use orbital_protocol::*;
 use orbital_search::EntryKind;
 use serde::Serialize;
-use std::collections::HashSet;
+use std::{collections::HashSet, time::Duration};
+use tokio::time::timeout;
 
 const MAX_CACHED_REPORT_COUNT: usize = 16_384;
+/// A dead gateway must not delay the status.
+const FORECAST_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize)]
 pub(super) struct CommandBody {
     #[serde(flatten)]
     report: CommandReport,
+    /// `None` unless the command is hazardous and under way, and its center's gateway answers.
+    forecast: Option<Forecast>,
 }
 
 async fn read_command(state: &ServerState, center: NodeId, id: CommandId) -> ApiResult<CommandBody> {
@@ -38,7 +44,12 @@ async fn read_command(state: &ServerState, center: NodeId, id: CommandId) -> Api
         }
         finished_commands.entry((center, id)).or_insert_with(|| report.clone());
     }
-    Ok(CommandBody { report })
+    let forecast = timeout(FORECAST_TIMEOUT, compute_forecast(state, &report)).await.ok().flatten();
+    Ok(CommandBody { report, forecast })
+}
+
+async fn compute_forecast(state: &ServerState, report: &CommandReport) -> Option<Forecast> {
+    state.client.forecast_command(report, &*state.get_contact_plan().await.ok()?, state.clock.get_time()).await.ok()?
 }
 
 pub(super) async fn get_command(
