@@ -47,5 +47,5 @@ No search found a conflict. Both reductions are argued on paper; the mutants are
 | No lock; unlock by any certificate; base below a reported lock; votes on two chains | caught | missed |
 
 Twins run honest code, so they rarely propose against a lock. After we made them deaf to blocks and certificates, the seeds
-caught "no lock", but first at seed 799. The unbroken code passes 10,000 seeds, of which 9,682 finalize blocks and change views
+caught "no lock", but first at seed 799. The unbroken code passes 10,000 seeds, of which 9,672 finalize blocks and change views
 during the faults. Random faults test liveness well and locks badly.
