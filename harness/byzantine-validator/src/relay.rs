@@ -26,6 +26,10 @@ pub(crate) async fn start_relay(
     endpoint: Endpoint,
     remote: Connection,
 ) -> anyhow::Result<Connection> {
+    // Requests for repair are neither consensus nor client messages, and are answered honestly.
+    if remote.service == Service::CatchUp {
+        return Ok(remote);
+    }
     let listener = orbital_net::bind_listener((Ipv4Addr::LOCALHOST, 0).into())?;
     let own_peer = RemotePeer { address: listener.local_addr()?, key: adversary.signer.get_ed25519_key() };
     let accept_relay = async {
