@@ -57,7 +57,7 @@ The first 1,000 seeds had 14 failures, with three causes.
 | 5, such as 281 | A software load stays accepted | The only gateway that held the image lost it (two seeds were examined) | No node can recompute an image. Gateways now report missing blobs, and the simulated operator uploads again. |
 | 727 | An honest validator of a forked center fails on an out-of-order append | It received a commit of the other branch at a position that fitted its own log | The simulator treats that as divergence. Whether the validator process survives it is not tested here. |
 
-No seed broke a safety promise.
+No seed broke a safety promise. After these changes, seeds 0 to 5499 all passed, at about 1.5 CPU-seconds each.
 
 The seeds are weak against rare safety bugs of the root. With every quorum one smaller (`mutants/root-quorum-too-small.patch`),
 32 of 200 seeds fail, but only one of them with conflicting root blocks; the others fail on liveness. The root's own model check
