@@ -72,7 +72,8 @@ and twins test cover those rules.
   The test now cuts that side off in both directions.
 - `ten-byzantine` executes 115 of 300 commands, which looked like starvation. The other 185 target Byzantine satellites.
 
-## Seen and not changed
+## Evidence before anchors
 
-Without a WAN, evidence can reach the proposer before the forked center's earlier anchors. In one run with 7 satellites
-the epoch closed at size 0, which orphaned 17 hours of entries that both branches shared. The rules allow it.
+Without a WAN, evidence could reach the proposer before the forked center's earlier anchors. In one run with 7 satellites
+the epoch closed at size 0, which orphaned 17 hours of entries that both branches shared. The rules allow it, but it is
+avoidable: anchors below a conflict now precede its evidence.
