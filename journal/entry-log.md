@@ -44,3 +44,6 @@ sequential (2.4 million entries/s; overlapping request and append would gain per
 - **The tree does not cover signatures.** A peer can supply true entries under false signatures, and the audit would blame
   the store. Requiring three identical copies fails after a fork, when two honest validators may hold the winner. Requiring
   valid signatures fails after a key rotation. The validator takes the copy with the fewest failures.
+- **Repair never succeeded in the disk-fault workload, and the workload still passed.** It only warned about unrepaired
+  entries. The Byzantine test wrapper, which runs around all seven validators when the fault names the leader, took repair
+  connections for client connections and closed them. After the fix the same workload repaired 12 spans and left none.
