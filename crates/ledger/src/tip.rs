@@ -48,7 +48,10 @@ impl Tip {
         let has_consecutive_sequences =
             batch.submissions.chunk_by(|left, right| left.get_client() == right.get_client()).all(|run| {
                 let first_sequence = self.get_next_sequence(log, run[0].get_client());
-                run.iter().zip(first_sequence..).all(|(submission, sequence)| submission.get_sequence() == sequence)
+                // An invalid ancestor can set `first_sequence` to `u64::MAX`.
+                run.iter()
+                    .zip(0..)
+                    .all(|(item, offset)| first_sequence.checked_add(offset) == Some(item.get_sequence()))
             });
         has_consecutive_sequences
             && batch.submissions.is_sorted_by_key(|submission| submission.get_client())

@@ -134,3 +134,33 @@ fn keep_honest_leader_when_peer_shows_submissions_only_to_followers() {
     network.run_until_idle();
     assert_eq!((network.get_status(LEADER).view, network.get_status(LEADER).size), (1, 1));
 }
+
+/// A pipelined block is validated even if its parent is invalid, so the parent's sequence numbers are untrusted.
+#[test]
+fn refuse_child_of_block_with_maximum_sequence_number() {
+    let mut network = Network::start(4);
+    network.submit_and_run(ValidatorId(2), network.create_submission(CLIENTS[0], 0, 8));
+    let submission = network.create_submission(CLIENTS[1], u64::MAX, 8);
+    let proposals = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let recorded_proposals = proposals.clone();
+    network.filter = Box::new(move |_, _, message| match message {
+        Message::Consensus(orbital_bft::Message::Proposal { view, block, signature }) => {
+            recorded_proposals.borrow_mut().push((view, block, signature));
+            None
+        }
+        message => Some(message),
+    });
+    network.submit_at(ValidatorId(2), network.create_submission(CLIENTS[0], 1, 8));
+    network.run_for(Duration::from_millis(20));
+
+    let (view, mut block, signature) = proposals.borrow()[0].clone();
+    Arc::make_mut(&mut block).payload.submissions = vec![submission];
+    let child = Block { parent: block.compute_id(), position: block.position + 1, payload: block.payload.clone() };
+    for block in [block, Arc::new(child)] {
+        let proposal = Message::Consensus(orbital_bft::Message::Proposal { view, block, signature });
+        network.update_ledger(ValidatorId(2), |ledger| ledger.handle_message(LEADER, proposal));
+    }
+    network.filter = Box::new(|_, _, message| Some(message));
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(network.get_status(ValidatorId(2)).size, 2);
+}
