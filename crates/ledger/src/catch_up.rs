@@ -3,6 +3,9 @@
 //! The target is the log size of a commit certificate. Its root is trusted once more validators than can be faulty
 //! have signed it: a receipt would need a full quorum besides this validator. Each chunk is verified against that root
 //! before it is appended, so a peer can delay the transfer but not alter it.
+//!
+//! The tree does not cover the clients' signatures. A chunk with one that the current registry does not verify, as after
+//! a key rotation, is accepted only once more peers than can be faulty have sent the same bytes.
 
 use crate::{RecordSource, Share};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -75,6 +78,8 @@ pub(crate) struct Transfer {
     pub syncing: Option<(u64, usize)>,
     /// Each peer's unverified share for the target size.
     pub shares: BTreeMap<ValidatorId, Share>,
+    /// The hash of each peer's records for the next chunk, if their signatures did not verify.
+    pub unverified_copies: BTreeMap<ValidatorId, Hash>,
 }
 
 impl Transfer {
@@ -90,6 +95,7 @@ impl Transfer {
             unsynced_bytes: 0,
             syncing: None,
             shares,
+            unverified_copies: BTreeMap::new(),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use crate::SharedSubmission;
 use orbital_merkle::SourceError;
-use orbital_protocol::{Hash, Leaf, LogView, MissionTime, PrincipalId};
+use orbital_protocol::{Hash, Leaf, LogView, MissionTime, PrincipalId, SignedSubmission};
 
 /// The state of a log after an append.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -36,6 +36,9 @@ pub trait LedgerLog {
         time: MissionTime,
         submissions: &[SharedSubmission],
     ) -> Result<AppendedBatch, SourceError>;
+
+    /// Returns the submissions in the output of a peer's [`RecordSource::read_records`], if it is well formed.
+    fn decode_records(records: &[u8]) -> Option<Vec<SignedSubmission>>;
 
     /// Appends the output of a peer's [`RecordSource::read_records`], if it is well formed and `is_expected` accepts
     /// the resulting size and root. Otherwise returns `None` and leaves the log unchanged.

@@ -100,8 +100,6 @@ pub struct Ledger<Log, Ticket> {
 
     /// The state after the block that was last proposed or validated.
     tip: Option<Tip>,
-    /// No sync has completed since this validator's last proposal.
-    has_unsynced_proposal: bool,
     block_jobs: BTreeMap<BlockId, ordering::BlockJobs>,
     /// When this validator learned that the root has replaced its set.
     closing_since: Option<Duration>,
@@ -167,7 +165,6 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             forwarded_view: 0,
             inspect_mempool_at: None,
             tip: None,
-            has_unsynced_proposal: false,
             block_jobs: BTreeMap::new(),
             closing_since: None,
             deferred_closing: None,
@@ -232,7 +229,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             Message::Receipt(receipt) => self.handle_receipt(receipt),
             Message::ChunkRequest(request) => self.handle_chunk_request(sender, request),
             Message::Chunk(chunk) => {
-                let result = self.handle_chunk(&chunk);
+                let result = self.handle_chunk(sender, &chunk);
                 self.record_failure(result);
             }
         }
@@ -250,7 +247,6 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
 
     pub fn handle_wal_synced(&mut self, sync_id: SyncId) {
         self.has_new_input = true;
-        self.has_unsynced_proposal = false;
         self.replica.handle_synced(self.now, sync_id);
         self.drain_replica();
     }
@@ -298,11 +294,6 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
 
     pub fn get_log(&self) -> &Log {
         &self.log
-    }
-
-    /// Gives the driver the log's writer for maintenance. Only the ledger may append.
-    pub fn get_log_mut(&mut self) -> &mut Log {
-        &mut self.log
     }
 
     pub fn into_log(self) -> Log {

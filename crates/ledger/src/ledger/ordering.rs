@@ -50,10 +50,8 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             } else if self.closing_since.is_some() {
                 vec![SharedSubmission::new(SignedSubmission::create_closing(self.log_id))]
             } else {
-                // A small block costs as much as a large one, and would only queue behind its parent's sync.
-                let is_eager = slot.ancestors.is_empty()
-                    || slot.ancestors.len() < self.limits.eager_block_count && !self.has_unsynced_proposal;
-                let min_weight = if is_eager { 0 } else { LOADED_BATCH_WEIGHT };
+                let min_weight =
+                    if slot.ancestors.len() < self.limits.eager_block_count { 0 } else { LOADED_BATCH_WEIGHT };
                 self.mempool.select_submissions(min_weight, |client| tip.get_next_sequence(&self.log, client))
             };
             if submissions.is_empty() {
@@ -67,7 +65,6 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             let position = tip.compute_position(&self.log, &batch);
             let Ok(id) = self.replica.propose(self.now, batch.clone(), position) else { return };
             tip.apply_batch(id, &batch);
-            self.has_unsynced_proposal = true;
             self.drain_replica();
         }
     }

@@ -3,7 +3,7 @@
 use super::{Ledger, LedgerError};
 use crate::{Chunk, ChunkRequest, Effect, LedgerLog, Message, catch_up::Transfer};
 use orbital_bft::Certificate;
-use orbital_protocol::ValidatorId;
+use orbital_protocol::{CryptoContext, Hash, Registry, SignedSubmission, ValidatorId, compute_quorum_size};
 use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -88,11 +88,23 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     }
 
     /// Accepts the chunk from any peer, so that a reply that outlasts [`RETRY_INTERVAL`] still counts.
-    pub(super) fn handle_chunk(&mut self, chunk: &Chunk) -> Result<(), LedgerError> {
+    pub(super) fn handle_chunk(&mut self, sender: ValidatorId, chunk: &Chunk) -> Result<(), LedgerError> {
         let size = self.get_size();
+        let next_peer = self.get_next_peer(sender);
         let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.request == Some(chunk.request)) else {
             return Ok(());
         };
+        if !verify_signatures(&self.context, &self.registry, Log::decode_records(&chunk.records)) {
+            let hash = Hash::compute(&chunk.records);
+            let is_first_copy = transfer.unverified_copies.insert(sender, hash).is_none();
+            let copy_count = transfer.unverified_copies.values().filter(|other| **other == hash).count();
+            if copy_count <= self.validator_count - compute_quorum_size(self.validator_count) {
+                if is_first_copy {
+                    (transfer.request, transfer.source) = (None, next_peer);
+                }
+                return Ok(());
+            }
+        }
         let expected_end = transfer.target_root.and_then(|root| chunk.verify_end(root));
         let appended = match expected_end.filter(|_| chunk.request.first_index == size) {
             Some(expected_end) => {
@@ -103,6 +115,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         // The next peer is asked at the retry time. After a fork no peer's chunk may fit, for hours.
         let Some(appended) = appended else { return Ok(()) };
         (transfer.request, transfer.progress_at) = (None, self.now);
+        transfer.unverified_copies.clear();
         transfer.unsynced_bytes += chunk.records.len();
         for client in self.mempool.list_clients().chain(self.admission.list_clients()).collect::<Vec<_>>() {
             let next_sequence = self.log.get_next_sequence(client);
@@ -117,4 +130,15 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         let next = ValidatorId::from_index(usize::from(peer.0) % self.validator_count);
         if next == self.own_id { self.get_next_peer(next) } else { next }
     }
+}
+
+/// Returns whether the records were well formed and each submission has a signature of its client's current key.
+fn verify_signatures(context: &CryptoContext, registry: &Registry, submissions: Option<Vec<SignedSubmission>>) -> bool {
+    let create_claim = |signed: &SignedSubmission| {
+        let (key, _) = registry.get_client(signed.submission.client)?;
+        Some(context.create_claim(key, &signed.submission, &signed.signature))
+    };
+    let Some(submissions) = submissions else { return false };
+    let claims: Option<Vec<_>> = submissions.iter().filter(|signed| !signed.is_closing()).map(create_claim).collect();
+    claims.is_some_and(|claims| context.scheme.verify_ed25519(&claims))
 }

@@ -131,6 +131,9 @@ fn catch_up_when_own_vote_is_needed_for_any_receipt() {
 fn catch_up_despite_altered_and_truncated_chunks() {
     let mut network = start_center_with_long_log();
     let log = network.ledgers[&ValidatorId(1)].get_log().clone();
+    // The client's key signs the altered records, so that only the tree can expose them.
+    let (context, signer) =
+        (network.fleet.context.clone(), network.fleet.create_signer(KeyOwner::Principal(CLIENTS[0])));
     let mut altered_count = 0;
     network.filter = Box::new(move |_, _, mut message| {
         if let Message::Chunk(chunk) = &mut message
@@ -146,7 +149,7 @@ fn catch_up_despite_altered_and_truncated_chunks() {
                 // These three leaves are a true prefix of the log.
                 _ => submission.submission.entries.truncate(3),
             }
-            chunk.records = codec::encode(&vec![(time, submission)]);
+            chunk.records = codec::encode(&vec![(time, submission.submission.sign(&context, &*signer))]);
             let proof = RangeProof::read(&log, end_index..end_index + 1, chunk.request.target_size).unwrap();
             chunk.successor = Some((log.read_leaf(end_index).unwrap(), proof));
         }
@@ -155,5 +158,24 @@ fn catch_up_despite_altered_and_truncated_chunks() {
     network.start_validator(ValidatorId(7));
     network.run_until_idle();
     assert!(network.chunk_count > 2);
+    network.check_logs();
+}
+
+#[test]
+fn store_original_signatures_despite_two_peers_and_revoked_client() {
+    let mut network = start_center_with_long_log();
+    network.filter = Box::new(|sender, _, mut message| {
+        if let (2 | 3, Message::Chunk(chunk)) = (sender.0, &mut message) {
+            // The last byte belongs to the last submission's signature.
+            *chunk.records.last_mut().unwrap() ^= 1;
+        }
+        Some(message)
+    });
+    let mut registry = Registry::clone(&network.fleet.genesis.registry);
+    registry.principals.remove(&CLIENTS[0]);
+    network.start_validator(ValidatorId(7));
+    network.update_ledger(ValidatorId(7), |ledger| ledger.set_registry(Hashed::new(registry)));
+    network.run_until_idle();
+    assert!(network.chunk_count > 3);
     network.check_logs();
 }

@@ -2,7 +2,7 @@
 
 use orbital_ledger::{AppendedBatch, LedgerLog, RecordSource, SharedSubmission};
 use orbital_merkle::{CompactRange, NodeSource, SourceError};
-use orbital_protocol::{Hash, Leaf, LogView, MissionTime, PrincipalId, codec};
+use orbital_protocol::{Hash, Leaf, LogView, MissionTime, PrincipalId, SignedSubmission, codec};
 use orbital_storage::{EntryLog, LogReader, LogRecord, StorageError};
 
 pub(crate) struct StoredLog {
@@ -41,6 +41,10 @@ impl LedgerLog for StoredLog {
     ) -> Result<AppendedBatch, SourceError> {
         let appended = self.writer.append_batch(time, submissions, &[])?;
         Ok(self.describe_append(appended))
+    }
+
+    fn decode_records(records: &[u8]) -> Option<Vec<SignedSubmission>> {
+        Some(codec::decode::<Vec<LogRecord>>(records).ok()?.into_iter().map(|record| record.signed).collect())
     }
 
     fn append_records(
