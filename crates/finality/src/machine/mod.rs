@@ -1,12 +1,15 @@
 //! The state machine that joins anchoring, root heads, fork detection and command release.
 
+mod anchoring;
+mod branches;
+
 use crate::{
     CommandHistory, Prover, RootKnowledge,
     anchor_pool::AnchorPool,
     commands::{BundleSource, CommandTracker},
-    fork_detector::{Comparison, ForkDetector},
-    schedule,
+    fork_detector::ForkDetector,
 };
+use anchoring::Round;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::MerkleError;
 use orbital_protocol::*;
@@ -55,14 +58,6 @@ pub enum FinalityError {
     /// The input is recorded, and the step that failed is retried with later inputs.
     #[error("cannot read the log: {0}")]
     Storage(#[from] MerkleError),
-}
-
-/// The anchor that this validator works on.
-struct Round {
-    cut: MissionTime,
-    /// `None` before the first share.
-    retry_time: Option<MissionTime>,
-    retry_delay_ms: u64,
 }
 
 pub struct Finality {
@@ -124,12 +119,6 @@ impl Finality {
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.effects)
-    }
-
-    /// Returns when to call [`Self::handle_timeout`]. An idle, fully anchored log has no deadline.
-    pub fn get_deadline(&self) -> Option<MissionTime> {
-        let round = self.round.as_ref()?;
-        Some(round.retry_time.unwrap_or(round.cut.max(self.get_idle_time())))
     }
 
     pub fn get_prover(&self) -> &Arc<Prover> {
@@ -233,42 +222,6 @@ impl Finality {
         self.handle_timeout(view, now)
     }
 
-    /// Takes a certificate from any source, and compares it with the local log as soon as that is long enough.
-    pub fn handle_certificate(
-        &mut self,
-        view: &dyn LogView,
-        certificate: CheckpointCertificate,
-    ) -> Result<(), FinalityError> {
-        let checkpoint = *certificate.get_checkpoint();
-        self.check_log(checkpoint.log)?;
-        let is_matching = self.is_local_checkpoint(view, &checkpoint)?;
-        let is_missing_anchor =
-            matches!(certificate, CheckpointCertificate::Anchor(_)) && self.anchors.is_missing(checkpoint.size);
-        if is_matching && !is_missing_anchor || !is_matching && self.detector.is_held(&checkpoint) {
-            return Ok(());
-        }
-        certificate.verify(self.verifier.get_context(), &self.prover.validators)?;
-        if is_matching {
-            return self.add_matching_certificate(view, certificate);
-        }
-        self.detector.hold_certificate(certificate);
-        self.compare_held_certificates(view)
-    }
-
-    /// Takes evidence from any source.
-    pub fn handle_evidence(&mut self, evidence: ForkEvidence) -> Result<(), FinalityError> {
-        self.check_log(evidence.get_log())?;
-        if self.prover.knowledge.evidence.is_some() {
-            return Ok(());
-        }
-        let culprits = evidence.verify(self.verifier.get_context(), &self.prover.validators)?;
-        tracing::error!(log = %self.log, ?culprits, "validators certified two branches");
-        self.effects.push(Effect::Broadcast(PeerMessage::Evidence(Box::new(evidence.clone()))));
-        self.effects.push(Effect::SendToGateways(ToGateway::Evidence(Box::new(evidence.clone()))));
-        self.round = None;
-        self.set_knowledge(RootKnowledge { evidence: Some(Arc::new(evidence)), ..self.prover.knowledge.clone() })
-    }
-
     /// Takes a root head from any source. One that is not newer is ignored.
     pub fn handle_snapshot(
         &mut self,
@@ -330,35 +283,6 @@ impl Finality {
         }
     }
 
-    /// Signs the next anchor if it is due, or signs again if no quorum has formed.
-    pub fn handle_timeout(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
-        if self.round.is_none() {
-            self.plan_round(view)?;
-        }
-        // A busy log is complete up to its last entry's time. An idle one is taken to be complete up to now.
-        let horizon = if now >= self.get_idle_time() { now.max(self.last_entry_time) } else { self.last_entry_time };
-        let prover = Arc::clone(&self.prover);
-        let parameters = &prover.knowledge.snapshot.state.registry.parameters;
-        let (Some(round), Some(validator)) = (&mut self.round, self.validator) else { return Ok(()) };
-        if round.retry_time.map_or(horizon < round.cut, |retry_time| now < retry_time) {
-            return Ok(());
-        }
-        round.retry_time = Some(now.add_ms(round.retry_delay_ms));
-        round.retry_delay_ms = round.retry_delay_ms.saturating_mul(2).min(parameters.anchor_interval_ms);
-        // Skipping to the latest periodic cut brings validators with different histories to the same size.
-        let cut = round.cut.max(schedule::round_down(horizon, parameters.anchor_interval_ms));
-        let size = match self.closing_size {
-            Some(size) => size,
-            None => schedule::select_size(view, self.anchors.get_anchored_size()..self.size, cut, parameters)
-                .map_err(MerkleError::from)?,
-        };
-        let checkpoint = Checkpoint::read(view, self.log, size)?;
-        let statement = AnchorStatement { checkpoint, is_closing: self.closing_size.is_some() };
-        let signature = self.verifier.get_context().sign_bls(&*self.signer, &statement);
-        self.effects.push(Effect::Broadcast(PeerMessage::Share { statement, signature }));
-        self.add_share(view, validator, statement, signature)
-    }
-
     /// Lists what a validator that has just connected may have missed.
     pub fn list_peer_messages(&self) -> Vec<PeerMessage> {
         let anchors = self.anchors.list_certificates().cloned().map(CheckpointCertificate::Anchor);
@@ -390,10 +314,6 @@ impl Finality {
         &self.get_snapshot().state.registry.parameters
     }
 
-    fn get_idle_time(&self) -> MissionTime {
-        self.last_commit_time.add_ms(self.get_parameters().anchor_delay_ms)
-    }
-
     fn get_pending_evidence(&self) -> Option<Box<ForkEvidence>> {
         let is_final = matches!(self.prover.log_state.status, EpochStatus::Forked { .. });
         self.prover.knowledge.evidence.as_deref().filter(|_| !is_final).cloned().map(Box::new)
@@ -422,139 +342,6 @@ impl Finality {
             self.effects.push(Effect::ProverChanged);
         }
         Ok(())
-    }
-
-    /// Sets the cut of the next anchor: the earlier of the periodic one and that of a hazardous command.
-    fn plan_round(&mut self, view: &dyn LogView) -> Result<(), MerkleError> {
-        let first_index = self.anchors.get_anchored_size();
-        if first_index >= self.size || !self.is_anchoring() || self.validator.is_none() {
-            return Ok(());
-        }
-        let parameters = self.get_parameters();
-        let mut cut = schedule::compute_cut(view.read_time(first_index)?, parameters.anchor_interval_ms, parameters);
-        if let Some(index) = self.commands.find_hazardous_index(first_index) {
-            cut = cut.min(schedule::compute_cut(view.read_time(index)?, parameters.anchor_delay_ms, parameters));
-        }
-        if self.closing_size.is_some() {
-            cut = MissionTime::ZERO;
-        }
-        if self.round.as_ref().is_none_or(|round| cut < round.cut) {
-            self.round = Some(Round { cut, retry_time: None, retry_delay_ms: parameters.anchor_delay_ms });
-        }
-        Ok(())
-    }
-
-    fn add_peer_share(
-        &mut self,
-        view: &dyn LogView,
-        sender: ValidatorId,
-        statement: AnchorStatement,
-        signature: BlsSignature,
-    ) -> Result<(), FinalityError> {
-        self.check_log(statement.checkpoint.log)?;
-        self.prover.validators.get_keys(sender).ok_or(CertificateError::InvalidSigner)?;
-        if !self.is_local_checkpoint(view, &statement.checkpoint)? {
-            // The sender is ahead or on another branch. With a receipt it can tell which.
-            self.send_receipt(sender);
-        } else if statement.checkpoint.size <= self.anchors.get_anchored_size() {
-            let newest = self.anchors.list_certificates().next_back().cloned().map(CheckpointCertificate::Anchor);
-            self.effects.extend(newest.map(|certificate| Effect::Send(sender, PeerMessage::Certificate(certificate))));
-            return Ok(());
-        }
-        self.add_share(view, sender, statement, signature)
-    }
-
-    fn add_share(
-        &mut self,
-        view: &dyn LogView,
-        validator: ValidatorId,
-        statement: AnchorStatement,
-        signature: BlsSignature,
-    ) -> Result<(), FinalityError> {
-        self.anchors.add_share(validator, statement, signature);
-        if !self.anchors.is_missing(statement.checkpoint.size)
-            || !self.is_local_checkpoint(view, &statement.checkpoint)?
-        {
-            return Ok(());
-        }
-        let Some(certificate) =
-            self.anchors.aggregate_shares(self.verifier.get_context(), &self.prover.validators, statement)
-        else {
-            return Ok(());
-        };
-        let certificate = CheckpointCertificate::Anchor(certificate);
-        self.effects.push(Effect::Broadcast(PeerMessage::Certificate(certificate.clone())));
-        self.add_matching_certificate(view, certificate)?;
-        self.compare_held_certificates(view)
-    }
-
-    fn add_matching_certificate(
-        &mut self,
-        view: &dyn LogView,
-        certificate: CheckpointCertificate,
-    ) -> Result<(), FinalityError> {
-        let size = certificate.get_checkpoint().size;
-        let CheckpointCertificate::Anchor(certificate) = certificate else { return Ok(()) };
-        if !self.anchors.is_missing(size) {
-            return Ok(());
-        }
-        if size > self.anchors.get_anchored_size() {
-            self.round = None;
-        }
-        self.anchors.add_certificate(certificate);
-        self.plan_round(view)?;
-        // A certificate between two known ones also changes the range of its successor.
-        self.send_anchors(view, size, 2)
-    }
-
-    fn send_anchors(&mut self, view: &dyn LogView, first_size: u64, count: usize) -> Result<(), FinalityError> {
-        if self.is_anchoring() {
-            for anchor in self.anchors.read_anchors(view, first_size).take(count) {
-                self.effects.push(Effect::SendToGateways(ToGateway::Anchor(anchor?)));
-            }
-        }
-        Ok(())
-    }
-
-    fn send_receipt(&mut self, recipient: ValidatorId) {
-        let receipt = self.receipt.clone().map(CheckpointCertificate::Receipt);
-        self.effects.extend(receipt.map(|receipt| Effect::Send(recipient, PeerMessage::Certificate(receipt))));
-    }
-
-    fn compare_held_certificates(&mut self, view: &dyn LogView) -> Result<(), FinalityError> {
-        if self.detector.is_empty() {
-            return Ok(());
-        }
-        let anchor = self.anchors.list_certificates().next_back().cloned().map(CheckpointCertificate::Anchor);
-        let certificates = anchor.into_iter().chain(self.receipt.clone().map(CheckpointCertificate::Receipt));
-        let Some(local) = certificates.max_by_key(|certificate| certificate.get_checkpoint().size) else {
-            return Ok(());
-        };
-        while let Some(comparison) = self.detector.compare_next(view, &local)? {
-            match comparison {
-                Comparison::Match(certificate) => self.add_matching_certificate(view, certificate)?,
-                Comparison::Fork(evidence) => self.handle_evidence(*evidence)?,
-            }
-        }
-        Ok(())
-    }
-
-    /// Decides the branch status once the local log is as long as the root's anchor.
-    fn compare_with_root(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
-        let record = Arc::clone(&self.prover.record);
-        if record.record.checkpoint.size > self.size {
-            return Ok(());
-        }
-        if self.is_local_checkpoint(view, &record.record.checkpoint)? {
-            self.branch_status = BranchStatus::Matching;
-            self.set_knowledge(RootKnowledge { matching_record: Some(record), ..self.prover.knowledge.clone() })?;
-            return self.release_commands(view, now);
-        }
-        (self.branch_status, self.round) = (BranchStatus::Diverged, None);
-        if let Some(certificate) = self.prover.log_state.certificate.clone() {
-            self.detector.hold_certificate(CheckpointCertificate::Anchor(certificate));
-        }
-        self.compare_held_certificates(view)
     }
 
     fn release_commands(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {

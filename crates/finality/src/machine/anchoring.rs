@@ -1,0 +1,153 @@
+//! Anchor rounds: when to sign, the exchange of shares, and the delivery of certified anchors to gateways.
+
+use super::{Effect, Finality, FinalityError, PeerMessage};
+use crate::schedule;
+use orbital_merkle::MerkleError;
+use orbital_protocol::*;
+use std::sync::Arc;
+
+/// The anchor that this validator works on.
+pub(super) struct Round {
+    cut: MissionTime,
+    /// `None` before the first share.
+    retry_time: Option<MissionTime>,
+    retry_delay_ms: u64,
+}
+
+impl Finality {
+    /// Returns when to call [`Self::handle_timeout`]. An idle, fully anchored log has no deadline.
+    pub fn get_deadline(&self) -> Option<MissionTime> {
+        let round = self.round.as_ref()?;
+        Some(round.retry_time.unwrap_or(round.cut.max(self.get_idle_time())))
+    }
+
+    /// Signs the next anchor if it is due, or signs again if no quorum has formed.
+    pub fn handle_timeout(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
+        if self.round.is_none() {
+            self.plan_round(view)?;
+        }
+        // A busy log is complete up to its last entry's time. An idle one is taken to be complete up to now.
+        let horizon = if now >= self.get_idle_time() { now.max(self.last_entry_time) } else { self.last_entry_time };
+        let prover = Arc::clone(&self.prover);
+        let parameters = &prover.knowledge.snapshot.state.registry.parameters;
+        let (Some(round), Some(validator)) = (&mut self.round, self.validator) else { return Ok(()) };
+        if round.retry_time.map_or(horizon < round.cut, |retry_time| now < retry_time) {
+            return Ok(());
+        }
+        round.retry_time = Some(now.add_ms(round.retry_delay_ms));
+        round.retry_delay_ms = round.retry_delay_ms.saturating_mul(2).min(parameters.anchor_interval_ms);
+        // Skipping to the latest periodic cut brings validators with different histories to the same size.
+        let cut = round.cut.max(schedule::round_down(horizon, parameters.anchor_interval_ms));
+        let size = match self.closing_size {
+            Some(size) => size,
+            None => schedule::select_size(view, self.anchors.get_anchored_size()..self.size, cut, parameters)
+                .map_err(MerkleError::from)?,
+        };
+        let checkpoint = Checkpoint::read(view, self.log, size)?;
+        let statement = AnchorStatement { checkpoint, is_closing: self.closing_size.is_some() };
+        let signature = self.verifier.get_context().sign_bls(&*self.signer, &statement);
+        self.effects.push(Effect::Broadcast(PeerMessage::Share { statement, signature }));
+        self.add_share(view, validator, statement, signature)
+    }
+
+    fn get_idle_time(&self) -> MissionTime {
+        self.last_commit_time.add_ms(self.get_parameters().anchor_delay_ms)
+    }
+
+    /// Sets the cut of the next anchor: the earlier of the periodic one and that of a hazardous command.
+    pub(super) fn plan_round(&mut self, view: &dyn LogView) -> Result<(), MerkleError> {
+        let first_index = self.anchors.get_anchored_size();
+        if first_index >= self.size || !self.is_anchoring() || self.validator.is_none() {
+            return Ok(());
+        }
+        let parameters = self.get_parameters();
+        let mut cut = schedule::compute_cut(view.read_time(first_index)?, parameters.anchor_interval_ms, parameters);
+        if let Some(index) = self.commands.find_hazardous_index(first_index) {
+            cut = cut.min(schedule::compute_cut(view.read_time(index)?, parameters.anchor_delay_ms, parameters));
+        }
+        if self.closing_size.is_some() {
+            cut = MissionTime::ZERO;
+        }
+        if self.round.as_ref().is_none_or(|round| cut < round.cut) {
+            self.round = Some(Round { cut, retry_time: None, retry_delay_ms: parameters.anchor_delay_ms });
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_peer_share(
+        &mut self,
+        view: &dyn LogView,
+        sender: ValidatorId,
+        statement: AnchorStatement,
+        signature: BlsSignature,
+    ) -> Result<(), FinalityError> {
+        self.check_log(statement.checkpoint.log)?;
+        self.prover.validators.get_keys(sender).ok_or(CertificateError::InvalidSigner)?;
+        if !self.is_local_checkpoint(view, &statement.checkpoint)? {
+            // The sender is ahead or on another branch. With a receipt it can tell which.
+            self.send_receipt(sender);
+        } else if statement.checkpoint.size <= self.anchors.get_anchored_size() {
+            let newest = self.anchors.list_certificates().next_back().cloned().map(CheckpointCertificate::Anchor);
+            self.effects.extend(newest.map(|certificate| Effect::Send(sender, PeerMessage::Certificate(certificate))));
+            return Ok(());
+        }
+        self.add_share(view, sender, statement, signature)
+    }
+
+    fn add_share(
+        &mut self,
+        view: &dyn LogView,
+        validator: ValidatorId,
+        statement: AnchorStatement,
+        signature: BlsSignature,
+    ) -> Result<(), FinalityError> {
+        self.anchors.add_share(validator, statement, signature);
+        if !self.anchors.is_missing(statement.checkpoint.size)
+            || !self.is_local_checkpoint(view, &statement.checkpoint)?
+        {
+            return Ok(());
+        }
+        let Some(certificate) =
+            self.anchors.aggregate_shares(self.verifier.get_context(), &self.prover.validators, statement)
+        else {
+            return Ok(());
+        };
+        let certificate = CheckpointCertificate::Anchor(certificate);
+        self.effects.push(Effect::Broadcast(PeerMessage::Certificate(certificate.clone())));
+        self.add_matching_certificate(view, certificate)?;
+        self.compare_held_certificates(view)
+    }
+
+    pub(super) fn add_matching_certificate(
+        &mut self,
+        view: &dyn LogView,
+        certificate: CheckpointCertificate,
+    ) -> Result<(), FinalityError> {
+        let size = certificate.get_checkpoint().size;
+        let CheckpointCertificate::Anchor(certificate) = certificate else { return Ok(()) };
+        if !self.anchors.is_missing(size) {
+            return Ok(());
+        }
+        if size > self.anchors.get_anchored_size() {
+            self.round = None;
+        }
+        self.anchors.add_certificate(certificate);
+        self.plan_round(view)?;
+        // A certificate between two known ones also changes the range of its successor.
+        self.send_anchors(view, size, 2)
+    }
+
+    pub(super) fn send_anchors(
+        &mut self,
+        view: &dyn LogView,
+        first_size: u64,
+        count: usize,
+    ) -> Result<(), FinalityError> {
+        if self.is_anchoring() {
+            for anchor in self.anchors.read_anchors(view, first_size).take(count) {
+                self.effects.push(Effect::SendToGateways(ToGateway::Anchor(anchor?)));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,85 @@
+//! Compares the local branch with certificates from other sources and with the root's anchor, and spreads evidence.
+
+use super::{BranchStatus, Effect, Finality, FinalityError, PeerMessage};
+use crate::{RootKnowledge, fork_detector::Comparison};
+use orbital_protocol::*;
+use std::sync::Arc;
+
+impl Finality {
+    /// Takes a certificate from any source, and compares it with the local log as soon as that is long enough.
+    pub fn handle_certificate(
+        &mut self,
+        view: &dyn LogView,
+        certificate: CheckpointCertificate,
+    ) -> Result<(), FinalityError> {
+        let checkpoint = *certificate.get_checkpoint();
+        self.check_log(checkpoint.log)?;
+        let is_matching = self.is_local_checkpoint(view, &checkpoint)?;
+        let is_missing_anchor =
+            matches!(certificate, CheckpointCertificate::Anchor(_)) && self.anchors.is_missing(checkpoint.size);
+        if is_matching && !is_missing_anchor || !is_matching && self.detector.is_held(&checkpoint) {
+            return Ok(());
+        }
+        certificate.verify(self.verifier.get_context(), &self.prover.validators)?;
+        if is_matching {
+            return self.add_matching_certificate(view, certificate);
+        }
+        self.detector.hold_certificate(certificate);
+        self.compare_held_certificates(view)
+    }
+
+    /// Takes evidence from any source.
+    pub fn handle_evidence(&mut self, evidence: ForkEvidence) -> Result<(), FinalityError> {
+        self.check_log(evidence.get_log())?;
+        if self.prover.knowledge.evidence.is_some() {
+            return Ok(());
+        }
+        let culprits = evidence.verify(self.verifier.get_context(), &self.prover.validators)?;
+        tracing::error!(log = %self.log, ?culprits, "validators certified two branches");
+        self.effects.push(Effect::Broadcast(PeerMessage::Evidence(Box::new(evidence.clone()))));
+        self.effects.push(Effect::SendToGateways(ToGateway::Evidence(Box::new(evidence.clone()))));
+        self.round = None;
+        self.set_knowledge(RootKnowledge { evidence: Some(Arc::new(evidence)), ..self.prover.knowledge.clone() })
+    }
+
+    pub(super) fn send_receipt(&mut self, recipient: ValidatorId) {
+        let receipt = self.receipt.clone().map(CheckpointCertificate::Receipt);
+        self.effects.extend(receipt.map(|receipt| Effect::Send(recipient, PeerMessage::Certificate(receipt))));
+    }
+
+    pub(super) fn compare_held_certificates(&mut self, view: &dyn LogView) -> Result<(), FinalityError> {
+        if self.detector.is_empty() {
+            return Ok(());
+        }
+        let anchor = self.anchors.list_certificates().next_back().cloned().map(CheckpointCertificate::Anchor);
+        let certificates = anchor.into_iter().chain(self.receipt.clone().map(CheckpointCertificate::Receipt));
+        let Some(local) = certificates.max_by_key(|certificate| certificate.get_checkpoint().size) else {
+            return Ok(());
+        };
+        while let Some(comparison) = self.detector.compare_next(view, &local)? {
+            match comparison {
+                Comparison::Match(certificate) => self.add_matching_certificate(view, certificate)?,
+                Comparison::Fork(evidence) => self.handle_evidence(*evidence)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Decides the branch status once the local log is as long as the root's anchor.
+    pub(super) fn compare_with_root(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
+        let record = Arc::clone(&self.prover.record);
+        if record.record.checkpoint.size > self.size {
+            return Ok(());
+        }
+        if self.is_local_checkpoint(view, &record.record.checkpoint)? {
+            self.branch_status = BranchStatus::Matching;
+            self.set_knowledge(RootKnowledge { matching_record: Some(record), ..self.prover.knowledge.clone() })?;
+            return self.release_commands(view, now);
+        }
+        (self.branch_status, self.round) = (BranchStatus::Diverged, None);
+        if let Some(certificate) = self.prover.log_state.certificate.clone() {
+            self.detector.hold_certificate(CheckpointCertificate::Anchor(certificate));
+        }
+        self.compare_held_certificates(view)
+    }
+}
