@@ -7,9 +7,11 @@
 mod backoff;
 mod blobs;
 mod bundles;
+mod intake;
 mod message;
 mod outcomes;
 mod queue;
+mod retention;
 mod routing;
 mod session;
 
@@ -17,27 +19,22 @@ pub use bundles::Source;
 pub use message::{IncludedLeaf, Message, Tag};
 pub use session::{SessionKind, Urgency};
 
-use crate::{Blob, EXPIRY_GRACE_MS, HOUR_MS};
+use crate::{Blob, HOUR_MS};
 use backoff::PassHistory;
 use blobs::BlobStore;
 use borsh::{BorshDeserialize, BorshSerialize};
-use bundles::{BundleStore, DeferredBundles, HeldBundle, MAX_BUNDLE_BYTES, Priority};
+use bundles::{BundleStore, DeferredBundles, HeldBundle, MAX_BUNDLE_BYTES};
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
-use outcomes::{HeldOutcome, OutcomeStore, is_circulating};
+use outcomes::{HeldOutcome, OutcomeStore};
 use routing::Router;
 use session::Session;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-const MAINTENANCE_INTERVAL_MS: u64 = 600_000;
 /// A command without an outcome for this long goes to every peer, and its image does too.
 const OVERDUE_MS: u64 = 12 * HOUR_MS;
-/// How long a signer offers its outcomes, and a gateway remembers outcomes and keeps uploads that no command names.
-const RETENTION_MS: u64 = 30 * 24 * HOUR_MS;
 const MAX_UPLOAD_COUNT: usize = 1024;
-/// Per peer and maintenance interval. Further bundles and outcomes from the peer are dropped unverified.
-const MAX_FAILURE_COUNT: u32 = 32;
 
 /// The bounds on what a node stores.
 struct Limits {
@@ -207,48 +204,6 @@ impl Courier {
         self.is_paused = is_paused;
     }
 
-    /// Verifies and stores a bundle. One that is already held, retired or long expired is ignored.
-    pub fn insert_bundle(
-        &mut self,
-        now: MissionTime,
-        source: Source,
-        bundle: Arc<CommandBundle>,
-    ) -> Result<(), BundleError> {
-        let order = &bundle.get_command()?.order;
-        let command = order.compute_id();
-        if self.bundles.get_bundles().contains_key(&command) || self.is_retired(now, command, order) {
-            return Ok(());
-        }
-        let size = codec::get_encoded_size(&*bundle);
-        if size > MAX_BUNDLE_BYTES {
-            return Err(BundleError::TooLarge(size));
-        }
-        let priority = match (bundle.verify(&self.config.verifier, &self.root), &order.action) {
-            (Ok(_), CommandAction::Cancel { .. }) => Priority::Cancellation,
-            (Ok(CommandClass::Hazardous), _) => Priority::Hazardous,
-            (Ok(CommandClass::Routine), _) => Priority::Routine,
-            (Err(error), _) => {
-                self.invalid_count += 1;
-                self.deferred.defer_bundle(source, size, bundle);
-                return Err(error.into());
-            }
-        };
-        let operator = bundle.get_command()?.find_operator(self.config.verifier.get_context(), &self.root.registry)?;
-        let tag = Tag::from_order(order);
-        let held = HeldBundle { bundle, tag, operator, priority, size, received_at: now, is_expiry_reported: false };
-        if !self.bundles.insert_bundle(command, held) {
-            return Err(BundleError::QuotaExceeded);
-        }
-        self.update_needed_blobs(now);
-        self.record_change();
-        Ok(())
-    }
-
-    /// Verifies and stores an outcome, and retires its bundle.
-    pub fn insert_outcome(&mut self, now: MissionTime, signed: SignedOutcome) -> Result<(), CommandError> {
-        self.accept_outcome(now, None, signed)
-    }
-
     /// Stores a software image or contact plan until a command or the registry names it.
     pub fn upload_blob(&mut self, now: MissionTime, bytes: &[u8]) -> Result<BlobId, UploadError> {
         let blob = Blob::from_bytes(bytes).ok_or(UploadError::InvalidSize(bytes.len()))?;
@@ -285,32 +240,6 @@ impl Courier {
                 }
             },
         }
-    }
-
-    /// Drops what has expired. It may be called at any time.
-    pub fn handle_timeout(&mut self, now: MissionTime) {
-        if (self.last_maintenance..self.get_deadline()).contains(&now) {
-            return;
-        }
-        self.last_maintenance = now;
-        self.failure_counts.clear();
-        self.report_expiries(now);
-        let node = self.config.node;
-        let has_dropped_bundle = self.bundles.retain_bundles(|_, held| !is_past_grace(now, held.get_order()));
-        let has_dropped_outcome = self.outcomes.retain_outcomes(|held| {
-            let is_retained = node.is_center() || held.signed.outcome.satellite == node;
-            is_circulating(now, &held.signed.outcome)
-                || (is_retained && now.get_ms_since(held.received_at) <= RETENTION_MS)
-        });
-        self.is_dirty |= has_dropped_bundle || has_dropped_outcome;
-        self.update_needed_blobs(now);
-        self.blind_cursors.retain(|(_, id), _| self.blobs.get_blob(*id).is_some());
-        self.sessions.values_mut().for_each(Session::refresh_knowledge);
-        self.revision += 1;
-    }
-
-    pub fn get_deadline(&self) -> MissionTime {
-        self.last_maintenance.add_ms(MAINTENANCE_INTERVAL_MS)
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -362,125 +291,11 @@ impl Courier {
         }
     }
 
-    fn handle_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: CommandBundle) {
-        if self.has_exhausted_failures(peer) {
-            return;
-        }
-        let tag = bundle.get_command().map(|command| Tag::from_order(&command.order));
-        match self.insert_bundle(now, Source::Peer(peer), Arc::new(bundle)).and_then(|()| Ok(tag?)) {
-            Ok(tag) => self.mark_known(peer, tag),
-            Err(BundleError::QuotaExceeded) => {}
-            Err(error) => self.record_failure(peer, &error),
-        }
-    }
-
-    /// Returns whether every outcome was examined.
-    fn handle_outcomes(&mut self, now: MissionTime, peer: NodeId, outcomes: Vec<SignedOutcome>) -> bool {
-        for signed in outcomes {
-            if self.is_paused || self.has_exhausted_failures(peer) {
-                return false;
-            }
-            let tag = Tag::from_outcome(&signed.outcome);
-            match self.accept_outcome(now, Some(peer), signed) {
-                Ok(()) => self.mark_known(peer, tag),
-                Err(error) => self.record_failure(peer, &error),
-            }
-        }
-        true
-    }
-
-    fn accept_outcome(
-        &mut self,
-        now: MissionTime,
-        peer: Option<NodeId>,
-        signed: SignedOutcome,
-    ) -> Result<(), CommandError> {
-        let Outcome { command, satellite, .. } = signed.outcome;
-        let is_relevant = satellite == self.config.node
-            || (self.config.node.is_center() && peer.is_none_or(|peer| peer == satellite))
-            || is_circulating(now, &signed.outcome);
-        if !is_relevant || self.outcomes.has_outcome(&signed.outcome) {
-            return Ok(());
-        }
-        signed
-            .verify(self.config.verifier.get_context(), &self.root.registry)
-            .inspect_err(|_| self.invalid_count += 1)?;
-        let max_count = self.get_max_outcome_count(&signed.outcome);
-        let (tag, signed) = (Tag::from_outcome(&signed.outcome), Arc::new(signed));
-        let held = HeldOutcome { signed: signed.clone(), tag, received_at: now, confirmed_by: Default::default() };
-        if !self.outcomes.insert_outcome(held, max_count) {
-            return Ok(());
-        }
-        self.events.push_back(Event::Outcome { signed, peer });
-        if self.bundles.get_bundles().get(&command).is_some_and(|held| self.is_retired(now, command, held.get_order()))
-        {
-            self.bundles.remove_bundle(&command);
-            self.update_needed_blobs(now);
-        }
-        self.record_change();
-        Ok(())
-    }
-
-    /// An accepted command stays on gateways, in case its target loses it, and wherever its image is still needed.
-    fn is_retired(&self, now: MissionTime, command: CommandId, order: &CommandOrder) -> bool {
-        let is_kept_after_acceptance =
-            self.config.node.is_center() || matches!(order.action, CommandAction::SoftwareLoad { .. });
-        let kind = self.outcomes.find_kind(order.satellite, command);
-        is_past_grace(now, order) || kind.is_some_and(|kind| kind.is_terminal() || !is_kept_after_acceptance)
-    }
-
-    /// Drops what no longer verifies.
-    fn verify_stores(&mut self) {
-        let (verifier, root) = (&self.config.verifier, &self.root);
-        self.bundles.retain_bundles(|command, held| {
-            let result = held.bundle.verify(verifier, root);
-            result.inspect_err(|error| tracing::info!(%command, %error, "dropped a command")).is_ok()
-        });
-        self.outcomes.retain_outcomes(|held| held.signed.verify(verifier.get_context(), &root.registry).is_ok());
-    }
-
-    fn report_expiries(&mut self, now: MissionTime) {
-        if !self.config.node.is_center() {
-            return;
-        }
-        for (&command, held) in self.bundles.get_bundles_mut() {
-            let CommandOrder { satellite, not_after, .. } = *held.get_order();
-            if now > not_after && !held.is_expiry_reported && self.outcomes.find_kind(satellite, command).is_none() {
-                held.is_expiry_reported = true;
-                self.is_dirty = true;
-                let delivery = Delivery { command, event: DeliveryEvent::Expired, time: now };
-                self.events.push_back(Event::Delivery { center: held.get_center(), delivery });
-            }
-        }
-    }
-
-    fn update_needed_blobs(&mut self, now: MissionTime) {
-        let node = self.config.node;
-        let mut loads: Vec<_> = (self.bundles.get_bundles().values())
-            .filter(|held| held.get_image().is_some() && now <= held.get_order().not_after)
-            .filter(|held| node.is_center() || held.get_order().satellite == node || is_overdue(now, held))
-            .collect();
-        loads.sort_by_key(|held| (held.get_order().satellite != node, held.bundle.leaf.time, held.bundle.index));
-        let plan = Some(self.root.registry.contact_plan).filter(|plan| *plan != self.config.plan_id);
-        let candidates = plan.into_iter().chain(loads.into_iter().filter_map(HeldBundle::get_image));
-        let upload_cutoff = MissionTime(now.0.saturating_sub(RETENTION_MS));
-        self.blobs.set_needed_blobs(candidates.filter(|id| id.size <= MAX_BLOB_BYTES), upload_cutoff);
-    }
-
     fn get_max_outcome_count(&self, outcome: &Outcome) -> usize {
         match outcome.satellite == self.config.node {
             true => MAX_OWN_OUTCOME_COUNT,
             false => get_limits(self.config.node).outcome_count,
         }
-    }
-
-    fn has_exhausted_failures(&self, peer: NodeId) -> bool {
-        self.failure_counts.get(&peer).is_some_and(|count| *count >= MAX_FAILURE_COUNT)
-    }
-
-    fn record_failure(&mut self, peer: NodeId, error: &dyn std::error::Error) {
-        tracing::debug!(%peer, %error, "rejected courier data");
-        *self.failure_counts.entry(peer).or_default() += 1;
     }
 
     fn record_change(&mut self) {
@@ -491,10 +306,6 @@ impl Courier {
 
 fn get_limits(node: NodeId) -> Limits {
     if node.is_center() { GATEWAY_LIMITS } else { SATELLITE_LIMITS }
-}
-
-fn is_past_grace(now: MissionTime, order: &CommandOrder) -> bool {
-    now > order.not_after.add_ms(EXPIRY_GRACE_MS)
 }
 
 fn is_overdue(now: MissionTime, held: &HeldBundle) -> bool {
