@@ -2,8 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, START_TIMEOUT, create_cluster, wait_until};
-use orbital_config::LinkConditions;
-use orbital_contact_plan::ContactPlan;
+use orbital_config::{LinkConditions, read_contact_plan};
 use orbital_protocol::{Hash, MAX_CENTER_COUNT, Role, RoutineRule};
 use orbital_scenario::FleetSize;
 use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
@@ -169,10 +168,10 @@ fn initialize_cluster(directory: &std::path::Path, arguments: InitArguments) -> 
         };
         Ok(generate_scenario(&options).plan)
     };
-    let plan = arguments.plan.as_deref().map_or_else(generate_plan, ContactPlan::read)?;
+    let plan = arguments.plan.as_deref().map_or_else(generate_plan, read_contact_plan)?;
     let plan_hours = plan.get_last_end().unwrap_or_default().to_fractional_seconds() / 3600.0;
     let mut options = ClusterOptions {
-        actual: arguments.actual.as_deref().map(ContactPlan::read).transpose()?,
+        actual: arguments.actual.as_deref().map(read_contact_plan).transpose()?,
         link: LinkConditions { delay_ms: arguments.link_delay_ms, loss: arguments.link_loss, bit_error_rate: 0.0 },
         speed,
         hosts: arguments.hosts,

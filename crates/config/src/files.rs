@@ -1,6 +1,7 @@
-//! Reading and writing of text, TOML and genesis files.
+//! Reading and writing of text, TOML, genesis and contact plan files.
 
 use crate::ConfigError;
+use orbital_contact_plan::ContactPlan;
 use orbital_protocol::{Genesis, StandardScheme};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -91,6 +92,11 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
 pub fn read_genesis(path: &Path) -> Result<Genesis, ConfigError> {
     Genesis::from_json(&read_text(path)?, &StandardScheme::default())
         .map_err(|error| ConfigError::from_reason(path, error))
+}
+
+/// Reads a file that [`ContactPlan::parse`] accepts.
+pub fn read_contact_plan(path: &Path) -> Result<ContactPlan, ConfigError> {
+    ContactPlan::parse(&read_text(path)?).map_err(|error| ConfigError::from_reason(path, error))
 }
 
 #[cfg(test)]

@@ -3,11 +3,9 @@
 use crate::file::{MAX_TIME_MS, ParseError, PlanFile, ScheduledContact};
 use crate::{MissionTime, NodeId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_config::{ConfigError, read_text};
 use orbital_protocol::Hash;
 use orbital_protocol::codec::{self, DecodeError};
 use std::collections::BTreeSet;
-use std::path::Path;
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -82,11 +80,6 @@ impl ContactPlan {
             return Err(PlanError::MissingEpoch);
         }
         Self::from_file(&file)
-    }
-
-    /// Reads a file that [`Self::parse`] accepts.
-    pub fn read(path: &Path) -> Result<Self, ConfigError> {
-        Self::parse(&read_text(path)?).map_err(|error| ConfigError::from_reason(path, error))
     }
 
     pub fn from_file(file: &PlanFile) -> Result<Self, PlanError> {

@@ -30,7 +30,7 @@ fn match_floor_of_reference_implementation() {
         [("reference", true, [17752, 22933, 23452]), ("no-wan", false, [56321, 72963, 75710])]
     {
         let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(scenario);
-        let plan = ContactPlan::read(&directory.join("actual.ionrc")).unwrap();
+        let plan = ContactPlan::parse(&std::fs::read_to_string(directory.join("actual.ionrc")).unwrap()).unwrap();
         let topology = Topology::new(&plan, (1..=31).map(NodeId), (1001..=1006).map(NodeId), has_wan);
         let commands = std::fs::read_to_string(directory.join("commands.csv")).unwrap();
         let mut waits_s: Vec<u64> = (commands.lines().skip(1))

@@ -2,8 +2,7 @@
 
 use crate::{Channel, ChannelEvent, PassRecord};
 use anyhow::Context;
-use orbital_config::{ClockConfig, ConfigFile, EmulatorConfig, MissionClock};
-use orbital_contact_plan::ContactPlan;
+use orbital_config::{ClockConfig, ConfigFile, EmulatorConfig, MissionClock, read_contact_plan};
 use orbital_link::modem::{FromModem, MAX_PACKET_SIZE, ModemPacket, ToModem};
 use orbital_protocol::{MissionTime, NodeId};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -43,7 +42,7 @@ impl Emulator {
         let pass_file = (fs::create_dir_all(&config.data_directory).and_then(|()| File::create(&pass_path)))
             .with_context(|| format!("cannot create {}", pass_path.display()))?;
         Ok(Self {
-            channel: Channel::new(&ContactPlan::read(&config.plan)?, config.link, config.seed),
+            channel: Channel::new(&read_contact_plan(&config.plan)?, config.link, config.seed),
             clock: MissionClock::new(ClockConfig::read_file(&config.clock)?, 0),
             now: MissionTime(0),
             socket,

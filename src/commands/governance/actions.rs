@@ -2,7 +2,7 @@
 
 use crate::commands::client_session::ClientSession;
 use anyhow::Context;
-use orbital_config::read_public_keys;
+use orbital_config::{read_contact_plan, read_public_keys};
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
 use std::path::PathBuf;
@@ -94,7 +94,7 @@ impl ActionArguments {
             Self::SetHazardTable { ref file } => {
                 GovernanceAction::SetHazardTable { table: orbital_config::read_toml(file)? }
             }
-            Self::SetContactPlan { ref file } => upload_plan(session, registry, &ContactPlan::read(file)?).await?,
+            Self::SetContactPlan { ref file } => upload_plan(session, registry, &read_contact_plan(file)?).await?,
             Self::SetGovernanceKeys { threshold, ref keys } => {
                 let keys = read_validators(keys)?.members.iter().map(|keys| keys.ed25519).collect();
                 GovernanceAction::SetGovernanceKeys { keys: GovernanceKeys { threshold, keys } }

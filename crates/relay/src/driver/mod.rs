@@ -11,8 +11,7 @@ pub use record_directory::RecordDirectory;
 use crate::{NodeEvent, NodeSetup, RadioNode, Records, Transmit, Write};
 use anyhow::{Context, ensure};
 use crossbeam_channel::{Receiver, Sender};
-use orbital_config::{MissionClock, NodeFiles, RadioConfig};
-use orbital_contact_plan::ContactPlan;
+use orbital_config::{MissionClock, NodeFiles, RadioConfig, read_contact_plan};
 use orbital_link::modem::FromModem;
 use orbital_protocol::{BlobId, MissionTime, NodeId, Signer, StandardScheme};
 use orbital_storage::{Directory, DirectoryLock};
@@ -35,7 +34,7 @@ pub fn read_events(log_directory: &Path) -> anyhow::Result<Vec<NodeEvent>> {
 /// Reads a node's genesis, keys and contact plan.
 pub fn read_setup(node: NodeId, files: &NodeFiles, plan_path: &Path) -> anyhow::Result<NodeSetup> {
     let genesis = Arc::new(files.read_genesis()?);
-    let plan = ContactPlan::read(plan_path)?;
+    let plan = read_contact_plan(plan_path)?;
     let expected_id = genesis.registry.contact_plan;
     ensure!(
         BlobId::from_bytes(&plan.encode()) == Some(expected_id),
