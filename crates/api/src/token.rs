@@ -1,15 +1,12 @@
 //! Bearer tokens. A principal signs its own, so the server stores no credentials.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_config::get_unix_time;
 use orbital_protocol::{
     CryptoContext, Ed25519Signature, PrincipalId, Registry, Signer,
     codec::{self, Statement},
 };
-use std::{
-    fmt,
-    str::FromStr,
-    time::{Duration, SystemTime},
-};
+use std::{fmt, str::FromStr, time::Duration};
 
 const PREFIX: &str = "orbital1_";
 
@@ -54,10 +51,6 @@ impl AccessToken {
         }
         if get_unix_time().as_secs() >= expiry_unix_s { Err(TokenError::Expired(expiry_unix_s)) } else { Ok(principal) }
     }
-}
-
-fn get_unix_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 impl fmt::Display for AccessToken {

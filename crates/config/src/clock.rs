@@ -84,7 +84,8 @@ impl MissionClock {
     }
 }
 
-fn get_unix_time() -> Duration {
+/// Returns the wall time since the Unix epoch.
+pub fn get_unix_time() -> Duration {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
 }
 

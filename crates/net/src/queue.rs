@@ -79,11 +79,6 @@ impl FrameSender {
     pub fn get_queued_bytes(&self) -> usize {
         self.capacity.max_queued_bytes as usize - self.capacity.free_bytes.available_permits()
     }
-
-    /// Completes when the writer has ended.
-    pub async fn wait_until_closed(&self) {
-        self.frames.closed().await;
-    }
 }
 
 pub(crate) struct FrameReceiver {

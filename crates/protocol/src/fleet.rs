@@ -39,7 +39,6 @@ impl FleetSpec {
     pub const FIRST_OPERATOR: PrincipalId = PrincipalId(1);
     pub const SECOND_OPERATOR: PrincipalId = PrincipalId(2);
     pub const AUDITOR: PrincipalId = PrincipalId(3);
-    pub const RELAY: PrincipalId = PrincipalId(4);
 
     /// Returns a fleet with 7 validators per center, two operators who can approve each other's commands, an auditor,
     /// a relay for submissions that others signed, 2-of-3 governance, an empty contact plan and the satellites as proposers.

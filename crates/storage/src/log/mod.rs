@@ -158,11 +158,6 @@ impl EntryLog {
         self.state.get_next_sequence(client)
     }
 
-    /// The next sequence number of every client that has a submission in the log.
-    pub fn list_next_sequences(&self) -> impl Iterator<Item = (PrincipalId, u64)> + '_ {
-        self.state.next_sequences.iter().map(|(&client, &sequence)| (client, sequence))
-    }
-
     /// The marker of the newest append. Empty for a new log and after [`Self::set_branch_aside`].
     pub fn get_marker(&self) -> Vec<u8> {
         self.branch.tip.read().marker.clone()
