@@ -32,7 +32,7 @@ impl KeyHistory {
         self.unseen_operations.is_empty()
     }
 
-    pub fn learn_keys(&mut self, submission: &Submission) {
+    pub fn add_keys_from_governance(&mut self, submission: &Submission) {
         for entry in &submission.entries {
             let Entry::Governance(governance) = entry else { continue };
             if !self.governance_keys.iter().any(|keys| governance.verify(&self.context, keys).is_ok()) {

@@ -90,7 +90,7 @@ impl Auditor {
                 if finding.is_some() {
                     break;
                 }
-                self.keys.learn_keys(&record.signed.submission);
+                self.keys.add_keys_from_governance(&record.signed.submission);
             }
             if finding.is_none() {
                 visit_records(&records, byte_count)?;

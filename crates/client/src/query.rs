@@ -177,12 +177,12 @@ impl Client {
             }
         };
         let first_index = self.get_preferred_validator(center);
-        let mut unasked = (0..slots.len()).map(|offset| (first_index + offset) % slots.len());
+        let mut remaining_indexes = (0..slots.len()).map(|offset| (first_index + offset) % slots.len());
         // An unknown center may be known after the first connection has brought a newer head.
         let initial_count =
             self.list_voters(center, query.log).first().map_or(1, |voters| query.agreement.get_answer_count(voters));
         let mut attempts: FuturesUnordered<_> =
-            unasked.by_ref().take(initial_count).map(|index| run_attempt(index, Duration::ZERO)).collect();
+            remaining_indexes.by_ref().take(initial_count).map(|index| run_attempt(index, Duration::ZERO)).collect();
         let mut tally = Tally { answers: BTreeMap::new(), failures: BTreeMap::new() };
         loop {
             let hedge_time = deadline.min(Instant::now() + timeouts.failover + query.server_wait);
@@ -225,7 +225,7 @@ impl Client {
                 return Err(ClientError::Timeout { center, timeout_ms, failures });
             }
             if !is_progress {
-                attempts.extend(unasked.next().map(|index| run_attempt(index, Duration::ZERO)));
+                attempts.extend(remaining_indexes.next().map(|index| run_attempt(index, Duration::ZERO)));
             }
         }
     }

@@ -85,7 +85,7 @@ impl Topology {
         satellite_count: usize,
     ) -> Option<MissionTime> {
         let mut reached_count = 0;
-        self.flood(origin, start, 0, 0, |node, time| {
+        self.run_flood(origin, start, 0, 0, |node, time| {
             reached_count += usize::from(node < self.satellite_count);
             if reached_count >= satellite_count { ControlFlow::Break(time) } else { ControlFlow::Continue(()) }
         })
@@ -105,7 +105,7 @@ impl Topology {
         phase_count: usize,
     ) -> Option<MissionTime> {
         let observer = *self.indexes.get(&observer)?;
-        self.flood(origin, start, quorum_size, phase_count, |node, time| {
+        self.run_flood(origin, start, quorum_size, phase_count, |node, time| {
             if node == observer { ControlFlow::Break(time) } else { ControlFlow::Continue(()) }
         })
     }
@@ -119,7 +119,7 @@ impl Topology {
         phase_count: usize,
     ) -> NodeTimes {
         let mut times = NodeTimes::new();
-        self.flood(origin, start, quorum_size, phase_count, |node, time| {
+        self.run_flood(origin, start, quorum_size, phase_count, |node, time| {
             times.insert(self.nodes[node], time);
             if times.len() == self.nodes.len() { ControlFlow::Break(time) } else { ControlFlow::Continue(()) }
         });
@@ -127,7 +127,7 @@ impl Topology {
     }
 
     /// Calls `visit_node` once per node, in time order, when the node completes the last phase.
-    fn flood(
+    fn run_flood(
         &self,
         origin: NodeId,
         start: MissionTime,

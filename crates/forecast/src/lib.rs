@@ -286,7 +286,7 @@ mod tests {
     }
 
     #[test]
-    fn give_no_time_without_quorum() {
+    fn return_no_time_without_quorum() {
         let forecast = forecast_command(
             |_| {},
             &VoteProgress { silent_nodes: vec![NodeId(1), NodeId(2)], ..VoteProgress::default() },

@@ -51,7 +51,7 @@ impl Relay {
     pub fn new(now: MissionTime, setup: NodeSetup, votes: VoteState, records: &mut Records) -> Self {
         let replica = Replica::new(setup.create_replica_config(), votes.into(), now);
         let verifier = RootVerifier::new(&setup.genesis, setup.scheme.clone());
-        let root = learn_committees(&verifier, &replica);
+        let root = register_committees(&verifier, &replica);
         let plan_id = setup.genesis.registry.contact_plan;
         let courier_config = CourierConfig {
             node: setup.node,
@@ -237,7 +237,7 @@ impl Relay {
             return;
         }
         self.snapshot = replica.get_snapshot().clone();
-        self.root = learn_committees(&self.verifier, replica);
+        self.root = register_committees(&self.verifier, replica);
         let BlockId { committee_epoch, view, height, hash } = replica.get_snapshot().head.header.compute_id();
         self.events.push(NodeEvent::Head { time: now, committee_epoch, height, view, hash });
         self.radio.set_registry(&self.root.registry);
@@ -285,8 +285,8 @@ impl Protocols {
     }
 }
 
-/// Teaches `verifier` the committees up to the replica's final state, and returns that state.
-fn learn_committees(verifier: &RootVerifier, replica: &Replica) -> Arc<RootState> {
+/// Registers with `verifier` the committees up to the replica's final state, and returns that state.
+fn register_committees(verifier: &RootVerifier, replica: &Replica) -> Arc<RootState> {
     let root = replica.get_final_state();
     if verifier.get_committee(root.registry.committee.epoch).is_err()
         && let Err(error) = verifier.verify_handovers(&replica.get_snapshot().handovers)

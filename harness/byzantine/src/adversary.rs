@@ -127,7 +127,8 @@ impl Attacker {
                 leaves.into_iter().for_each(|leaf| self.record_bundle(now, leaf.into_bundle(finality.clone())));
             }
             Message::Courier(courier::Message::BlobRequests(requests)) => {
-                let chunks: Vec<_> = requests.into_iter().filter_map(|request| self.poison_chunk(request)).collect();
+                let chunks: Vec<_> =
+                    requests.into_iter().filter_map(|request| self.forge_corrupt_chunk(request)).collect();
                 self.queue_messages(peer, chunks);
             }
             Message::Courier(_) => {}
@@ -172,7 +173,7 @@ impl Attacker {
         let mut messages = Vec::new();
         if self.node.is_satellite() {
             messages.extend(forger.create_complaints(now));
-            messages.extend([(); 2].map(|()| forger.create_votes(forger.invent_block(&mut self.random))));
+            messages.extend([(); 2].map(|()| forger.create_votes(forger.forge_block_id(&mut self.random))));
         }
         messages.push(proposal);
         messages.extend(self.node.is_satellite().then(|| forger.create_votes(own_block)));
@@ -194,7 +195,7 @@ impl Attacker {
         messages.into_iter().flatten().collect()
     }
 
-    fn poison_chunk(&mut self, (blob, missing_count): (BlobId, u32)) -> Option<Message> {
+    fn forge_corrupt_chunk(&mut self, (blob, missing_count): (BlobId, u32)) -> Option<Message> {
         let index = missing_count.min(Blob::count_chunks(blob)).checked_sub(1)?;
         let size = CHUNK_BYTES.min(blob.size as usize - index as usize * CHUNK_BYTES);
         let chunk = Arc::new(Chunk { chaining_value: self.random.random(), bytes: vec![0xee; size] });
@@ -212,7 +213,7 @@ impl Attacker {
             3 => (self.bundles.choose_any(random).cloned())
                 .and_then(|bundle| wrap_bundle(&tamper_bundle(random, bundle, peer)))
                 .map(encode),
-            4 => Some(encode(forger.create_votes(forger.invent_block(random)))),
+            4 => Some(encode(forger.create_votes(forger.forge_block_id(random)))),
             _ => None,
         };
         bytes.unwrap_or_else(|| corrupt_bytes(random, vec![1; 2000]))

@@ -54,7 +54,7 @@ impl Forger<'_> {
     }
 
     /// Returns a block that conflicts with the tip and that nobody has.
-    pub fn invent_block(&self, random: &mut impl Rng) -> BlockId {
+    pub fn forge_block_id(&self, random: &mut impl Rng) -> BlockId {
         let status = self.replica.get_status();
         let height = status.tip_height + random.random_range(0..2);
         BlockId { committee_epoch: status.committee_epoch, view: status.view, height, hash: Hash(random.random()) }

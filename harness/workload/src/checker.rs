@@ -81,7 +81,7 @@ impl ExpectedLog {
 
     /// An entry is lost if a replica has something else at its index, or fewer than `required_replica_count` hold it.
     /// It is reordered if a replica has it at another index.
-    pub fn judge_scans(&self, scans: &[ReplicaScan<'_>], required_replica_count: usize) -> LogVerdict {
+    pub fn evaluate_scans(&self, scans: &[ReplicaScan<'_>], required_replica_count: usize) -> LogVerdict {
         let mut verdict = LogVerdict {
             duplicate_count: scans.iter().map(ReplicaScan::count_duplicates).max().unwrap_or(0),
             ..Default::default()
@@ -198,7 +198,7 @@ mod tests {
     }
 
     /// Judges `intact_count` correct replicas and `others` against receipts for the sequence numbers 0 to 2.
-    fn judge_replicas(intact_count: usize, others: &[Vec<LoggedSubmission>], unanswered_count: usize) -> [u64; 3] {
+    fn evaluate_replicas(intact_count: usize, others: &[Vec<LoggedSubmission>], unanswered_count: usize) -> [u64; 3] {
         let expected = ExpectedLog::new(create_log(&[0, 1, 2]), HashMap::from([(CLIENT, unanswered_count)]));
         let scan_replica = |replica: &Vec<LoggedSubmission>| {
             let mut scan = expected.start_scan();
@@ -206,7 +206,7 @@ mod tests {
             scan
         };
         let scans: Vec<_> = vec![create_log(&[0, 1, 2]); intact_count].iter().chain(others).map(scan_replica).collect();
-        let verdict = expected.judge_scans(&scans, 3);
+        let verdict = expected.evaluate_scans(&scans, 3);
         [verdict.lost_count, verdict.duplicate_count, verdict.reordered_count]
     }
 
@@ -214,12 +214,12 @@ mod tests {
     fn accept_lagging_and_partly_unreadable_replicas() {
         let mut with_gap = create_log(&[0, 1, 2]);
         with_gap.remove(1);
-        assert_eq!(judge_replicas(3, &[create_log(&[0]), Vec::new(), with_gap], 0), [0, 0, 0]);
+        assert_eq!(evaluate_replicas(3, &[create_log(&[0]), Vec::new(), with_gap], 0), [0, 0, 0]);
     }
 
     #[test]
     fn detect_entry_on_too_few_replicas() {
-        assert_eq!(judge_replicas(2, &vec![create_log(&[0, 1]); 5], 0), [10, 0, 0]);
+        assert_eq!(evaluate_replicas(2, &vec![create_log(&[0, 1]); 5], 0), [10, 0, 0]);
     }
 
     #[test]
@@ -232,24 +232,24 @@ mod tests {
         for alter_submission in alterations {
             let mut replica = create_log(&[0, 1, 2]);
             alter_submission(&mut replica[1]);
-            assert_eq!(judge_replicas(6, &[replica], 0), [10, 0, 0]);
+            assert_eq!(evaluate_replicas(6, &[replica], 0), [10, 0, 0]);
         }
     }
 
     #[test]
     fn detect_reordered_entries_on_one_replica() {
-        assert_eq!(judge_replicas(6, &[create_log(&[0, 2, 1])], 0), [0, 0, 20]);
+        assert_eq!(evaluate_replicas(6, &[create_log(&[0, 2, 1])], 0), [0, 0, 20]);
     }
 
     #[test]
     fn detect_repeated_sequence_number() {
-        assert_eq!(judge_replicas(6, &[create_log(&[0, 1, 2, 1])], 0), [0, 10, 0]);
+        assert_eq!(evaluate_replicas(6, &[create_log(&[0, 1, 2, 1])], 0), [0, 10, 0]);
     }
 
     #[test]
     fn detect_more_logged_submissions_than_calls() {
-        assert_eq!(judge_replicas(6, &[create_log(&[0, 1, 2, 3])], 1), [0, 0, 0]);
-        assert_eq!(judge_replicas(6, &[create_log(&[0, 1, 2, 3])], 0), [0, 10, 0]);
+        assert_eq!(evaluate_replicas(6, &[create_log(&[0, 1, 2, 3])], 1), [0, 0, 0]);
+        assert_eq!(evaluate_replicas(6, &[create_log(&[0, 1, 2, 3])], 0), [0, 10, 0]);
     }
 
     #[test]

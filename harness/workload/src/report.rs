@@ -238,7 +238,7 @@ impl LoadRecord {
             }
         }
         // Of the quorum that signed a receipt, all but the tolerated number of faulty validators must keep the entry.
-        let verdict = expected.judge_scans(&scans, 2 * validators.get_quorum_size() - validators.members.len());
+        let verdict = expected.evaluate_scans(&scans, 2 * validators.get_quorum_size() - validators.members.len());
         report.lost_count += verdict.lost_count;
         report.duplicate_count += verdict.duplicate_count;
         report.reordered_count += verdict.reordered_count;

@@ -128,7 +128,7 @@ impl Model {
             Action::Restart => {}
         }
         if state.start_count > self.bounds.restart_count {
-            state.forget_records();
+            state.clear_records();
         }
         let find_bit = |vote: &Vote| 1 << self.votes.iter().position(|(known, _)| known == vote).unwrap();
         let sent_votes = state.take_votes().iter().map(find_bit).fold(0, |set, bit| set | bit);

@@ -78,7 +78,7 @@ impl ScriptedReplica {
     }
 
     /// Discards the disk of a replica that will not restart, so that states that differ only in it compare equal.
-    pub fn forget_records(&mut self) {
+    pub fn clear_records(&mut self) {
         self.synced_records = Vec::new();
         self.unsynced_records = Vec::new();
     }

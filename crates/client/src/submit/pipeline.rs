@@ -240,11 +240,11 @@ impl Pipeline {
                 });
             }
         }
-        self.forget_position();
+        self.reset_position();
     }
 
     pub fn take_signed(&mut self) -> Vec<(Arc<Submission>, Completion)> {
-        self.forget_position();
+        self.reset_position();
         let signed = std::mem::take(&mut self.signed);
         self.byte_count -= signed.values().map(|signed| signed.byte_count).sum::<usize>();
         signed.into_values().map(|signed| (signed.submission, signed.completion)).collect()
@@ -255,7 +255,7 @@ impl Pipeline {
         self.queued.drain(..).map(|queued| queued.completion).collect()
     }
 
-    fn forget_position(&mut self) {
+    fn reset_position(&mut self) {
         (self.position, self.transmission) = (None, None);
     }
 }

@@ -72,7 +72,7 @@ async fn show_an_outcome_only_with_the_signature_of_the_target() {
 }
 
 #[tokio::test]
-async fn say_when_a_cancellation_is_too_late() {
+async fn report_a_cancellation_that_is_too_late() {
     let fleet = MockFleet::start_fleet();
     let client = fleet.create_client(OPERATOR);
     let id = issue_command(&client, HOUSEKEEPING_APID).await;

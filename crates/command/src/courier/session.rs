@@ -242,7 +242,7 @@ impl Courier {
         items.retain(|(rank, _)| session.carriage_budget > 0 || !rank.is_carriage());
         session.queue.set_items(items);
         if session.kind == SessionKind::OneWayPass {
-            self.guess_blob_requests(peer, session);
+            self.infer_blob_requests(peer, session);
         }
     }
 
@@ -288,7 +288,7 @@ impl Courier {
     }
 
     /// Without requests, continues with each blob that the peer may need, where the last one-way pass stopped.
-    fn guess_blob_requests(&self, peer: NodeId, session: &mut Session) {
+    fn infer_blob_requests(&self, peer: NodeId, session: &mut Session) {
         let loads = self.bundles.get_bundles().values().filter(|held| held.get_order().satellite == peer);
         let plan = Some(self.root.registry.contact_plan).filter(|plan| *plan != self.config.plan_id);
         let images = loads.filter_map(|held| Some((held.get_image()?, held.received_at)));

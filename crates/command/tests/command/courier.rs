@@ -133,7 +133,7 @@ fn deliver_command_although_other_satellite_claims_its_outcome() {
 }
 
 #[test]
-fn let_flood_of_cancellations_delay_burn_by_one_round() {
+fn limit_delay_of_burn_to_one_round_under_cancellation_flood() {
     let mut ledger = Ledger::new();
     let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
     gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&create_burn(0))).unwrap();
@@ -184,7 +184,7 @@ fn bound_bundles_per_operator_and_outcomes_per_satellite() {
 }
 
 #[test]
-fn give_copy_only_to_satellite_that_can_help_until_overdue() {
+fn forward_only_to_planned_carriers_until_overdue() {
     let create_contact = |(hour, sender, receiver): (u64, NodeId, NodeId)| {
         let start = from_hours(hour);
         Contact { start, end: start.add_ms(480_000), sender, receiver, bytes_per_s: 2000 }

@@ -233,7 +233,7 @@ impl VirtualFleet {
     pub fn run_for(&mut self, duration_ms: u64) {
         let end = self.now.add_ms(duration_ms);
         loop {
-            self.settle_nodes();
+            self.poll_nodes_until_idle();
             let deadlines = self.nodes.values_mut().filter_map(|node| node.get_radio_node().get_deadline());
             let next = deadlines.chain(self.channel.get_deadline()).fold(end, MissionTime::min);
             if self.now == end {
@@ -283,7 +283,7 @@ impl VirtualFleet {
     }
 
     /// Runs everything that happens at the current instant.
-    fn settle_nodes(&mut self) {
+    fn poll_nodes_until_idle(&mut self) {
         for _ in 0..10_000 {
             self.deliver_inputs();
             let now = self.now;

@@ -112,14 +112,14 @@ mod tests {
     }
 
     #[test]
-    fn see_polar_orbit_from_svalbard_on_most_revolutions() {
+    fn find_svalbard_passes_on_most_polar_revolutions() {
         let passes = compute_daily_passes(97.6);
         assert!((10..=16).contains(&passes.len()), "{} passes in 15 revolutions", passes.len());
         assert!(passes.iter().all(|pass| pass.time_s.end - pass.time_s.start <= 510.0));
     }
 
     #[test]
-    fn never_see_inclined_orbit_from_svalbard() {
+    fn find_no_svalbard_pass_of_inclined_orbit() {
         assert!(compute_daily_passes(53.0).is_empty());
     }
 }
