@@ -19,14 +19,14 @@ const WINDOW: OrderOptions = OrderOptions {
     predecessor: None,
 };
 
-struct Rig {
+struct Fixture {
     supervisor: Supervisor,
     cluster: Cluster,
     options: ClusterOptions,
     _directory: TemporaryDirectory,
 }
 
-impl Rig {
+impl Fixture {
     fn new() -> Self {
         let pairs = (1..=4).flat_map(|number| CENTERS.map(|center| (NodeId(number), center)));
         let contacts = pairs.flat_map(|(satellite, center)| [(satellite, center), (center, satellite)]).map(
@@ -82,9 +82,9 @@ fn is_validator(id: ProcessId) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn log_uplink_and_outcome_at_other_center_after_gateway_kill() {
-    let (mut rig, gateway) = (Rig::new(), ProcessId::Gateway(CENTERS[0]));
-    rig.start_processes(|id| id == gateway || (is_validator(id) && id.get_center() == Some(CENTERS[0])));
-    let operator = rig.create_client("operator-1");
+    let (mut fixture, gateway) = (Fixture::new(), ProcessId::Gateway(CENTERS[0]));
+    fixture.start_processes(|id| id == gateway || (is_validator(id) && id.get_center() == Some(CENTERS[0])));
+    let operator = fixture.create_client("operator-1");
     let action = CommandAction::Packet { bytes: create_telecommand_packet(HOUSEKEEPING_APID, &[1]).unwrap() };
     let order = operator.create_order(TARGET, action, WINDOW);
     operator.open_submitter(CENTERS[0]).issue_command(order.clone()).await.unwrap();
@@ -93,15 +93,16 @@ async fn log_uplink_and_outcome_at_other_center_after_gateway_kill() {
     wait_until("the gateway holds the command", async || count_commands().await == Some(1)).await;
 
     // No ledger is up while the command runs, and the satellite never returns.
-    rig.cluster
+    fixture
+        .cluster
         .get_process_ids()
         .into_iter()
         .filter(|id| is_validator(*id))
-        .for_each(|id| rig.supervisor.kill_process(id));
-    rig.start_processes(|id| [ProcessId::Emulator, ProcessId::Satellite(TARGET)].contains(&id));
+        .for_each(|id| fixture.supervisor.kill_process(id));
+    fixture.start_processes(|id| [ProcessId::Emulator, ProcessId::Satellite(TARGET)].contains(&id));
     wait_until("the gateway holds the outcome", async || count_commands().await == Some(0)).await;
-    [ProcessId::Satellite(TARGET), gateway].into_iter().for_each(|id| rig.supervisor.kill_process(id));
-    rig.start_processes(|id| id == gateway || (is_validator(id) && id.get_center() == Some(CENTERS[1])));
+    [ProcessId::Satellite(TARGET), gateway].into_iter().for_each(|id| fixture.supervisor.kill_process(id));
+    fixture.start_processes(|id| id == gateway || (is_validator(id) && id.get_center() == Some(CENTERS[1])));
 
     let mut subscription =
         operator.subscribe_entries(EntryLocation { log: LogId { center: CENTERS[1], epoch: 0 }, index: 0 });
@@ -115,20 +116,20 @@ async fn log_uplink_and_outcome_at_other_center_after_gateway_kill() {
         has_uplink && has_outcome
     })
     .await;
-    assert_eq!(rig.count_executions(), 1);
+    assert_eq!(fixture.count_executions(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rotate_gateway_key_then_upload_and_load_image() {
-    let (mut rig, next_seed) = (Rig::new(), [9; 32]);
-    let config_path = rig.cluster.get_config_path(ProcessId::Gateway(CENTERS[0]));
+    let (mut fixture, next_seed) = (Fixture::new(), [9; 32]);
+    let config_path = fixture.cluster.get_config_path(ProcessId::Gateway(CENTERS[0]));
     orbital_config::write_key_file(&config_path.with_file_name("next.key"), &next_seed).unwrap();
     GatewayConfig::update_file(&config_path, |config| config.node.next_key = Some("next.key".into())).unwrap();
-    rig.start_processes(|id| !is_validator(id) || id.get_center() == Some(CENTERS[0]));
-    let [operator, approver, auditor] = ["operator-1", "operator-2", "auditor"].map(|name| rig.create_client(name));
+    fixture.start_processes(|id| !is_validator(id) || id.get_center() == Some(CENTERS[0]));
+    let [operator, approver, auditor] = ["operator-1", "operator-2", "auditor"].map(|name| fixture.create_client(name));
     let submitter = operator.open_submitter(CENTERS[0]);
 
-    let keys = rig.create_test_fleet();
+    let keys = fixture.create_test_fleet();
     let action =
         GovernanceAction::SetGateway { center: CENTERS[0], keys: SecretKeys::from_seed(next_seed).get_node_keys() };
     submitter.submit_entries(vec![Entry::Governance(Box::new(keys.sign_governance(0, vec![action])))]).await.unwrap();
@@ -145,11 +146,11 @@ async fn rotate_gateway_key_then_upload_and_load_image() {
     let refusal = auditor.upload_blob(bytes.clone()).await.unwrap_err();
     assert!(matches!(&refusal, ClientError::GatewaysFailed(reason) if reason.contains("role")), "{refusal}");
     // Only one gateway gets the image, and it is killed right after its acknowledgement.
-    rig.supervisor.kill_process(ProcessId::Gateway(CENTERS[1]));
+    fixture.supervisor.kill_process(ProcessId::Gateway(CENTERS[1]));
     let (image, centers) = operator.upload_blob(bytes).await.unwrap();
     assert_eq!(centers, [CENTERS[0]]);
-    rig.supervisor.kill_process(ProcessId::Gateway(CENTERS[0]));
-    rig.start_processes(|id| matches!(id, ProcessId::Gateway(_)));
+    fixture.supervisor.kill_process(ProcessId::Gateway(CENTERS[0]));
+    fixture.start_processes(|id| matches!(id, ProcessId::Gateway(_)));
 
     let order = operator.create_order(TARGET, CommandAction::SoftwareLoad { image }, WINDOW);
     submitter.issue_command(order.clone()).await.unwrap();
@@ -160,26 +161,24 @@ async fn rotate_gateway_key_then_upload_and_load_image() {
         report.is_ok_and(|report| report.stage == CommandStage::Reported(OutcomeKind::Executed))
     })
     .await;
-    assert_eq!(rig.count_executions(), 1);
+    assert_eq!(fixture.count_executions(), 1);
 }
 
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn load_two_largest_images_within_64_mib() {
-    let mut rig = Rig::new();
-    rig.start_processes(|id| !is_validator(id) || id.get_center() == Some(CENTERS[0]));
-    let (operator, keys) = (rig.create_client("operator-1"), rig.create_test_fleet());
+    let mut fixture = Fixture::new();
+    fixture.start_processes(|id| !is_validator(id) || id.get_center() == Some(CENTERS[0]));
+    let (operator, keys) = (fixture.create_client("operator-1"), fixture.create_test_fleet());
     let submitter = operator.open_submitter(CENTERS[0]);
     for byte in [1, 2] {
         let (image, _) = operator.upload_blob(vec![byte; MAX_BLOB_BYTES as usize]).await.unwrap();
         let order = operator.create_order(TARGET, CommandAction::SoftwareLoad { image }, WINDOW);
         submitter.approve_command(keys.sign_command(order, &[FleetSpec::SECOND_OPERATOR])).await.unwrap();
     }
-    wait_until("both images are loaded", async || rig.count_executions() == 2).await;
-    let process_id = rig.supervisor.get_pid(ProcessId::Satellite(TARGET)).unwrap();
-    let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
-    let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
-    let peak_kib: u64 = line.split_whitespace().nth(1).unwrap().parse().unwrap();
+    wait_until("both images are loaded", async || fixture.count_executions() == 2).await;
+    let process_id = fixture.supervisor.get_pid(ProcessId::Satellite(TARGET)).unwrap();
+    let peak_kib = orbital_workload::ProcessUsage::read_usage(process_id).unwrap().max_rss_bytes >> 10;
     println!("peak resident size: {peak_kib} KiB");
     assert!(peak_kib < 64 * 1024, "peak resident size is {peak_kib} KiB");
 }

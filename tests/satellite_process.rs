@@ -21,7 +21,7 @@ const SATELLITE: NodeId = NodeId(1);
 const GATEWAY: NodeId = NodeId::FIRST_CENTER;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-struct Rig {
+struct Fixture {
     directory: tempfile::TempDir,
     cluster: Cluster,
     keys: TestFleet,
@@ -37,7 +37,7 @@ struct Run {
     datagram_count: usize,
 }
 
-impl Rig {
+impl Fixture {
     fn new(seed: u64) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let options = ClusterOptions { speed: 20.0, ..ClusterOptions::new(4, 1, ContactPlan::default(), true) };
@@ -52,9 +52,9 @@ impl Rig {
         log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, entry));
         let receipt = keys.sign_receipt(Checkpoint::read(&log, TestFleet::LOG, 1).unwrap(), 1..=5);
         let bundle = TestFleet::create_bundle(&log, 0, CommandFinality::GroundFinal(receipt));
-        let mut rig = Self { directory, cluster, keys, bundle, disk: FaultyDisk::new(seed) };
-        rig.reset_satellite(seed);
-        rig
+        let mut fixture = Self { directory, cluster, keys, bundle, disk: FaultyDisk::new(seed) };
+        fixture.reset_satellite(seed);
+        fixture
     }
 
     fn reset_satellite(&mut self, seed: u64) {
@@ -158,58 +158,59 @@ impl Rig {
 
 #[test]
 fn execute_at_most_once_with_power_loss_at_every_disk_operation() {
-    Rig::new(0).check_every_fault_step(FaultyDisk::schedule_power_loss, "failed");
+    Fixture::new(0).check_every_fault_step(FaultyDisk::schedule_power_loss, "failed");
 }
 
 #[test]
 fn stop_at_failed_fsync_and_execute_at_most_once() {
-    Rig::new(0).check_every_fault_step(FaultyDisk::schedule_sync_failure, "fsync");
+    Fixture::new(0).check_every_fault_step(FaultyDisk::schedule_sync_failure, "fsync");
 }
 
 #[test]
 fn execute_nothing_while_disk_is_full_and_resume_afterwards() {
-    let rig = Rig::new(0);
-    rig.disk.set_free_bytes(Some(0));
+    let fixture = Fixture::new(0);
+    fixture.disk.set_free_bytes(Some(0));
     let (start, mut is_full) = (Instant::now(), true);
-    let run = rig.run_pass(|run| {
+    let run = fixture.run_pass(|run| {
         if is_full && run.datagram_count > 0 && start.elapsed() > Duration::from_secs(2) {
-            assert_eq!(rig.count_executions(), 0);
-            rig.disk.set_free_bytes(None);
+            assert_eq!(fixture.count_executions(), 0);
+            fixture.disk.set_free_bytes(None);
             is_full = false;
         }
         false
     });
     assert_eq!((is_full, run.error, run.outcome), (false, None, Some(OutcomeKind::Executed)));
-    assert_eq!(rig.count_executions(), 1);
+    assert_eq!(fixture.count_executions(), 1);
 }
 
 #[test]
 fn repair_flipped_bits_and_run_nothing_from_corrupt_disk() {
     // The same bit flipped in every copy defeats the majority; different bits do not.
     for (bit_step, expected_outcome) in [(9, Some(OutcomeKind::Executed)), (0, None)] {
-        let rig = Rig::new(0);
-        assert_eq!(rig.run_pass(|_| false).outcome, Some(OutcomeKind::Executed));
+        let fixture = Fixture::new(0);
+        assert_eq!(fixture.run_pass(|_| false).outcome, Some(OutcomeKind::Executed));
         for copy_index in 0..3 {
-            let path = rig.read_config().node.data_directory.join(format!("votes.{copy_index}"));
-            rig.disk.flip_bit(&path, 200 + copy_index * bit_step);
+            let path = fixture.read_config().node.data_directory.join(format!("votes.{copy_index}"));
+            fixture.disk.flip_bit(&path, 200 + copy_index * bit_step);
         }
-        for path in rig.disk.read_files().keys().filter(|path| path.to_string_lossy().contains("courier")) {
-            rig.disk.replace_file(path, &[]);
+        for path in fixture.disk.read_files().keys().filter(|path| path.to_string_lossy().contains("courier")) {
+            fixture.disk.replace_file(path, &[]);
         }
         let start = Instant::now();
         let has_waited = |run: &Run| run.datagram_count > 2 && start.elapsed() > Duration::from_secs(2);
-        let run = rig.run_pass(|run| expected_outcome.is_none() && has_waited(run));
-        assert_eq!((run.error, run.outcome, rig.count_executions()), (None, expected_outcome, 1));
+        let run = fixture.run_pass(|run| expected_outcome.is_none() && has_waited(run));
+        assert_eq!((run.error, run.outcome, fixture.count_executions()), (None, expected_outcome, 1));
     }
 }
 
 #[test]
 fn refuse_second_process_and_second_provisioning() {
-    let rig = Rig::new(0);
-    let config = rig.read_config();
+    let fixture = Fixture::new(0);
+    let config = fixture.read_config();
     let message = provision_directory(&config.node.data_directory).unwrap_err().to_string();
     assert!(message.contains("not empty"), "{message}");
     let _lock = DirectoryLock::acquire(&config.node.data_directory).unwrap();
-    let message = run_satellite(&config, ExecutionLog::open(rig.directory.path()).unwrap()).unwrap_err().to_string();
+    let message =
+        run_satellite(&config, ExecutionLog::open(fixture.directory.path()).unwrap()).unwrap_err().to_string();
     assert!(message.contains("locked by another process"), "{message}");
 }

@@ -123,8 +123,9 @@ impl Pipeline {
             return;
         };
         for (sequence, signed) in self.signed.range_mut(transmission.next_sequence..) {
-            let has_room = transmission.sent_count < self.window as usize && transmission.sent_bytes < MAX_WINDOW_BYTES;
-            let Some(frame) = signed.frame.as_ref().filter(|_| has_room) else { return };
+            let has_capacity =
+                transmission.sent_count < self.window as usize && transmission.sent_bytes < MAX_WINDOW_BYTES;
+            let Some(frame) = signed.frame.as_ref().filter(|_| has_capacity) else { return };
             if transmission.sender.try_send_frame(frame.clone()).is_err() {
                 return;
             }

@@ -57,7 +57,7 @@ async fn report_anchored_entry_without_data_as_unavailable() {
 }
 
 #[tokio::test]
-async fn resume_slow_subscription_without_gap_across_liars_and_epochs() {
+async fn resume_slow_subscription_without_gap_across_faulty_validators_and_epochs() {
     let fleet = MockFleet::start_fleet();
     fleet.append_entries(LOG, 0, create_entries(0..10));
     let mut subscription = fleet.create_client(OPERATOR).subscribe_entries(create_location(0));

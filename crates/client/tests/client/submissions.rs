@@ -137,7 +137,7 @@ async fn ignore_refusals_from_two_validators() {
         Refusal::EpochClosed { current_log },
     ] {
         let fleet = MockFleet::start_fleet();
-        // The honest validators are not ready at first, so the client meets both liars, and each several times.
+        // The honest validators are not ready at first, so the client meets both faulty ones, and each several times.
         let (refusal_count, refuse_for_good) = (Arc::new(AtomicU32::new(0)), refuse_submissions(refusal));
         let counter = refusal_count.clone();
         fleet.set_behavior(
@@ -237,7 +237,7 @@ async fn pass_sustained_overload_on_to_the_caller() {
 async fn log_equal_entries_again_when_validators_hide_the_last_submission() {
     let fleet = MockFleet::start_fleet();
     submit_each(&fleet.create_client(OPERATOR), [1]).await.unwrap();
-    // Two liars and two validators that lag: only a quorum is certain to include one that has the submission.
+    // Two Byzantine validators and two that lag: only a quorum is certain to include one that has the submission.
     fleet.set_behavior(
         HOME..=5,
         change_results(|result| {

@@ -216,7 +216,7 @@ impl Courier {
             .map(|(command, held)| (*command, held.clone()))
             .collect();
         candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
-        candidates.retain(|(command, held)| self.is_worth_sending(now, peer, session, *command, held));
+        candidates.retain(|(command, held)| self.should_send_bundle(now, peer, session, *command, held));
         let mut items = Vec::new();
         for (command, held) in candidates {
             let rank = match (held.priority, held.get_order().satellite == peer) {
@@ -252,7 +252,7 @@ impl Courier {
             || self.pass_histories.get(&peer).is_none_or(|history| history.is_repetition_due(received_at))
     }
 
-    fn is_worth_sending(
+    fn should_send_bundle(
         &mut self,
         now: MissionTime,
         peer: NodeId,

@@ -47,14 +47,14 @@ impl LogReader {
         let records =
             self.branch.read_record_range(self.branch.locate_page(from_index)?.record_range, max_bytes as u64)?;
         let mut total_bytes = 0;
-        let has_room = |record: &LogRecord| {
+        let has_capacity = |record: &LogRecord| {
             total_bytes += orbital_protocol::codec::get_encoded_size(record);
             total_bytes <= max_bytes || record.first_index <= from_index
         };
         Ok(records
             .into_iter()
             .skip_while(|record| record.get_indexes().end <= from_index)
-            .take_while(has_room)
+            .take_while(has_capacity)
             .collect())
     }
 

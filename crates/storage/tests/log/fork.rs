@@ -106,18 +106,18 @@ fn reject_lying_peer_at_every_step() {
     let loser = Model::create_with_size(6, 5000);
     let winner = create_fork(&loser, 1234, 5000);
     let (other, checkpoint) = (create_fork(&winner, 1233, 6000), winner.compute_checkpoint(winner.get_size()));
-    let create_liar =
+    let create_lying_peer =
         |honest_count| LyingPeer { winner: create_peer(&winner), other: create_peer(&other), honest_count };
     let mut log = create_log(&FaultyDisk::new(0), &loser);
     for honest_count in 0..4 {
-        let result = find_first_difference(&log.get_reader(), &mut create_liar(honest_count), &checkpoint);
+        let result = find_first_difference(&log.get_reader(), &mut create_lying_peer(honest_count), &checkpoint);
         assert!(matches!(result, Err(TransferError::InvalidResponse)), "{result:?}");
     }
     log.set_branch_aside(1233).unwrap();
     let size = log.get_size();
     for checkpoint in [checkpoint, winner.compute_checkpoint(1234)] {
         assert!(matches!(
-            fetch_branch(&mut log, &mut create_liar(0), &checkpoint),
+            fetch_branch(&mut log, &mut create_lying_peer(0), &checkpoint),
             Err(TransferError::InvalidResponse)
         ));
         assert!(log.get_size() <= 1233 && log.get_size() >= size);
