@@ -1,7 +1,7 @@
 # Disk writes of a validator
 
 **Problem.** Seven validators share one disk, and each writes an entry twice: to the write-ahead log before it votes, and to
-the entry log later. At 1,000,000 entries/s that is 7 × 2 × 36 = 500 MB/s. The reference figures for this disk are 240 to
+the entry log later. At 1,000,000 entries/s that is 7 × 2 × 36 = 500 MB/s. The design study measured this disk at 240 to
 320 MB/s buffered and 1.3 to 1.9 GB/s direct (not measured again).
 
 **Method.** `harness/store-bench/examples/disk_load.rs` runs that load without consensus: 500 blocks/s per validator, each
@@ -29,9 +29,9 @@ tenants, and single runs vary tenfold in p99, so ranges are given.
   because it removes a write of every new byte. The first four files are still zeroed at start.
 
 The floor for a block at full load is about 1.1 ms: 0.27 ms to hash 2,000 entries, 0.44 ms for a sync with seven writers, and
-0.34 ms for seven 72 kB writes at 1.5 GB/s (the last two from the reference figures). The measured p50 is 1.5 ms.
-Not writing entries twice
-would halve the bandwidth, but a block is logged before it is committed and so before its position is certain.
+0.34 ms for seven 72 kB writes at 1.5 GB/s (the last two from the design study). The measured p50 is 1.5 ms.
+Not writing entries twice would halve the bandwidth, but a block is logged before it is committed and so before its
+position is certain.
 
 ## Two recovery rules that are easy to miss
 

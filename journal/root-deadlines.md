@@ -20,7 +20,7 @@ the plan, but keep the gateways' silence reports.
 | 24 hours | 1.00 (0) | 1.28 (0) | 1.00 (0) | 1.03 (2) | 2.70 (2) | not run |
 | **From the plan** | 1.00 (0) | 1.28 (0) | 1.00 (0) | 1.03 (2) | 1.94 (2) | 2.63 (2) |
 
-A fixed 12 hours is as good on the shared scenarios, which all have similar gaps. It is 2.5 times worse on a fast plan, and half
+A fixed 12 hours is as good on the bundled scenarios, which all have similar gaps. It is 2.5 times worse on a fast plan, and half
 of it already cascades. The number of legs in each deadline was chosen by estimate and not tuned.
 
 ## What each part gains

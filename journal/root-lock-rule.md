@@ -14,7 +14,7 @@ Each run has two view changes: away from the sequencer and back. Ratios are p50 
 | `reports` | 1.02 / 1.37 | 1.01 / 1.72 | 1.02 / 2.46 |
 | **`unlock`** | 1.02 / 1.03 | 1.01 / 1.30 | 1.01 / 1.94 |
 
-The p99 waits differ by 4.5, 5.3 and 8.9 hours. Without a view change the two gave the same waits on the other shared
+The p99 waits differ by 4.5, 5.3 and 8.9 hours. Without a view change the two gave the same waits on the other bundled
 scenarios (`large-fleet` was not compared). `unlock` loses a view if the new proposer has missed the highest certificate. These runs needed no extra view, but a
 Byzantine proposer can arrange it, so `reports` stays available. We did not measure that case.
 

@@ -19,7 +19,7 @@ A fork is not scripted. Each faulty validator runs twice with one key, and the h
 same mechanism with 2 validators is the Twins attack, which must not produce a fork.
 
 A bit flip does nothing to a running node, which never reads its disk. The simulator therefore restarts the satellite after
-each flip. That is harsher than the fault as specified.
+each flip. That is harsher than a bit flip alone.
 
 ## The observer
 
