@@ -1,3 +1,5 @@
+//! `orbital audit`: checks a stored or archived log against its authors and the root chain.
+
 use super::center_copy::CenterCopy;
 use anyhow::{Context, ensure};
 use orbital_audit::{LogReport, find_first_altered_entry};

@@ -1,3 +1,5 @@
+//! `orbital bench`: benchmarks that need no cluster.
+
 use anyhow::Context;
 use orbital_cluster::TemporaryDirectory;
 use orbital_store_bench::ForkBenchmark;

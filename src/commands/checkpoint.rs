@@ -1,3 +1,5 @@
+//! `orbital checkpoint`: prints a center's checkpoint as a C2SP signed note.
+
 use super::client_session::ClientArguments;
 
 /// Print a center's checkpoint as a C2SP signed note.

@@ -1,3 +1,5 @@
+//! `orbital store`: backs up and restores a validator's logs.
+
 use super::center_copy::CenterCopy;
 use anyhow::{Context, bail, ensure};
 use orbital_audit::LogCopy;
