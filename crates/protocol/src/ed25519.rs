@@ -5,7 +5,7 @@
 //! other signature is left to `ed25519_zebra`, so the tables change the time of a verification but never its result.
 //! `journal/ground-signatures.md` has the measurements.
 
-use crate::crypto::{Ed25519Claim, Ed25519PublicKey};
+use crate::crypto::{Ed25519Claim, Ed25519PublicKey, Ed25519Signature};
 use curve25519_dalek::{
     EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT, edwards::CompressedEdwardsY, traits::Identity,
 };
@@ -138,12 +138,25 @@ impl Ed25519Verifier {
 
 /// Returns `sB - kA` (RFC 8032, section 5.1.7), or `None` if `s` is not canonical.
 fn compute_commitment(key_table: &PointTable, claim: &Ed25519Claim) -> Option<EdwardsPoint> {
-    let signature = Signature::from_bytes(&claim.signature.0);
-    let response = Scalar::from_canonical_bytes(*signature.s_bytes()).into_option()?;
-    let digest =
-        Sha512::new().chain_update(signature.r_bytes()).chain_update(claim.key.0).chain_update(claim.message.0);
-    let challenge = Scalar::from_bytes_mod_order_wide(&digest.finalize().into());
+    let (response, challenge) = compute_scalars(&claim.key, &claim.message.0, &claim.signature)?;
     Some(sum_terms(BASEPOINT_TABLE.select_terms(response).chain(key_table.select_terms(challenge))))
+}
+
+/// Returns `(s, k)`, or `None` if `s` is not canonical.
+fn compute_scalars(key: &Ed25519PublicKey, message: &[u8], signature: &Ed25519Signature) -> Option<(Scalar, Scalar)> {
+    let signature = Signature::from_bytes(&signature.0);
+    let response = Scalar::from_canonical_bytes(*signature.s_bytes()).into_option()?;
+    let digest = Sha512::new().chain_update(signature.r_bytes()).chain_update(key.0).chain_update(message);
+    Some((response, Scalar::from_bytes_mod_order_wide(&digest.finalize().into())))
+}
+
+/// Returns whether `sB - kA` encodes to `R`. This is stricter than ZIP 215, so consensus must not use it.
+pub(crate) fn verify_cofactorless(key: &Ed25519PublicKey, message: &[u8], signature: &Ed25519Signature) -> bool {
+    let operands = CompressedEdwardsY(key.0).decompress().zip(compute_scalars(key, message, signature));
+    operands.is_some_and(|(point, (response, challenge))| {
+        let commitment = EdwardsPoint::vartime_double_scalar_mul_basepoint(&challenge, &-point, &response);
+        commitment.compress().0 == signature.0[..32]
+    })
 }
 
 fn verify_without_tables(claims: &[Ed25519Claim]) -> bool {
@@ -164,7 +177,7 @@ fn verify_without_tables(claims: &[Ed25519Claim]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Ed25519Signature, Hash, SecretKeys, Signer};
+    use crate::{Hash, SecretKeys, Signer};
     use curve25519_dalek::constants::EIGHT_TORSION;
 
     fn create_claim(keys: &SecretKeys, number: u32) -> Ed25519Claim {

@@ -30,9 +30,9 @@ impl CheckpointNote {
         )
     }
 
+    /// Accepts only what cofactorless verifiers accept, since one failing signature makes them reject the whole note.
     pub fn verify_signature(&self, key: &Ed25519PublicKey, signature: &Ed25519Signature) -> bool {
-        let key = ed25519_zebra::VerificationKey::try_from(key.0);
-        key.and_then(|key| key.verify(&signature.0.into(), self.text.as_bytes())).is_ok()
+        ed25519::verify_cofactorless(key, self.text.as_bytes(), signature)
     }
 
     /// Returns the text, an empty line, and one line per signature.

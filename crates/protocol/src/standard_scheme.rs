@@ -128,7 +128,10 @@ impl StandardScheme {
             let key = bls::AggregatePublicKey::aggregate(&keys.iter().collect::<Vec<_>>(), false).ok()?;
             Some((group.message, key.to_public_key()))
         };
-        let combined_keys: Vec<_> = groups.iter().map(combine_keys).collect::<Option<_>>()?;
+        let mut combined_keys: Vec<_> = groups.iter().map(combine_keys).collect::<Option<_>>()?;
+        // The keys of colluding signers can sum to the point at infinity, which blst rejects. Their valid signatures
+        // cancel too, so the group contributes nothing to the pairing. At least one other group must remain.
+        combined_keys.retain(|(_, key)| *key != bls::PublicKey::default());
         Some(verify_pairings(&combined_keys, &decode_bls_signature(signature)?))
     }
 }

@@ -132,3 +132,46 @@ fn accept_same_ed25519_signatures_alone_and_in_batch() {
     let invalid = Ed25519Claim { message: Hash::default(), ..valid };
     assert!(!scheme.verify_ed25519(&[invalid]) && !scheme.verify_ed25519(&[valid, invalid]));
 }
+
+/// Two colluding satellites can register the keys `P` and `-P`, each with a valid proof of possession.
+#[test]
+fn accept_aggregate_with_group_whose_keys_cancel() {
+    let (scheme, messages) = (StandardScheme::default(), [Hash::compute(b"parent"), Hash::compute(b"child")]);
+    let [honest, faulty] = [1, 2].map(|seed| SecretKeys::from_seed([seed; 32]));
+    let (honest_key, faulty_key) = (honest.get_node_keys().bls, faulty.get_node_keys().bls);
+    let signatures = [honest.sign_bls(&messages[0]), faulty.sign_bls(&messages[1])];
+    // The third bit of a compressed point is its sign.
+    let (mut negated_key, mut negated_signature) = (faulty_key, signatures[1]);
+    negated_key.0[0] ^= 0x20;
+    negated_signature.0[0] ^= 0x20;
+    assert!(scheme.verify_bls(&[BlsClaim { key: negated_key, message: messages[1], signature: negated_signature }]));
+
+    let groups = [
+        BlsGroup { keys: vec![&honest_key], message: messages[0] },
+        BlsGroup { keys: vec![&faulty_key, &negated_key], message: messages[1] },
+    ];
+    let aggregate = scheme.aggregate_bls(&[signatures[0], signatures[1], negated_signature]).unwrap();
+    assert!(scheme.verify_bls_aggregate(&groups, &aggregate));
+    assert!(!scheme.verify_bls_aggregate(&groups, &signatures[1]));
+    let infinity = scheme.aggregate_bls(&[signatures[1], negated_signature]).unwrap();
+    assert!([aggregate, infinity].iter().all(|signature| !scheme.verify_bls_aggregate(&groups[1..], signature)));
+}
+
+/// Go's `sumdb/note` checks the cofactorless equation, and one failing signature makes it reject the whole note.
+#[test]
+fn reject_note_signature_that_only_zip_215_accepts() {
+    use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
+    use sha2::{Digest, Sha512};
+    let checkpoint = Checkpoint { log: TestFleet::LOG, size: 1, root: Hash::default() };
+    let note = CheckpointNote::new(Hash::default(), &checkpoint);
+    let text = note.format_note(&[]);
+    let (secret, nonce) = (Scalar::from(5_u8), Scalar::from(7_u8));
+    let key = EdwardsPoint::mul_base(&secret).compress().0;
+    for (torsion_index, torsion) in EIGHT_TORSION.into_iter().enumerate() {
+        let commitment = (EdwardsPoint::mul_base(&nonce) + torsion).compress().0;
+        let digest = Sha512::digest([&commitment, &key, text.strip_suffix('\n').unwrap().as_bytes()].concat());
+        let response = nonce + Scalar::from_bytes_mod_order_wide(&digest.into()) * secret;
+        let signature = Ed25519Signature([commitment, response.to_bytes()].concat().try_into().unwrap());
+        assert_eq!(note.verify_signature(&Ed25519PublicKey(key), &signature), torsion_index == 0);
+    }
+}
