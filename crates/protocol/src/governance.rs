@@ -85,6 +85,8 @@ pub enum GovernanceError {
     NotFound(String),
     #[error("center {0} already exists")]
     CenterExists(NodeId),
+    #[error("operation opens more than one epoch of center {0}")]
+    RepeatedEpochChange(NodeId),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]
@@ -143,6 +145,12 @@ impl GovernanceOperation {
         };
         self.actions.iter().try_for_each(|action| draft.apply_action(action.clone()))?;
         let Draft { mut registry, members, chain } = draft;
+        // `Registry::validate` checks only the newest validator set of each center.
+        for (id, center) in &registry.centers {
+            if center.epochs.len() > state.registry.centers.get(id).map_or(0, |center| center.epochs.len()) + 1 {
+                return Err(GovernanceError::RepeatedEpochChange(*id));
+            }
+        }
         if members != registry.committee.members {
             registry.committee = Hashed::new(Committee { epoch: registry.committee.epoch + 1, members });
         }

@@ -160,3 +160,16 @@ fn round_trip_genesis_and_reject_other_versions_and_trailing_bytes() {
     bytes.push(0);
     assert!(codec::decode::<RootState>(&bytes).is_err());
 }
+
+/// Only a center's newest validator set is validated, but the one before it can still anchor.
+#[test]
+fn reject_operation_that_opens_two_epochs_of_one_center() {
+    let (fleet, mut state) = create_fleet();
+    let create_action = |epoch, validator_count| GovernanceAction::ReplaceValidators {
+        center: LOG.center,
+        validators: fleet.fleet.create_validator_set(LogId { epoch, ..LOG }, validator_count),
+    };
+    let governance = fleet.sign_governance(0, vec![create_action(1, 1), create_action(2, 7)]);
+    let error = state.apply_governance(&fleet.context, &governance).unwrap_err();
+    assert!(error.to_string().contains("more than one epoch"), "{error}");
+}
