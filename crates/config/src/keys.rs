@@ -13,12 +13,14 @@ const KEY_FILE_TAG: &str = "orbital-secret-key-v1";
 /// The secret from which all keys of one node or principal are derived.
 pub type KeySeed = [u8; 32];
 
-/// Creates a key file with mode 0600. An existing file is never overwritten, because a key cannot be recomputed.
+/// Creates a key file with mode 0600 and syncs it. It never overwrites a file, because a key cannot be recomputed.
 pub fn write_key_file(path: &Path, seed: &KeySeed) -> Result<(), ConfigError> {
     let write_file = || {
         create_parent_directory(path)?;
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(format!("{KEY_FILE_TAG} {}\n", hex::encode(seed)).as_bytes())
+        file.write_all(format!("{KEY_FILE_TAG} {}\n", hex::encode(seed)).as_bytes())?;
+        file.sync_all()?;
+        std::path::absolute(path)?.parent().map_or(Ok(()), |directory| fs::File::open(directory)?.sync_all())
     };
     write_file().map_err(|cause| ConfigError::Write { path: path.to_owned(), cause })
 }
