@@ -12,6 +12,10 @@ pub(crate) fn parse(text: &str, epoch_unix_s: Option<i64>) -> Result<PlanFile, P
     for (index, line) in text.lines().enumerate() {
         let command = line.split_once('#').map_or(line, |(command, _comment)| command);
         let tokens: Vec<&str> = command.split_whitespace().collect();
+        // ION reads no line after the quit command.
+        if tokens.first() == Some(&"q") {
+            break;
+        }
         parser.apply_command(&tokens).map_err(|reason| ParseError::Line { line_number: index + 1, reason })?;
     }
     Ok(parser.file)
@@ -35,6 +39,8 @@ impl Parser {
                     contact.bytes_per_s = rate;
                 }
             }
+            // A hypothetical contact and a node registration, which `add_contact` skips.
+            ["d", "contact", "0" | "-1", _, _] => {}
             ["d", "contact", start, sender, receiver] => {
                 let is_selected = self.parse_selector(start, sender, receiver)?;
                 self.file.contacts.retain(|contact| !is_selected(contact));

@@ -110,3 +110,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn ignore_lines_after_quit_command() {
+    assert_eq!(parse_intervals_s("a contact +5 +9 1 2 100\nq\na contact +15 +19 1 2 100", None), [(5, 9)]);
+}
+
+#[test]
+fn accept_deletion_of_registration_and_hypothetical_contact() {
+    assert_eq!(parse_intervals_s("a contact +0 +9 1 2 100\nd contact 0 1 2\nd contact -1 1 1", None), [(0, 9)]);
+}
