@@ -172,7 +172,8 @@ impl Decoder for PacketDecoder {
             return Ok(None);
         };
         if zero_count >= MIN_PADDING_SIZE {
-            buffer.advance(zero_count);
+            let Some(&bytes) = buffer[zero_count..].first_chunk() else { return Ok(None) };
+            buffer.advance(zero_count - count_header_zeros(bytes));
         }
         match Packet::parse_first(buffer).map(|packet| packet.get_bytes().len()) {
             Ok(size) => Ok(Some(buffer.split_to(size).freeze())),
@@ -187,6 +188,13 @@ impl Decoder for PacketDecoder {
             packet => Ok(packet),
         }
     }
+}
+
+/// Returns how many of the zeros before `bytes` start a primary header, as they do in telemetry of an APID below 256
+/// without a secondary header. It is the lowest count that yields version 0 and the sequence flags "unsegmented".
+fn count_header_zeros(bytes: [u8; 3]) -> usize {
+    let padded = [0, 0, bytes[0], bytes[1], bytes[2]];
+    padded.windows(3).rev().position(|header| header[0] >> 5 == 0 && header[2] >> 6 == 0b11).unwrap_or(0)
 }
 
 /// Warns at the first, second, fourth, eighth... failure, so that a flood cannot fill the log.
@@ -221,6 +229,23 @@ mod tests {
             assert!(PacketDecoder.decode_eof(&mut buffer).is_err());
         }
         assert!(PacketDecoder.decode(&mut BytesMut::from("POST / HTTP/1.1")).is_err());
+    }
+
+    /// The header of a telemetry packet without a secondary header starts with a zero byte if its APID is below 256.
+    #[test]
+    fn keep_leading_zeros_of_header_after_padding() {
+        for (apid, zero_count) in [0, 5, 0x45, 0x105].into_iter().flat_map(|apid| [(apid, 7), (apid, 30)]) {
+            let packet = [&u16::to_be_bytes(apid)[..], &[0xc0, 0x01, 0x00, 0x01, 0xaa, 0xbb]].concat();
+            let stream = [&vec![0; zero_count][..], &packet, &PACKET].concat();
+            for segment_size in 1..=stream.len() {
+                let (mut buffer, mut packets) = (BytesMut::new(), Vec::new());
+                for segment in stream.chunks(segment_size) {
+                    buffer.extend_from_slice(segment);
+                    packets.extend(std::iter::from_fn(|| PacketDecoder.decode(&mut buffer).unwrap()));
+                }
+                assert_eq!(packets, [&packet[..], &PACKET], "apid {apid}, segment_size {segment_size}");
+            }
+        }
     }
 
     #[test]
