@@ -23,6 +23,7 @@ def hash_children(left: bytes, right: bytes) -> bytes:
 
 def verify_inclusion(leaf_hash: bytes, index: int, tree_size: int, path: list[str], root: str) -> None:
     """Follow RFC 9162 section 2.1.3.2."""
+    require(type(index) is int, f"index {index!r} is not an integer")
     require(0 <= index < tree_size, f"index {index} is not below tree_size {tree_size}")
     node, last_node, node_hash = index, tree_size - 1, leaf_hash
     for sibling in map(HASH.encode, path):

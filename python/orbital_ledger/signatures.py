@@ -7,16 +7,20 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
+from . import zip215
 from .errors import ProofError, require
 
 BLS_CIPHERSUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 
 
 def verify_ed25519(key: str, message: bytes, signature: str) -> None:
+    """Verify under ZIP 215, as validators do. OpenSSL accepts a subset of those signatures."""
+    key_bytes, signature_bytes = bytes.fromhex(key), bytes.fromhex(signature)
     try:
-        Ed25519PublicKey.from_public_bytes(bytes.fromhex(key)).verify(bytes.fromhex(signature), message)
+        Ed25519PublicKey.from_public_bytes(key_bytes).verify(signature_bytes, message)
     except InvalidSignature:
-        raise ProofError("Ed25519 signature is invalid") from None
+        if not zip215.is_valid_signature(key_bytes, message, signature_bytes):
+            raise ProofError("Ed25519 signature is invalid") from None
 
 
 def verify_bls_aggregate(groups: list[tuple[list[str], bytes]], signature: str) -> None:
