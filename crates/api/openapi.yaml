@@ -142,7 +142,9 @@ paths:
       description: >-
         Server-sent events. An `entry` event holds an Entry, and its id resumes the stream without a gap through the
         header Last-Event-ID or the parameter `cursor`. An `orphaned` event holds the Position from which entries of
-        that epoch have lost a fork. An `error` event holds an Error and ends the stream. `order` and `limit` have no effect.
+        that epoch may have lost a fork, and the stream continues there. A stream that resumes after the root's ruling
+        reports only the entries beyond the epoch's end, so read earlier ground-final entries again by `leaf_hash`.
+        An `error` event holds an Error and ends the stream. `order` and `limit` have no effect.
       parameters: *search
       responses:
         "200": { description: The stream., content: { text/event-stream: { schema: { type: string } } } }

@@ -6,6 +6,7 @@ mod center;
 mod connection;
 mod disks;
 mod epochs;
+mod events;
 mod load;
 mod maintenance;
 mod processes;

@@ -185,6 +185,15 @@ async fn read_entry(state: &ServerState, location: EntryLocation) -> Result<Entr
     }
 }
 
+/// The identifier rewinds the subscriber's cursor. No cursor precedes index 0.
+fn create_orphaned_event(first: Position) -> Result<Event, axum::Error> {
+    let event = Event::default().event("orphaned");
+    match first.index.checked_sub(1) {
+        Some(index) => event.id(Position { index, ..first }.to_string()).json_data(first),
+        None => event.json_data(first),
+    }
+}
+
 /// Streams server-sent events. An event's identifier is the cursor from which to resume.
 pub(super) async fn subscribe_entries(
     State(state): SharedState,
@@ -212,8 +221,8 @@ pub(super) async fn subscribe_entries(
             let result = subscription.receive_batch().await;
             let batch = match verify_token(&state, &token).map(|_| result) {
                 Ok(Ok(batch)) => batch,
-                Ok(Err(ClientError::Orphaned(first))) => {
-                    yield Event::default().event("orphaned").json_data(Position::from_location(first));
+                Ok(Err(ClientError::SubscriptionRewound(first))) => {
+                    yield create_orphaned_event(Position::from_location(first));
                     continue;
                 }
                 Ok(Err(error)) if error.is_retryable() || matches!(error, ClientError::Forked(_)) => {
