@@ -1,0 +1,36 @@
+# Journal
+
+One entry per design decision: the problem, the options with their numbers, and the wrong guesses. An entry records the
+state at the time of the decision; [docs/](../README.md#documentation) describes the present. The *design study* and the
+*starting design* are the models and prototypes that preceded this code. They are not in the repository, and their figures
+were not measured with it.
+
+| Area | Entry | Subject |
+|---|---|---|
+| Foundations | [rejected-foundations](rejected-foundations.md) | Why the root has two voting phases, and the ground its own consensus core |
+| | [baseline](baseline.md) | The first end-to-end version, against which later ones are measured |
+| Ground | [ground-protocol](ground-protocol.md) | A BFT protocol with one disk sync on the path of a receipt |
+| | [ground-timeouts](ground-timeouts.md) | Fast failover without heartbeats or needless view changes |
+| | [ground-recovery](ground-recovery.md) | Every start assumes an old disk |
+| | [ground-signatures](ground-signatures.md) | Ed25519 tables per key, and the cache misses that first cancelled their gain |
+| | [anchors](anchors.md) | Compact ranges, anchor sizes that follow from the log, and one tree per epoch |
+| Storage | [entry-log](entry-log.md) | One stream of records, from which every index is derived |
+| | [disk-writes](disk-writes.md) | Direct I/O, frequent writes of the entry log, and recovery after a failed `fsync` |
+| | [tree-hashing](tree-hashing.md) | Batched SHA-256 near the limit of the compression function |
+| | [retention](retention.md) | One format for archive, backup and audit |
+| Root | [cumulative-votes](cumulative-votes.md) | A vote counts for its ancestors |
+| | [root-proposer](root-proposer.md) | Who proposes blocks, how often, and how many may be in flight |
+| | [sequencer](sequencer.md) | The gateways as one proposer, and how little that gains without a fault |
+| | [root-lock-rule](root-lock-rule.md) | Two lock rules, compared and model-checked |
+| | [root-deadlines](root-deadlines.md) | Deadlines derived from the contact plan |
+| Commands | [pass-protocol](pass-protocol.md) | Delivery within a lossy, one-way or interrupted pass |
+| | [command-gate](command-gate.md) | At most one execution, despite old disks and wrong clocks |
+| | [command-delivery](command-delivery.md) | Which satellites carry commands, images and outcomes |
+| | [forecast](forecast.md) | Predicting the time of finality and of the uplink |
+| Clients | [client-trust](client-trust.md) | What a client verifies, and how many unproven answers it needs |
+| | [client-speed](client-speed.md) | Pacing, the choice of validator, and overload |
+| | [http-api](http-api.md) | A server that holds no author's key, and its search index |
+| | [mission-control-gate](mission-control-gate.md) | Giving bare CCSDS packets an author and a target |
+| Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
+| | [real-process-runs](real-process-runs.md) | The same scenarios on real processes, and what they found |
+| | [design-review](design-review.md) | Crate boundaries, duplicated logic and names: what changed and what stayed |
