@@ -14,8 +14,8 @@ use orbital_merkle::{MerkleError, RangeProof};
 use orbital_protocol::{Hash, Leaf, ValidatorId};
 use std::{collections::BTreeMap, time::Duration};
 
-/// About 7,000 telemetry entries. The serving validator encrypts a chunk between two of its votes.
-const CHUNK_BYTES: usize = 256 << 10;
+/// About 20,000 telemetry entries. With its successor leaf, a chunk fits in a frame of 1 MiB.
+const CHUNK_BYTES: usize = 768 << 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChunkRequest {

@@ -21,7 +21,7 @@ pub struct Limits {
     /// How far a block's time may be from the local mission clock, in mission milliseconds.
     pub max_clock_difference_ms: u64,
     /// With this many uncommitted blocks, the leader proposes only well-filled ones. A value of 2 saves a wait
-    /// of half a block where the network is slow; on one machine it costs 20% more CPU and gains nothing
+    /// of half a block where the network is slow; on one machine it costs 24% more CPU and gains nothing
     /// (`journal/ground-latency.md`).
     pub eager_block_count: usize,
     /// The shortest time without a commit after which a validator asks for another leader.

@@ -11,7 +11,7 @@ use tokio::{
     task::JoinHandle,
 };
 
-/// Twice the largest block or chunk.
+/// Above the largest block or chunk.
 const MAX_FRAME_BYTES: usize = 1 << 20;
 /// Frames beyond this are dropped, and the peer recovers them by itself. Broadcast frames are shared between queues.
 const MAX_QUEUED_BYTES: usize = 16 << 20;

@@ -1,0 +1,70 @@
+# Ground latency and throughput
+
+Figures marked *estimate* were computed, not measured. All others come from `orbital workload run` on a 32-core AMD EPYC
+virtual machine. That machine's host was shared, and one series shows it: its first two rounds ran up to 50% slower
+than its third.
+
+## Problem
+
+`nominal` offers about 1,000 submissions/s, so nearly every block holds one to three of them. Its latency and its CPU
+are both fixed costs per block. `saturation` and `unbatched` are costs per entry and per signature.
+
+## Roofline (estimates from per-operation costs)
+
+| Workload | Limit | Estimate | Measured |
+|---|---|---|---|
+| `nominal` latency | 7 network hops at 45 µs, one sync at 0.44 ms, 7 sequential signature checks and 5 signatures, 4 thread switches | 1.5 ms, plus half a block of waiting | 3.9 ms |
+| `nominal` CPU | per block and validator: 18 writes, 18 reads, 3 signatures, 12 verifications, one sync | 0.7 ms per block | 0.73 cores; the block rate was not recorded |
+| `saturation` | the leader's consensus thread: decode, hash, and encrypt 6 copies, about 0.5 µs per entry | 2,000,000/s | 1,525,000/s |
+| `unbatched` | 7 validators at 12 µs per signature and 8 µs of other work, and the clients | 180,000/s on 32 full cores | 100,300/s at 29 µs per entry on the leader |
+
+A `nominal` profile of all validators (on a loaded machine): consensus thread 71%, of which Ed25519 is about half and
+the kernel a quarter; client threads 15%; the write-ahead log 6%; `malloc` about 5%. An `unbatched` profile: the
+verification pool 57%, the consensus thread 34%; point decompression alone 19%.
+
+## Threads
+
+- **One thread owns the ledger and the peers' sockets.** A vote goes from socket to socket without a thread switch.
+  Connections are accepted on other threads, so that handshakes cannot delay votes, and are then moved.
+- **One connection per pair,** so that TCP acknowledgements ride on votes. Two were not tried.
+- **The write-ahead log has its own thread.** An inline sync would save two switches but stop heartbeats and pipelining
+  on a slow disk. Not built.
+- **Small verification jobs run inline,** and only while the pool is idle.
+- **Finality reads a shared progress record,** not a queue, at most every 20 ms. A queue either blocks the appender or
+  loses commits.
+
+## What each change gains by itself
+
+One build per row, alternating, 5 s runs, three rounds. The reference holds a second small block until the first is
+synced, signs with AWS-LC and defers shares. CPU is the sum over seven validators, in cores.
+
+| Variant | `nominal` p50, ms | `nominal` CPU | `six-centers` p99, ms |
+|---|---|---|---|
+| Reference (commit `b192fd9`) | 5.9, 6.8, 4.5 | 5.83, 5.93, 5.45 | 114, 40, 31 |
+| Two small blocks in flight (the baseline's rule) | 6.2, 5.6, 4.7 | 6.77, 6.52, 6.23 | |
+| **One small block in flight (chosen)** | 6.2, 6.2, 4.5 | 5.45, 5.27, 5.03 | 36, 31, 24 |
+| Every share sent at once | 6.3, 5.6, 4.6 | 6.20, 5.92, 5.62 | |
+| Signing with `ed25519-zebra` | 8.3, 5.8, 4.9 | 6.04, 5.77, 5.65 | |
+| mimalloc | 7.5, 5.7, 4.2 | 5.83, 5.57, 5.22 | |
+
+- **Pipelining small blocks was a wrong guess.** It was meant to save half a block of waiting. It costs 24% more CPU and
+  gains no latency that these runs resolve. The likely reason is that the second block queues behind the first on every
+  consensus thread and every disk. Large blocks are still pipelined 8 deep. With a slow network a second block should
+  pay; `Limits::eager_block_count` keeps it, unmeasured there.
+- **Deferred shares and AWS-LC signing** each save about 3% of CPU in the quiet round, which is within the noise of the
+  other two. Their effect on latency is not resolved.
+- **mimalloc** doubled memory (63 to 120 MiB). Without huge pages it adds 6 to 30 MiB, and gives `unbatched` 100,300 to
+  103,200/s against 95,100 to 101,500, and `nominal` nothing. Not adopted: satellites share the binary and have 64 MiB.
+- **Turns of 16 KiB per client** make signatures of one key adjacent in a batch. `unbatched` went from 93,300-96,800 to
+  95,100-101,500/s, but other changes landed between those two series.
+
+## What remains
+
+`nominal` misses p50, p99 and CPU. Fewer blocks would meet the CPU target and raise latency; the two pull in opposite
+directions at this cost per block. The measured latency is twice the estimate, and the gap was not traced. The suspect
+is the wake-up of idle virtual CPUs, which occurs at each of about 14 steps. Untried:
+
+- committing on authenticated commit votes and verifying them only when a certificate is passed on;
+- sending votes at once only within a fixed quorum of five;
+- serving clients on the consensus thread, which saves two switches;
+- link-time optimization, and the AVX-512 backend of `curve25519-dalek`.
