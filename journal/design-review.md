@@ -29,18 +29,17 @@ several jobs. The review is a model's, made without the authors' context.
 
 | Code | Why it stays |
 |---|---|
-| Seven exponential backoffs | Each is one expression, with its own clock (wall time, mission time or passes) and its own rule for a reset |
+| Exponential backoff, in seven crates | Each is a few lines, with its own clock (wall time, mission time or passes) and its own rule for a reset |
 | Four writes through a temporary file | They promise different things: three checksummed copies on a replaceable disk (`storage`), a large self-verifying blob (`relay`), a merge under a lock (`client`), and no durability (`cluster`) |
 | Percentiles | Latencies use `hdrhistogram`. Scenario reports and plan estimates need exact ranks of a few hundred samples, in two or three lines each. |
 | Hashing and layouts in `promise-check`, `python/` and `tools/contact_floor.py` | They check the product, so they must not share its code |
 | The CRC trailers of `search` and `storage` | `search` has no other use for `storage`, and needs no seed |
-| `Submitter::cancel_unsent`, which nothing here calls | It is part of the client library's interface. It has no test. |
+| `Submitter::cancel_unsent`, which the product never calls | It is part of the client library's interface, and now has a test |
 
 ## What remains
 
 - The tests of `harness/byzantine` drive nodes on virtual time with a loop of their own (373 lines), as
-  `harness/simulator/src/space` does. One driver should serve both, but those tests intervene between single steps and
-  the simulator depends on that crate, so this needs a new crate.
+  `harness/simulator/src/space` does. One driver should serve both.
 - The simulator has its own validator driver, so a rule of the real driver can be missing from it.
 - Three redial loops exist: in `net`, in the validator's mesh and in the gateway. The gateway's has a fixed delay of 100 ms.
 - The validator, the mission control gate and `promise-check` each wait for SIGTERM or SIGINT in a few lines of their own.
@@ -52,6 +51,6 @@ several jobs. The review is a model's, made without the authors' context.
 
 ## Wrong guess
 
-We expected copied code. The search reported 94 pairs, and the 60 strongest were attribute lists, imports, argument structs
-and short runs within one file. The real duplicates were short and written differently, and only the searches by name and
+We expected copied code. The search reported 94 pairs and marked 76 as boilerplate; those of the others that we opened were
+attribute lists and function signatures. The real duplicates were short and written differently, and only the searches by name and
 topic found them. No file exceeded 600 lines.

@@ -60,6 +60,18 @@ async fn keep_the_order_of_each_thread_that_shares_a_submitter() {
 }
 
 #[tokio::test]
+async fn cancel_unsigned_submission_and_log_the_next() {
+    let fleet = MockFleet::start_fleet();
+    let submitter = fleet.create_client(OPERATOR).open_submitter(CENTER);
+    // The runtime has one thread, so the submitter cannot connect and sign before the first `await`.
+    let cancelled = submitter.submit_entries(create_entries([0]));
+    submitter.cancel_unsent();
+    assert!(matches!(cancelled.await, Err(ClientError::Cancelled)));
+    assert_eq!(submitter.submit_entries(create_entries([1])).await.unwrap().first_index, 0);
+    assert_eq!(fleet.list_entries(LOG), create_entries([1]));
+}
+
+#[tokio::test]
 async fn log_once_when_receipts_are_withheld() {
     let fleet = MockFleet::start_fleet();
     fleet.set_behavior([HOME], withhold_receipts(true));
