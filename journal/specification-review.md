@@ -12,9 +12,9 @@ Each was fixed. Unless the row says otherwise, its test fails without the fix.
 |---|---|---|
 | Pipelined blocks are validated together, so a child was checked against the sequence numbers of an *invalid* parent. `zip(u64::MAX..)` overflows on its first item. | One faulty leader aborted every follower with two messages. | `refuse_child_of_block_with_maximum_sequence_number` |
 | The event stream waited for an error variant that subscriptions never return. | The `orphaned` event was never sent. Subscribers got a retryable error and reconnected. | `report_orphaned_entries_to_subscriber` |
-| Catch-up checked a peer's records against the tree, which does not cover client signatures. | One faulty source could leave invalid signatures in an honest validator's log. | found by reading |
+| Catch-up checked a peer's records against the tree, which does not cover client signatures. | One faulty source could leave invalid signatures in an honest validator's log. | `store_original_signatures_despite_two_peers_and_revoked_client`, not run without the fix |
 | Keys were summed per message before `aggregate_verify`, and blst rejects a key at infinity. The draft's `AggregateVerify` validates each key, not the sum. | Two satellites registered with `P` and `-P`, alone at one height, made valid votes aggregate to an invalid certificate. Replicas do not verify the certificates that they form. | `accept_aggregate_with_group_whose_keys_cancel` |
-| Note signatures were collected under ZIP 215. Go checks the cofactorless equation, and rejects a note if any known key fails. | One faulty validator made every note with its signature unusable. | `reject_note_signature_that_only_zip_215_accepts` |
+| Note signatures were collected under ZIP 215. Go's `note.Open` rejects a note if any known key fails, and its Ed25519 is cofactorless (not confirmed in its source). | One faulty validator made every note with its signature unusable. | `reject_note_signature_that_only_zip_215_accepts` |
 | The reverse in Python, where OpenSSL is cofactorless. The fallback takes about 55 ms, on a loaded machine. | One faulty validator made every receipt with its signature unverifiable. | `test_accept_signature_with_torsion_component` |
 | Python accepted `0.5` and `false` as an index. | A proof verified with a position that does not exist. | `test_reject_index_that_is_not_an_integer` |
 | Only a center's newest validator set is validated, and one operation could add two. | The first could anchor without proofs of possession or a minimum size. It took a governance quorum. | `reject_operation_that_opens_two_epochs_of_one_center` |
