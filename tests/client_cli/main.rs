@@ -2,6 +2,7 @@
 
 mod commands;
 mod entries;
+mod governance;
 mod workloads;
 
 use serde_json::Value;

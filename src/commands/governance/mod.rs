@@ -62,6 +62,8 @@ enum Step {
 struct OperationFile {
     format_version: u32,
     genesis_hash: Hash,
+    /// The registry's keys at drafting time, with which `sign` rejects a wrong key offline. The root does not read them.
+    governance_keys: GovernanceKeys,
     governance: SignedGovernance,
 }
 
@@ -85,7 +87,7 @@ async fn draft_action(session: &ClientSession, path: &Path, action: &actions::Ac
     let (context, head) = (session.client.get_session().get_context(), session.client.get_session().get_head());
     let mut operation = GovernanceOperation { sequence: head.state.registry.governance_sequence, actions: Vec::new() };
     if path.exists() {
-        let governance = read_operation(path, context)?;
+        let governance = read_operation(path, context)?.governance;
         ensure!(governance.signatures.is_empty(), "{} is already signed; draft into a new file", path.display());
         operation = governance.operation;
     }
@@ -93,25 +95,39 @@ async fn draft_action(session: &ClientSession, path: &Path, action: &actions::Ac
         operation.compute_next_state(&*context.scheme, &head.state).context("the earlier actions no longer apply")?;
     operation.actions.push(action.create_action(session, &state.registry).await?);
     operation.compute_next_state(&*context.scheme, &head.state).context("the action does not apply")?;
-    let governance = SignedGovernance::create_unsigned(operation);
-    write_operation(path, context, &governance)?;
-    let (action_count, threshold) = (governance.operation.actions.len(), head.state.registry.governance_keys.threshold);
+    let file = OperationFile {
+        format_version: FILE_FORMAT_VERSION,
+        genesis_hash: context.genesis_hash,
+        governance_keys: head.state.registry.governance_keys.clone(),
+        governance: SignedGovernance::create_unsigned(operation),
+    };
+    write_operation(path, &file)?;
+    let (action_count, threshold) = (file.governance.operation.actions.len(), file.governance_keys.threshold);
     session.print_result(
-        &governance,
+        &file.governance,
         format!("{}: action_count {action_count}; needs {threshold} signatures", path.display()),
     )
 }
 
 fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path) -> anyhow::Result<()> {
     let context = orbital_config::read_genesis(genesis_path)?.create_context(Arc::new(StandardScheme::default()));
-    let mut governance = read_operation(path, &context)?;
-    governance.add_signature(&context, &orbital_config::read_secret_keys(key_path)?);
-    write_operation(path, &context, &governance)?;
+    let (mut file, keys) = (read_operation(path, &context)?, orbital_config::read_secret_keys(key_path)?);
+    ensure!(
+        file.governance_keys.keys.contains(&keys.get_ed25519_key()),
+        "{} is not one of the {} governance keys; {} is unchanged",
+        key_path.display(),
+        file.governance_keys.keys.len(),
+        path.display()
+    );
+    file.governance.add_signature(&context, &keys);
+    write_operation(path, &file)?;
+    let governance = &file.governance;
     println!("{}", serde_json::to_string_pretty(&governance.operation)?);
     println!(
-        "Signed operation {}; signature_count is now {}.",
+        "Signed operation {}; it has {} of {} required signatures.",
         governance.operation.compute_hash(),
-        governance.signatures.len()
+        governance.signatures.len(),
+        file.governance_keys.threshold
     );
     Ok(())
 }
@@ -119,7 +135,7 @@ fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path) -> anyhow::
 async fn submit_operation(session: &ClientSession, path: &Path, should_wait: bool) -> anyhow::Result<()> {
     let client = &session.client;
     let context = client.get_session().get_context();
-    let governance = read_operation(path, context)?;
+    let governance = read_operation(path, context)?.governance;
     let mut expected_state = client.get_session().get_head().state.clone();
     expected_state.apply_governance(context, &governance).context("the root would refuse this operation")?;
     let submitter = client.open_submitter(session.center);
@@ -152,7 +168,7 @@ async fn wait_for_registry(session: &ClientSession, expected: &Hashed<Registry>)
     }
 }
 
-fn read_operation(path: &Path, context: &CryptoContext) -> anyhow::Result<SignedGovernance> {
+fn read_operation(path: &Path, context: &CryptoContext) -> anyhow::Result<OperationFile> {
     let file: OperationFile = codec::parse_versioned_json(FILE_FORMAT_VERSION, &orbital_config::read_text(path)?)
         .with_context(|| format!("{} is not an operation file", path.display()))?;
     ensure!(
@@ -162,14 +178,9 @@ fn read_operation(path: &Path, context: &CryptoContext) -> anyhow::Result<Signed
         file.genesis_hash,
         context.genesis_hash
     );
-    Ok(file.governance)
+    Ok(file)
 }
 
-fn write_operation(path: &Path, context: &CryptoContext, governance: &SignedGovernance) -> anyhow::Result<()> {
-    let file = OperationFile {
-        format_version: FILE_FORMAT_VERSION,
-        genesis_hash: context.genesis_hash,
-        governance: governance.clone(),
-    };
-    Ok(orbital_config::write_text(path, &(serde_json::to_string_pretty(&file)? + "\n"))?)
+fn write_operation(path: &Path, file: &OperationFile) -> anyhow::Result<()> {
+    Ok(orbital_config::write_text(path, &(serde_json::to_string_pretty(file)? + "\n"))?)
 }
