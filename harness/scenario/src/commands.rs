@@ -37,24 +37,31 @@ pub struct ScenarioCommand {
     pub kind: CommandKind,
 }
 
-/// Parses the rows of `commands.csv`. Columns are found by name in any order and case, other columns and empty rows
-/// are ignored, and the delimiter is a comma, a semicolon or a tab, as spreadsheets save it.
+/// Parses the rows of `commands.csv`. Columns are found by name in any order and case, other columns, empty rows
+/// and title rows are ignored, and the delimiter is a comma, a semicolon or a tab, as spreadsheets save it.
 pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioCommand>, String> {
-    let header_line = text.lines().find(|line| line.to_lowercase().contains(COLUMNS[0])).unwrap_or_default();
+    let time_column = normalize_name(COLUMNS[0]);
+    let header_line = text.lines().find(|line| {
+        let line = normalize_name(line);
+        line.contains(&time_column) && line.contains(COLUMNS[2])
+    });
+    let header_line = header_line.unwrap_or_default();
     let delimiter =
         *[b';', b'\t', b','].iter().max_by_key(|&&byte| header_line.matches(byte as char).count()).unwrap_or(&b',');
     let mut builder = csv::ReaderBuilder::new();
     builder.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
-    let records: Vec<csv::StringRecord> =
+    let mut records: Vec<csv::StringRecord> =
         builder.from_reader(text.as_bytes()).records().collect::<Result<_, _>>().map_err(|error| error.to_string())?;
-    // Excel writes `sep=;` above the header to name the delimiter.
-    let mut records = records.iter().filter(|record| record.iter().any(|field| !field.is_empty() && field != "sep="));
+    records.retain(|record| record.iter().any(|field| !field.is_empty()));
 
     let expected_header = COLUMNS.join(",");
-    let header = records.next().ok_or_else(|| format!("the file is empty; expected the header {expected_header}"))?;
+    let header_index =
+        records.iter().position(|record| record.iter().any(|name| normalize_name(name) == time_column)).unwrap_or(0);
+    let header =
+        records.get(header_index).ok_or_else(|| format!("the file is empty; expected the header {expected_header}"))?;
     let mut indexes = [0; COLUMNS.len()];
     for (index, column) in indexes.iter_mut().zip(COLUMNS) {
-        *index = (header.iter().position(|name| name.eq_ignore_ascii_case(column)))
+        *index = (header.iter().position(|name| normalize_name(name) == normalize_name(column)))
             .ok_or_else(|| format!("the header has no column {column}; expected {expected_header}"))?;
     }
     let parse_record = |record: &csv::StringRecord| {
@@ -66,22 +73,53 @@ pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioComman
             format!("line {}: {reason}", text[..start].matches('\n').count() + 1)
         })
     };
-    records.map(parse_record).collect()
+    // Sorting a whole sheet moves the header below its rows, which must not be skipped as titles.
+    let is_kind = |field: &str| parse_kind(field).is_ok();
+    if records[..header_index].iter().any(|record| record.get(indexes[3]).is_some_and(is_kind)) {
+        return Err(format!("a command precedes the header {expected_header}; move the header above all commands"));
+    }
+    records[header_index + 1..].iter().map(parse_record).collect()
+}
+
+/// Maps `Submit S`, `submit (s)` and `submit_s` to one name.
+fn normalize_name(name: &str) -> String {
+    name.to_lowercase().matches(char::is_alphanumeric).collect()
+}
+
+/// With a semicolon or tab as the delimiter, the locale is unknown: `1.500` and `1,500` are each 1.5 or 1500.
+fn parse_seconds(field: &str, has_decimal_comma: bool) -> Result<f64, String> {
+    let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
+    if let Some((left, right)) = field.split_once(['.', ',']).filter(|_| has_decimal_comma)
+        && (1..=3).contains(&left.len())
+        && !left.starts_with('0')
+        && right.len() == 3
+        && is_digits(left)
+        && is_digits(right)
+    {
+        return Err(format!("submit_s `{field}` is ambiguous; write {left}{right}, or {field}0 for a fraction"));
+    }
+    let digits = if has_decimal_comma { field.replace(',', ".") } else { field.to_owned() };
+    digits.parse().map_err(|_| format!("submit_s `{field}` is not a number of seconds without units or digit grouping"))
+}
+
+fn parse_kind(field: &str) -> Result<CommandKind, String> {
+    (CommandKind::ALL.into_iter().find(|kind| kind.to_string().eq_ignore_ascii_case(field)))
+        .ok_or_else(|| format!("kind `{field}` is not burn, key-rotation or software-load"))
 }
 
 fn parse_command(fields: [&str; 4], has_decimal_comma: bool, fleet: FleetSize) -> Result<ScenarioCommand, String> {
     let [submit_s, center, satellite, kind] = fields;
-    let digits = if has_decimal_comma { submit_s.replace(',', ".") } else { submit_s.to_owned() };
-    let submit_s = digits.parse().map_err(|_| format!("submit_s `{submit_s}` is not a number of seconds"))?;
+    let submit_s = parse_seconds(submit_s, has_decimal_comma)?;
     validate_seconds("submit_s", submit_s)?;
     let parse_node = |column: &str, field: &str| {
-        field.parse().map(NodeId).map_err(|_| format!("{column} `{field}` is not a node number"))
+        // A column with an empty cell is exported as floating point by pandas.
+        let digits = field.strip_suffix(".0").unwrap_or(field);
+        digits.parse().map(NodeId).map_err(|_| format!("{column} `{field}` is not a node number"))
     };
     let (center, satellite) = (parse_node("center", center)?, parse_node("satellite", satellite)?);
     fleet.check_center(center)?;
     fleet.check_satellite(satellite)?;
-    let kind = (CommandKind::ALL.into_iter().find(|candidate| candidate.to_string().eq_ignore_ascii_case(kind)))
-        .ok_or_else(|| format!("kind `{kind}` is not burn, key-rotation or software-load"))?;
+    let kind = parse_kind(kind)?;
     Ok(ScenarioCommand { submit_time: MissionTime::from_fractional_seconds(submit_s), center, satellite, kind })
 }
 
@@ -113,9 +151,26 @@ mod tests {
             "\n\"submit_s\",\"center\",\"satellite\",\"kind\"\r\n\"60.5\", 1002 ,7,\"key-rotation\"\r\n,,,\r\n\r\n",
             "sep=;\nsubmit_s;center;satellite;kind\n60,5;1002;7;key-rotation\n;;;\n",
             "Kind\tSubmit_s\tCenter\tSatellite\tnote\t\nKey-Rotation\t6.05E+01\t1002\t7\ta, b\t",
+            "Week 12, burns;;;\n;;;\nSubmit (s);Center;Satellite;Kind\n60,5000;1002;7;key-rotation\n",
+            "# Exported: 2027-01-06\nSubmit S,center,satellite,kind\n60.500,1002.0,7.0,key-rotation\n",
         ] {
             assert_eq!(parse_commands(text, FLEET).as_ref(), Ok(&expected), "{text:?}");
         }
+    }
+
+    #[test]
+    fn reject_number_that_is_a_fraction_or_has_digit_grouping() {
+        for field in ["1.500", "1,500"] {
+            let text = format!("submit_s;center;satellite;kind\n{field};1001;1;burn\n");
+            let message = parse_commands(&text, FLEET).unwrap_err();
+            assert!(message.starts_with(&format!("line 2: submit_s `{field}` is ambiguous; write 1500")), "{message}");
+        }
+    }
+
+    #[test]
+    fn reject_commands_above_the_header() {
+        let message = parse_commands("1,1001,1,burn\nsubmit_s,center,satellite,kind\n", FLEET).unwrap_err();
+        assert!(message.contains("precedes the header"), "{message}");
     }
 
     #[test]
