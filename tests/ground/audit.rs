@@ -85,7 +85,9 @@ async fn name_first_altered_entry() {
     assert_eq!(summarize_finding(current), create_finding(512..768, "anchor"));
 
     // Edits of the files themselves.
-    for (name, offset, indexes, kind) in [("records", 500, 0..4096, "checksum"), ("tree", 20, 0..256, "stored-tree")] {
+    for (name, offset, indexes, kind) in
+        [("records", 500, 0..100, "checksum"), ("records", 0, 0..4096, "checksum"), ("tree", 20, 0..256, "stored-tree")]
+    {
         replace_log(&mut center, 2, &records);
         let path = get_log_path(&center, 2).join(format!("{name}-0-000000"));
         fs::OpenOptions::new().write(true).open(path).unwrap().write_all_at(b"edit", offset).unwrap();

@@ -2,7 +2,7 @@
 
 use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES};
 use orbital_storage::archive::{ArchiveHead, LogArchive};
-use orbital_storage::log::decode_records;
+use orbital_storage::log::{decode_records, read_record_size};
 use orbital_storage::{LogReader, LogRecord, StorageError};
 use std::ops::Range;
 
@@ -42,5 +42,11 @@ impl LogCopy {
     pub(crate) fn read_records(&self, offset: u64) -> Result<(Vec<LogRecord>, u64), StorageError> {
         let (records, byte_count) = decode_records(&self.read_bytes(offset..offset + READ_BYTES)?, offset);
         Ok((records, byte_count as u64))
+    }
+
+    /// Returns the first index of the record after the corrupt one at `offset`, if that record is intact.
+    pub(crate) fn read_next_index(&self, offset: u64) -> Result<Option<u64>, StorageError> {
+        let Some(size) = read_record_size(&self.read_bytes(offset..offset + READ_BYTES)?) else { return Ok(None) };
+        Ok(self.read_records(offset + size as u64)?.0.first().map(|record| record.first_index))
     }
 }

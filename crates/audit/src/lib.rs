@@ -76,10 +76,9 @@ impl Auditor {
             let (records, byte_count) = copy.read_records(offset)?;
             if records.is_empty() {
                 let index = scan.frontier.get_end();
-                finding = Some(Finding {
-                    indexes: index..index + MAX_SUBMISSION_ENTRY_COUNT as u64,
-                    cause: Cause::Checksum { offset },
-                });
+                let max_end = index + MAX_SUBMISSION_ENTRY_COUNT as u64;
+                let end = copy.read_next_index(offset)?.filter(|end| (index + 1..max_end).contains(end));
+                finding = Some(Finding { indexes: index..end.unwrap_or(max_end), cause: Cause::Checksum { offset } });
                 break;
             }
             let stored_tree = if let LogCopy::Store(reader) = copy { Some(reader) } else { None };

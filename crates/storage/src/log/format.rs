@@ -120,13 +120,17 @@ pub(super) fn decode_item<T: BorshDeserialize>(bytes: &[u8], offset: u64) -> Opt
     T::try_from_slice(strip_checksum(bytes, offset)?).ok()
 }
 
+/// Returns the size of the record at the start of `bytes`, from its length prefix alone.
+pub fn read_record_size(bytes: &[u8]) -> Option<usize> {
+    Some(LENGTH_PREFIX_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize + CHECKSUM_BYTES)
+}
+
 /// Decodes consecutive records that start at stream offset `offset`, up to the first incomplete or corrupt one.
 /// Returns them and the number of bytes that they occupy.
 pub fn decode_records(bytes: &[u8], offset: u64) -> (Vec<LogRecord>, usize) {
     let (mut records, mut decoded_bytes) = (Vec::new(), 0);
     let decode_record = |start: usize| {
-        let length = u32::from_le_bytes(*bytes[start..].first_chunk()?) as usize;
-        let item = bytes[start..].get(..LENGTH_PREFIX_BYTES + length + CHECKSUM_BYTES)?;
+        let item = bytes[start..].get(..read_record_size(&bytes[start..])?)?;
         let (_, record): (u32, LogRecord) = decode_item(item, offset + start as u64)?;
         Some((record, item.len()))
     };

@@ -24,7 +24,7 @@ mod syncer;
 mod tip;
 
 pub use archiver::{ArchiveProgress, Archiver};
-pub use format::{LogRecord, decode_records, get_record_bytes};
+pub use format::{LogRecord, decode_records, get_record_bytes, read_record_size};
 pub use reader::LogReader;
 pub use scrubber::{Damage, ScrubOutcome, Scrubber};
 pub use syncer::{DurablePosition, LogSyncer};
