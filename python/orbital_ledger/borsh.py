@@ -63,7 +63,13 @@ STRING = _define_sized(str.encode, bytes.decode)
 
 def define_choice(*names: Any) -> Schema:
     """An enum whose variants have no fields."""
-    return Schema(lambda name: U8.encode(names.index(name)), lambda stream: names[U8.read(stream)])
+
+    def encode_name(name: Any) -> bytes:
+        if name not in names:
+            raise ValueError(f"{name!r} is not one of {list(names)}")
+        return U8.encode(names.index(name))
+
+    return Schema(encode_name, lambda stream: names[U8.read(stream)])
 
 
 BOOL = define_choice(False, True)

@@ -21,6 +21,12 @@ impl CenterCopy {
     /// `archive_location` is where a data directory's released segments are.
     pub fn open_location(location: &str, archive_location: Option<&str>) -> anyhow::Result<Self> {
         let is_store = get_epoch_path(Path::new(location), 0).is_dir();
+        let data_directory = Path::new(location).join("data");
+        ensure!(
+            is_store || !get_epoch_path(&data_directory, 0).is_dir(),
+            "{location} is a node's directory; pass its data directory, {}",
+            data_directory.display()
+        );
         let (logs, heads) =
             if is_store { open_store(Path::new(location), archive_location)? } else { open_archive(location)? };
         let first_log = logs

@@ -4,9 +4,9 @@ use anyhow::{Context, anyhow};
 use indicatif::{ProgressBar, ProgressStyle};
 use orbital_client::{Client, ClientError, Submitter, Timeouts};
 use orbital_config::{ClientProfile, ConfigFile};
-use orbital_protocol::{LogId, MissionTime, NodeId};
+use orbital_protocol::{Hash, LogId, MissionTime, NodeId, Role};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 #[derive(clap::Args)]
@@ -41,17 +41,21 @@ pub struct ClientSession {
     timeout: Duration,
 }
 
+/// Reads the profile of the principal `name` of the local cluster in `directory`.
+pub fn read_cluster_profile(directory: &Path, name: &str) -> anyhow::Result<ClientProfile> {
+    let cluster = orbital_cluster::Cluster::open_directory(directory).with_context(|| {
+        format!("`{}` is not a cluster directory; pass --cluster or --profile", directory.display())
+    })?;
+    ClientProfile::read_file(&cluster.get_profile_path(name))
+        .with_context(|| format!("the cluster has no usable profile for `{name}`"))
+}
+
 impl ClientArguments {
     fn read_profile(&self) -> anyhow::Result<ClientProfile> {
         if let (Some(path), None) = (&self.profile, &self.principal) {
             return Ok(ClientProfile::read_file(path)?);
         }
-        let cluster = orbital_cluster::Cluster::open_directory(&self.cluster).with_context(|| {
-            format!("pass --profile, or --cluster with a cluster directory, which {} is not", self.cluster.display())
-        })?;
-        let name = self.principal.as_deref().unwrap_or("operator-1");
-        ClientProfile::read_file(&cluster.get_profile_path(name))
-            .with_context(|| format!("the cluster has no usable profile for `{name}`"))
+        read_cluster_profile(&self.cluster, self.principal.as_deref().unwrap_or("operator-1"))
     }
 
     /// Loads the profile and the saved state, refreshes the root head and runs `run_action`. Afterwards, also if the
@@ -100,6 +104,19 @@ impl ClientSession {
 
     pub fn get_timeout(&self) -> Duration {
         self.timeout
+    }
+
+    /// Fails unless the registry gives the profile's principal `role`.
+    pub fn require_role(&self, role: Role) -> anyhow::Result<()> {
+        let (id, head) = (self.client.get_principal()?, self.client.get_session().get_head());
+        let principal = head.state.registry.principals.get(&id).context("the profile's key is not a principal's")?;
+        anyhow::ensure!(
+            principal.roles.contains(&role),
+            "this needs the role {role:?}, but `{}` has {:?}; select another principal with --as or --profile",
+            principal.name,
+            principal.roles
+        );
+        Ok(())
     }
 
     /// Returns the center's log of `epoch`, by default its newest.
@@ -158,12 +175,17 @@ pub fn parse_hex_bytes(text: &str) -> Result<Box<[u8]>, String> {
     hex::decode(digits).map(Vec::into_boxed_slice).map_err(|error| format!("expected hexadecimal bytes: {error}"))
 }
 
+/// Parses a command identifier, a leaf hash or a digest. A prefix is rejected, because it does not bind the content.
+pub fn parse_hash(text: &str) -> Result<Hash, String> {
+    text.parse().map_err(|_| format!("expected all 64 hexadecimal digits, found {} characters", text.chars().count()))
+}
+
 fn parse_timeout(text: &str) -> Result<Duration, String> {
     let timeout = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     let range = Duration::from_millis(1)..=Duration::from_secs(7 * 86_400);
     if range.contains(&timeout) { Ok(timeout) } else { Err("expected a duration from 1ms to 7d".to_owned()) }
 }
 
-pub fn read_input_file(path: &std::path::Path) -> anyhow::Result<Vec<u8>> {
+pub fn read_input_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -1,11 +1,13 @@
 //! `orbital command`: issues, approves, cancels and tracks commands to satellites.
 
-use super::client_session::{ClientArguments, ClientSession, parse_hex_bytes, read_input_file, start_spinner};
+use super::client_session::{
+    ClientArguments, ClientSession, parse_hash, parse_hex_bytes, read_input_file, start_spinner,
+};
 use super::command_history;
 use anyhow::{Context, bail, ensure};
 use orbital_client::{ClientError, CommandReport, CommandStage, Estimate, Forecast, OrderOptions, WindowWarning};
 use orbital_protocol::{
-    CommandAction, CommandClass, CommandId, MissionTime, NodeId, OutcomeKind, create_telecommand_packet,
+    CommandAction, CommandClass, CommandId, MissionTime, NodeId, OutcomeKind, Role, create_telecommand_packet,
 };
 use std::fmt::Write;
 use std::path::PathBuf;
@@ -43,6 +45,7 @@ enum Action {
 #[derive(clap::Args)]
 struct TrackArguments {
     /// The command's identifier, as `issue` prints it.
+    #[arg(value_parser = parse_hash)]
     id: CommandId,
     /// Wait for the satellite's signed outcome, and exit nonzero unless it is the intended one.
     #[arg(long)]
@@ -79,7 +82,7 @@ struct IssueArguments {
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     execute_at: Option<TimeArgument>,
     /// Execute only after this command has been executed.
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", value_parser = parse_hash)]
     after: Option<CommandId>,
     /// Wait for the satellite's signed outcome, and exit nonzero unless the command was executed.
     #[arg(long)]
@@ -137,6 +140,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
 }
 
 async fn issue_command(session: &ClientSession, arguments: IssueArguments) -> anyhow::Result<CommandId> {
+    session.require_role(Role::Operator)?;
     let action = match (arguments.packet, arguments.packet_file, arguments.apid.zip(arguments.data), arguments.image) {
         (Some(bytes), ..) => CommandAction::Packet { bytes: bytes.into() },
         (_, Some(path), ..) => CommandAction::Packet { bytes: read_input_file(&path)? },
@@ -165,6 +169,7 @@ async fn issue_command(session: &ClientSession, arguments: IssueArguments) -> an
 }
 
 async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::Result<()> {
+    session.require_role(Role::Approver)?;
     let report = session.client.get_command_report(session.center, id).await?;
     match report.stage {
         CommandStage::AwaitingApproval => {}
@@ -186,6 +191,7 @@ async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::Resu
 }
 
 async fn cancel_command(session: &ClientSession, TrackArguments { id, wait }: TrackArguments) -> anyhow::Result<()> {
+    session.require_role(Role::Operator)?;
     let report = session.client.get_command_report(session.center, id).await?;
     if report.get_terminal_outcome() == Some(OutcomeKind::Cancelled) {
         return session.print_result(&serde_json::json!({"id": id, "result": "cancelled"}), "cancelled");
@@ -333,7 +339,11 @@ fn format_report(
         write!(text, "\n{}", format_forecast(&forecast, session.get_time()?))?;
     }
     if report.stage == CommandStage::AwaitingApproval {
-        write!(text, "\nA second operator must run: orbital command approve {}", report.id)?;
+        if session.get_time()? > order.not_after {
+            write!(text, "\nThe validity window ended before approval; issue a new command.")?;
+        } else {
+            write!(text, "\nA second operator must run: orbital command approve {}", report.id)?;
+        }
     }
     Ok(text)
 }

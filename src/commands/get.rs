@@ -1,6 +1,6 @@
 //! `orbital get`: reads one entry with its status and proof.
 
-use super::client_session::{ClientArguments, start_spinner};
+use super::client_session::{ClientArguments, parse_hash, start_spinner};
 use orbital_client::{ClientError, EntryLocation, Refusal};
 use orbital_protocol::{EntryStatus, Hash, VerifiedEntry};
 use std::path::PathBuf;
@@ -20,7 +20,7 @@ pub struct Arguments {
     #[arg(long)]
     wait: bool,
     /// After a fork, select the entry with this RFC 6962 leaf hash, even if it lost.
-    #[arg(long, value_name = "HEX")]
+    #[arg(long, value_name = "HEX", value_parser = parse_hash)]
     leaf_hash: Option<Hash>,
     #[command(flatten)]
     client: ClientArguments,

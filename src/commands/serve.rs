@@ -7,9 +7,12 @@ use std::{net::SocketAddr, path::PathBuf};
 /// Serve the HTTP API, the metrics and the web console.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The server's own client profile. Its key needs the relay role.
-    #[arg(long, default_value = "cluster/clients/relay/profile.toml")]
-    profile: PathBuf,
+    /// The server's own client profile. Its key needs the relay role [default: that of `relay` in --cluster].
+    #[arg(long)]
+    profile: Option<PathBuf>,
+    /// The directory of a local cluster.
+    #[arg(long, env = "ORBITAL_CLUSTER", default_value = "cluster")]
+    cluster: PathBuf,
     /// Any address other than loopback needs TLS.
     #[arg(long, default_value = "127.0.0.1:8470")]
     listen: SocketAddr,
@@ -21,10 +24,14 @@ pub struct Arguments {
     tls_key: Option<PathBuf>,
 }
 
-pub fn run_command(Arguments { profile, listen, tls_certificate, tls_key }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(Arguments { profile, cluster, listen, tls_certificate, tls_key }: Arguments) -> anyhow::Result<()> {
     orbital_config::initialize_logging();
     let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key });
-    let options = ServerOptions { profile: ClientProfile::read_file(&profile)?, listen, tls };
+    let profile = match profile {
+        Some(path) => ClientProfile::read_file(&path)?,
+        None => super::client_session::read_cluster_profile(&cluster, "relay")?,
+    };
+    let options = ServerOptions { profile, listen, tls };
     tokio::runtime::Runtime::new()?.block_on(async {
         let server = Server::bind(options).await?;
         println!("Serving on {}", server.get_url());

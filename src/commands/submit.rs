@@ -1,6 +1,6 @@
 //! `orbital submit`: logs telemetry digests, operator actions and command records.
 
-use super::client_session::{ClientArguments, create_progress_bar, parse_hex_bytes, read_input_file};
+use super::client_session::{ClientArguments, create_progress_bar, parse_hash, parse_hex_bytes, read_input_file};
 use anyhow::{Context, ensure};
 use orbital_ccsds::Capture;
 use orbital_protocol::{Entry, EntryStatus, Hash, NodeId};
@@ -34,7 +34,7 @@ enum Content {
         #[arg(long, group = "source")]
         capture: Option<PathBuf>,
         /// A digest, as 64 hexadecimal digits. Repeatable.
-        #[arg(long, group = "source")]
+        #[arg(long, group = "source", value_parser = parse_hash)]
         digest: Vec<Hash>,
     },
     /// Log something that an operator did.
@@ -86,6 +86,12 @@ impl Content {
 pub fn run_command(Arguments { content, client }: Arguments) -> anyhow::Result<()> {
     let entries = content.create_entries()?;
     client.run_session(async |session| {
+        // The ledger accepts any number, because a retired satellite's telemetry must still be logged.
+        if let Some(Entry::Telemetry { satellite, .. } | Entry::CommandRecord { satellite, .. }) = entries.first()
+            && session.client.get_session().get_head().state.registry.get_node_keys(*satellite).is_none()
+        {
+            eprintln!("warning: satellite {satellite} is not in the fleet; the entries are logged with that number");
+        }
         let submitter = session.client.open_submitter(session.center);
         let progress = create_progress_bar(entries.len() as u64, "{bar:40} {human_pos}/{human_len} entries");
         let (mut batches, mut receipts, mut acknowledgements) =

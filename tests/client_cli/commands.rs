@@ -46,3 +46,12 @@ fn warn_when_the_forecast_misses_the_window() {
     let output = get_stdout(cluster.run_client("command issue --satellite 3 --apid 0x100 --data 01 --valid-for 5s"));
     assert!(output.contains("expected to arrive after its validity window"), "{output}");
 }
+
+#[test]
+fn request_no_approval_after_the_window_has_ended() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    let report = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01 --valid-for 1min");
+    let output = cluster.run_client(&format!("command status {} --wait", report["id"].as_str().unwrap()));
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(text.contains("ended before approval") && !text.contains("must run"), "{text}");
+}

@@ -42,10 +42,23 @@ fn name_the_cause_of_each_failure() {
         ("submit record --satellite 1 abc", "hexadecimal"),
         ("command issue --satellite 9 --apid 16 --data 01", "satellite 9 is not in the fleet"),
         ("command issue --satellite 1 --apid 16 --data 01 --valid-for 400d", "validity window"),
-        ("command issue --satellite 1 --apid 16 --data 01 --as submitter-1", "operator"),
+        ("command issue --satellite 1 --apid 16 --data 01 --as submitter-1", "needs the role Operator"),
+        (&format!("command approve {} --as auditor", Hash::default()), "needs the role Approver"),
+        ("command status 428e883371d1", "64 hexadecimal digits"),
         ("command issue --satellite 1 --image plan.ionrc", "gateway 1001"),
     ] {
         let error = get_error(cluster.run_client(arguments));
+        assert!(error.contains(expected), "`{arguments}` printed: {error}");
+    }
+    let warning = cluster.run_client("submit telemetry --satellite 9 plan.ionrc").stderr;
+    assert!(String::from_utf8(warning).unwrap().contains("satellite 9 is not in the fleet"));
+    assert_eq!(get_error(cluster.run_client("submit action note --as auditor")).matches("roles").count(), 1);
+    for (arguments, expected) in [
+        ("serve --cluster missing", "`missing` is not a cluster directory"),
+        ("audit missing --genesis cluster/genesis.json", "missing is not an existing directory"),
+        ("audit cluster/validator-1001-1 --genesis cluster/genesis.json", "cluster/validator-1001-1/data"),
+    ] {
+        let error = get_error(cluster.run_orbital(arguments));
         assert!(error.contains(expected), "`{arguments}` printed: {error}");
     }
     get_stdout(cluster.run_orbital("cluster down"));

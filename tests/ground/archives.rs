@@ -115,7 +115,7 @@ async fn refuse_unusable_archive_location() {
     let center = TestCenter::create();
     let missing_path = center.cluster.get_directory().join("missing");
     for (location, expected) in
-        [(missing_path.clone(), "cannot open the archive"), ("ftp://archive".into(), "neither a directory")]
+        [(missing_path.clone(), "is not an existing directory"), ("ftp://archive".into(), "neither a directory")]
     {
         let archive = ArchiveConfig { location, retained_bytes: 0 };
         ValidatorConfig::update_file(&get_config_path(&center, 1), |config| config.archive = Some(archive)).unwrap();

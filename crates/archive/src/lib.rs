@@ -26,6 +26,8 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 pub enum OpenError {
     #[error("archive location {0} is neither a directory path nor s3://BUCKET/PREFIX")]
     UnsupportedScheme(String),
+    #[error("{0} is not an existing directory")]
+    MissingDirectory(String),
     #[error("cannot open the archive {location}: {reason}")]
     Unusable { location: String, reason: String },
 }
@@ -36,6 +38,7 @@ pub fn open_object_store(location: &str) -> Result<Arc<dyn ObjectStore>, OpenErr
         Some(("s3", bucket_and_prefix)) => open_bucket(bucket_and_prefix),
         Some(_) => return Err(OpenError::UnsupportedScheme(location.into())),
         // The directory is not created: a missing mount must not turn into an archive on the local disk.
+        None if !std::path::Path::new(location).is_dir() => return Err(OpenError::MissingDirectory(location.into())),
         None => LocalFileSystem::new_with_prefix(location).map(|store| Arc::new(store.with_fsync(true)) as _),
     };
     let store = result.map_err(|error| OpenError::Unusable { location: location.into(), reason: error.to_string() })?;

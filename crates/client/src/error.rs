@@ -17,7 +17,7 @@ pub enum ClientError {
     InvalidCommand(#[from] CommandError),
     /// As the result of an operation, enough validators agree on it that an honest one is among them.
     #[error("refused: {0}")]
-    Refused(#[from] Refusal),
+    Refused(Refusal),
     /// The submission may still be logged: look it up by its sequence number before repeating its entries.
     #[error("the result of submission {sequence} to {log} is unknown: {cause}")]
     UnknownResult { log: LogId, sequence: u64, cause: Box<ClientError> },
@@ -84,6 +84,13 @@ impl ClientError {
 
     pub(crate) fn from_invalid_answer(reason: impl ToString) -> Self {
         Self::InvalidAnswer(reason.to_string())
+    }
+}
+
+// `#[from]` would also make the refusal the source, and an error chain would print it twice.
+impl From<Refusal> for ClientError {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
     }
 }
 

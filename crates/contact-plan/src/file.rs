@@ -40,7 +40,14 @@ pub enum ParseError {
     #[error("contacts[{index}]: {reason}")]
     JsonContact { index: usize, reason: String },
     #[error("invalid HDTN JSON: {0}")]
-    Json(#[from] serde_json::Error),
+    Json(serde_json::Error),
+}
+
+// `#[from]` would also make the error the source, and an error chain would print it twice.
+impl From<serde_json::Error> for ParseError {
+    fn from(error: serde_json::Error) -> Self {
+        Self::Json(error)
+    }
 }
 
 impl PlanFile {
