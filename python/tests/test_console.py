@@ -35,12 +35,19 @@ def test_follow_burn_and_download_its_proof(deployment, operator, page):
     expect(page.locator("#votes rect.prepare title").first).to_contain_text("prepare votes")
     expect(page.locator("#passes rect title").first).to_contain_text("and 1001")
     expect(row).to_contain_text("executed")
+    expect(row).to_contain_text("operator-1, operator-2")
     row.get_by_role("button").click()
     expect(page.locator("#entry")).to_contain_text("root-final")
     with page.expect_download() as download:
         page.get_by_role("link", name="proof.json").click()
     entry = Verifier(deployment.read_genesis()).verify_proof(json.loads(download.value.path().read_text()))
     assert entry.entry["order"]["action"]["bytes"] == BURN.hex()
+
+
+def test_show_unapproved_command_as_expired(deployment, operator, page):
+    command_id = operator.issue_command(2, BURN, valid_for_ms=60_000)
+    page.goto(f"{deployment.url}/#token={operator.create_token()}")
+    expect(page.get_by_role("row").filter(has_text=command_id[:12])).to_contain_text("not approved in time")
 
 
 def test_sign_in_and_look_up_packet(deployment, operator, page):

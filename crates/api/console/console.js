@@ -12,6 +12,10 @@ const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const loginForm = /** @type {HTMLFormElement} */ (getElement("login"));
 const lookupForm = /** @type {HTMLFormElement} */ (getElement("lookup"));
 
+/** @type {panels.Principals} The registry's principals as of the root head `registryHeadHash`. */
+let principals = {};
+let registryHeadHash = "";
+
 /** @type {(path: string) => Promise<any>} */
 async function fetchJson(path) {
   const response = await fetch(`v1/${path}`, {
@@ -45,7 +49,11 @@ async function refreshPasses(overview) {
 }
 
 /** @type {(overview: panels.Overview) => Promise<void>} */
-async function refreshCommands({ centers }) {
+async function refreshCommands({ centers, head, time_ms }) {
+  if (registryHeadHash !== head.hash) {
+    ({ principals } = await fetchJson("registry"));
+    registryHeadHash = head.hash;
+  }
   const reachable = centers.filter((center) => center.validators.length > 0);
   const pages = await Promise.allSettled(
     reachable.map(({ center }) => fetchJson(`centers/${center}/commands?limit=${COMMAND_PAGE_SIZE}`)),
@@ -55,7 +63,7 @@ async function refreshCommands({ centers }) {
   const hazardous = commands.filter((command) => command.class === "hazardous");
   const missingCount = centers.length - pages.filter((page) => page.status === "fulfilled").length;
   const warnings = missingCount > 0 ? [createHint(`Centers whose commands cannot be read: ${missingCount}.`)] : [];
-  updatePanel("commands", ...warnings, panels.renderCommands(hazardous, selectCommand));
+  updatePanel("commands", ...warnings, panels.renderCommands(hazardous, principals, time_ms, selectCommand));
 }
 
 async function refreshConsole() {

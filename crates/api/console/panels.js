@@ -13,6 +13,7 @@ import { formatCount, formatDuration, formatTime } from "./dom.js";
  * @typedef {{time_ms: number, head: {height: number, hash: string, view: {term: number, rank: number}},
  *   satellites: {satellite: number}[], quorum_size: number, centers: Center[], forks: Fork[]}} Overview
  * @typedef {{start_ms: number, end_ms: number, sender: number, receiver: number}} Pass
+ * @typedef {Record<number, {name: string}>} Principals
  * @typedef {{expected_ms: number | null}} Estimate
  * @typedef {{root_final: Estimate, uplinked: Estimate, warning: string | null}} Forecast
  * @typedef {{id: string, stage: string, class: string, location: {log: {center: number, epoch: number}, index: number},
@@ -143,12 +144,24 @@ export function renderPasses({ time_ms, satellites, centers }, passes) {
   );
 }
 
-/** @type {(commands: Command[], selectCommand: (command: Command) => void) => Node} */
-export function renderCommands(commands, selectCommand) {
+/**
+ * A command whose window has ended without approval can no longer be approved, so its forecast does not apply.
+ * @type {(command: Command, timeMs: number) => Command}
+ */
+const markExpired = (command, timeMs) =>
+  command.stage === "awaiting-approval" && timeMs > command.command.order.not_after
+    ? { ...command, stage: "not approved in time", forecast: null }
+    : command;
+
+/**
+ * @type {(commands: Command[], principals: Principals, nowMs: number, selectCommand: (command: Command) => void) => Node}
+ */
+export function renderCommands(commands, principals, nowMs, selectCommand) {
   if (commands.length === 0) return createHint("No hazardous command has been logged.");
   /** @type {(command: Command) => number} */
   const rankCommand = (command) => (PENDING_STATES.includes(command.stage) ? 0 : 1);
-  const sorted = commands.toSorted(
+  const marked = commands.map((command) => markExpired(command, nowMs));
+  const sorted = marked.toSorted(
     (left, right) =>
       rankCommand(left) - rankCommand(right) || right.command.order.not_before - left.command.order.not_before,
   );
@@ -166,7 +179,7 @@ export function renderCommands(commands, selectCommand) {
       location.log.center,
       order.satellite,
       order.action.kind,
-      signatures.map(([principal]) => principal).join(", "),
+      signatures.map(([principal]) => principals[principal]?.name ?? principal).join(", "),
       createStateLabel(stage),
       formatForecast(forecast?.root_final.expected_ms),
       formatForecast(forecast?.uplinked.expected_ms),
