@@ -254,7 +254,7 @@ async fn report_command(session: &ClientSession, TrackArguments { id, wait }: Tr
             eprintln!("waiting for a second operator to run `orbital command approve {id}`");
         }
         if let Some(forecast) = fetch_forecast(session, &report).await {
-            eprintln!("{}", format_forecast(&forecast, session.get_time()?));
+            eprintln!("{}", format_forecast(&forecast, report.stage, session.get_time()?));
         }
         report = wait_for_outcome(session, id).await?;
     }
@@ -283,7 +283,7 @@ async fn fetch_forecast(session: &ClientSession, report: &CommandReport) -> Opti
     result.flatten().inspect_err(|error| eprintln!("warning: no forecast: {error:#}")).ok()?
 }
 
-fn format_forecast(forecast: &Forecast, now: MissionTime) -> String {
+fn format_forecast(forecast: &Forecast, stage: CommandStage, now: MissionTime) -> String {
     let format_delay = |time: MissionTime| match time.get_ms_since(now).div_ceil(60_000) {
         0 => "now".to_owned(),
         minutes => format!("in {} h {:02} min", minutes / 60, minutes % 60),
@@ -304,9 +304,10 @@ fn format_forecast(forecast: &Forecast, now: MissionTime) -> String {
             "\nWARNING: the command is expected to arrive after its validity window."
         }
     };
+    let is_root_final = matches!(stage, CommandStage::AwaitingUplink | CommandStage::Uplinked);
     format!(
         "  forecast   root-final {}\n             at the target {}{warning}",
-        format_estimate(&forecast.root_final),
+        if is_root_final { "reached".to_owned() } else { format_estimate(&forecast.root_final) },
         format_estimate(&forecast.uplinked)
     )
 }
@@ -336,7 +337,7 @@ fn format_report(
         write!(text, "\n  satellite  {} at {}", CommandStage::Reported(outcome.kind), outcome.time)?;
     }
     if let Some(forecast) = forecast {
-        write!(text, "\n{}", format_forecast(&forecast, session.get_time()?))?;
+        write!(text, "\n{}", format_forecast(&forecast, report.stage, session.get_time()?))?;
     }
     if report.stage == CommandStage::AwaitingApproval {
         if session.get_time()? > order.not_after {
@@ -346,4 +347,18 @@ fn format_report(
         }
     }
     Ok(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forecast_root_finality_only_until_it_is_reached() {
+        let estimate = Estimate { expected: Some(MissionTime(120_000)), late: None };
+        let forecast = Forecast { root_final: estimate, uplinked: estimate, warning: None };
+        let format_stage = |stage| format_forecast(&forecast, stage, MissionTime(0));
+        assert!(format_stage(CommandStage::AwaitingRoot).contains("root-final in 0 h 02 min"));
+        assert!(format_stage(CommandStage::Uplinked).contains("root-final reached"));
+    }
 }

@@ -28,6 +28,7 @@ export const TIMELINE_PAST_MS = 2 * HOUR_MS;
 export const TIMELINE_FUTURE_MS = 10 * HOUR_MS;
 const FIRST_CENTER = 1001;
 const GOOD_STATES = ["root-final", "executed", "accepted"];
+const ROOT_FINAL_STAGES = ["awaiting-uplink", "uplinked"];
 const PENDING_STATES = ["ground-final", "awaiting-approval", "awaiting-root", "awaiting-uplink", "uplinked"];
 
 /** @type {(state: string) => HTMLElement} */
@@ -181,7 +182,7 @@ export function renderCommands(commands, principals, nowMs, selectCommand) {
       order.action.kind,
       signatures.map(([principal]) => principals[principal]?.name ?? principal).join(", "),
       createStateLabel(stage),
-      formatForecast(forecast?.root_final.expected_ms),
+      ROOT_FINAL_STAGES.includes(stage) ? "reached" : formatForecast(forecast?.root_final.expected_ms),
       formatForecast(forecast?.uplinked.expected_ms),
       forecast?.warning ? createLabel("bad", `${windowEnd}: ${forecast.warning}`) : windowEnd,
     ];
