@@ -53,7 +53,8 @@ impl Client {
 
     /// Takes the newest root head that an honest validator of `center` has.
     pub(crate) async fn refresh_head_from(&self, center: NodeId) -> Result<(), ClientError> {
-        let query = Query { center, log: None, agreement: Agreement::OneHonest, server_wait: Duration::ZERO };
+        let query =
+            Query { center, log: None, agreement: Agreement::OneHonest, server_wait: Duration::ZERO, asks_all: false };
         self.query_validators(query, |channel| async move { self.fetch_head(&channel).await }).await.map(drop)
     }
 

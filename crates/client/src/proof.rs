@@ -1,6 +1,7 @@
 //! Reads one entry with a proof of its status under the session's newest head.
 
 use crate::channel::{Channel, expect_response};
+use crate::query::{Agreement, Query};
 use crate::tree::fetch_prefix_proof;
 use crate::trust::check_same_block;
 use crate::{Client, ClientError};
@@ -12,6 +13,7 @@ use orbital_protocol::{
 };
 use std::future::ready;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -31,17 +33,44 @@ impl Client {
     ///
     /// Fails with [`ClientError::EntryNotFound`] if a quorum has no such index, and with [`Refusal::Unavailable`] if
     /// the root has anchored the index and a quorum does not have its data. The proof that an entry lost needs the
-    /// winner's data too.
+    /// winner's data too. If the root has closed the epoch below the index and no validator can prove the entry, it
+    /// fails with [`ClientError::Orphaned`], which follows from the verified head alone.
     pub async fn get_entry(
         &self,
         location: EntryLocation,
         leaf_hash: Option<Hash>,
     ) -> Result<ProvenEntry, ClientError> {
-        match self.query_any(location.log, |channel| self.fetch_entry(channel, location, leaf_hash)).await {
-            Err(ClientError::Refused(Refusal::NotFound)) => {
-                self.refresh_head_from(location.log.center).await?;
-                let is_anchored = leaf_hash.is_none() && self.is_anchored(location);
-                Err(if is_anchored { Refusal::Unavailable.into() } else { ClientError::EntryNotFound(location) })
+        let (log, is_uncertified) = (location.log, &AtomicBool::new(false));
+        let read_entry = async |asks_all| {
+            let fetch_entry = |channel| async move {
+                let result = self.fetch_entry(channel, location, leaf_hash).await;
+                is_uncertified.fetch_or(matches!(result, Err(ClientError::Refused(Refusal::Pending))), Relaxed);
+                result
+            };
+            let answers =
+                self.query_validators(Query { asks_all, ..Query::new(log, Agreement::One) }, fetch_entry).await;
+            answers.map(|mut answers| answers.swap_remove(0))
+        };
+        let get_log_state = || self.get_session().get_head().state.chain.logs.get(&log).cloned();
+        let is_cut_off =
+            || get_log_state().is_some_and(|state| !state.status.is_active() && location.index >= state.get_size());
+        let mut result = read_entry(false).await;
+        if matches!(result, Err(ClientError::Refused(Refusal::NotFound))) {
+            self.refresh_head_from(log.center).await?;
+            if self.get_trust().get_evidence(log).is_some()
+                || get_log_state().is_some_and(|state| !state.status.is_active())
+            {
+                result = read_entry(true).await;
+            }
+        }
+        match result {
+            Err(ClientError::Refused(Refusal::NotFound)) => Err(match leaf_hash {
+                Some(_) if is_cut_off() => ClientError::Orphaned(location),
+                None if self.is_anchored(location) => Refusal::Unavailable.into(),
+                _ => ClientError::EntryNotFound(location),
+            }),
+            Err(ClientError::Timeout { .. }) if is_uncertified.load(Relaxed) && is_cut_off() => {
+                Err(ClientError::Orphaned(location))
             }
             result => result,
         }

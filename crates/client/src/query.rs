@@ -25,6 +25,8 @@ pub(crate) struct Query {
     pub agreement: Agreement,
     /// How long a validator may hold the request on purpose.
     pub server_wait: Duration,
+    /// Whether a refusal counts only after every validator has answered, failed or timed out.
+    pub asks_all: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,7 +51,7 @@ impl Agreement {
 
 impl Query {
     pub fn new(log: LogId, agreement: Agreement) -> Self {
-        Self { center: log.center, log: Some(log), agreement, server_wait: Duration::ZERO }
+        Self { center: log.center, log: Some(log), agreement, server_wait: Duration::ZERO, asks_all: false }
     }
 }
 
@@ -216,7 +218,9 @@ impl Client {
                 if tally.count_answers(&voters) >= query.agreement.get_answer_count(&voters) {
                     return Ok(tally.answers.into_values().map(|(_, answer)| answer).collect());
                 }
-                if let Some(refusal) = tally.find_agreed_refusal(&voters) {
+                // A branch that lost may be on a single validator, so a quorum that lacks an entry settles nothing.
+                let is_complete = tally.failures.len() == slots.len() || Instant::now() >= deadline;
+                if let Some(refusal) = tally.find_agreed_refusal(&voters).filter(|_| is_complete || !query.asks_all) {
                     return Err(refusal);
                 }
             }

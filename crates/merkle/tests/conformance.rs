@@ -1,4 +1,4 @@
-//! Known-answer tests. The vector file is third-party data, in the directory that `ORBITAL_TEST_DATA` names.
+//! Known-answer tests. `RFC6962_VECTORS` names the vector file, which is third-party data.
 
 use orbital_merkle::*;
 use serde_json::Value;
@@ -31,11 +31,10 @@ fn check_consistency(case: &Value) -> Option<()> {
 
 #[test]
 fn match_rfc6962_vectors() {
-    let Some(directory) = std::env::var_os("ORBITAL_TEST_DATA") else {
-        eprintln!("skipped: ORBITAL_TEST_DATA is not set");
+    let Some(path) = std::env::var_os("RFC6962_VECTORS") else {
+        eprintln!("skipped: RFC6962_VECTORS is not set");
         return;
     };
-    let path = std::path::Path::new(&directory).join("merkle/rfc6962.json");
     let vectors: Value = serde_json::from_str(&std::fs::read_to_string(path).unwrap()).unwrap();
     let list_cases = |name: &str| {
         let cases = vectors[name].as_array().unwrap();

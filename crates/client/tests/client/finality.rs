@@ -2,8 +2,10 @@
 
 use crate::mock::*;
 use orbital_client::{Client, ClientError, Refusal, Timeouts};
-use orbital_net::ledger::Response;
+use orbital_net::ledger::{ClientMessage, Request, Response};
 use orbital_protocol::*;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// Returns the entry's status, after checking that its proof verifies offline with that status.
@@ -65,6 +67,52 @@ async fn show_entries_beyond_a_closed_epoch_as_orphaned() {
     assert_eq!(read_statuses(&client, 0..2).await, [EntryStatus::RootFinal, EntryStatus::Orphaned]);
     assert_eq!(client.read_entries(create_location(0), 10).await.unwrap().leaves.len(), 1);
     assert!(matches!(client.read_entries(create_location(1), 10).await, Err(ClientError::Orphaned(_))));
+}
+
+/// Returns a fleet whose epoch has closed below index 1, that entry's leaf hash, and the closing head.
+fn create_cut_off_entry() -> (MockFleet, Option<Hash>, RootSnapshot) {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries([0]));
+    let head = finalize_governance(&fleet.finalize_branch(0), vec![GovernanceAction::CloseEpoch { log: LOG }]);
+    fleet.append_entries(LOG, 0, create_entries([1]));
+    fleet.set_head(CENTER, &head);
+    let leaf_hash = fleet.lock_world().logs[&(LOG, 0)].read_leaf(1).unwrap().compute_hash();
+    (fleet, Some(leaf_hash), head)
+}
+
+fn refuse_entry_reads(refusal: Refusal) -> Behavior {
+    change_results(move |result| {
+        if matches!(result, Ok(Response::Entry(_))) {
+            *result = Err(refusal.clone());
+        }
+    })
+}
+
+#[tokio::test]
+async fn prove_orphan_that_only_one_slow_validator_holds() {
+    let (fleet, leaf_hash, _) = create_cut_off_entry();
+    fleet.set_behavior(1..=7, refuse_entry_reads(Refusal::NotFound));
+    let has_stalled = AtomicBool::new(false);
+    let stall_first_read: Behavior = Arc::new(move |message, answer_honestly| match message {
+        ClientMessage::Request { request: Request::GetEntry { .. }, .. } if !has_stalled.swap(true, Relaxed) => vec![],
+        _ => answer_honestly(),
+    });
+    fleet.set_behavior([4], stall_first_read);
+    let proven = fleet.create_client(OPERATOR).get_entry(create_location(1), leaf_hash).await.unwrap();
+    assert_eq!(proven.entry.status, EntryStatus::Orphaned);
+}
+
+#[tokio::test]
+async fn flag_orphan_that_no_validator_can_prove() {
+    for refusal in [Refusal::NotFound, Refusal::Pending] {
+        let (fleet, leaf_hash, head) = create_cut_off_entry();
+        fleet.set_behavior(1..=7, refuse_entry_reads(refusal));
+        let client = fleet
+            .create_client_with(OPERATOR, Timeouts { request: Duration::from_secs(5), ..MockFleet::get_timeouts() });
+        client.get_session().accept_head(head).unwrap();
+        let result = client.get_entry(create_location(1), leaf_hash).await;
+        assert!(matches!(result, Err(ClientError::Orphaned(location)) if location.index == 1), "{result:?}");
+    }
 }
 
 #[tokio::test]
