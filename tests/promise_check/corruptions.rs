@@ -85,7 +85,11 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     }),
     (ProofVerifies, |run| get_proof(run).inclusion[0] = WRONG_HASH),
     (ProofVerifies, |run| get_proof(run).root_record.head.header.body_hash = WRONG_HASH),
-    (AcknowledgedIsReadable, |run| get_read(run, EntryStatus::GroundFinal).answer = Answer::Absent(String::new())),
+    (AcknowledgedIsReadable, |run| get_read(run, EntryStatus::GroundFinal).answer = Answer::Unavailable),
+    (AcknowledgedIsReadable, |run| {
+        declare_fork(run);
+        get_read(run, EntryStatus::GroundFinal).answer = Answer::Absent;
+    }),
     (AcknowledgedIsReadable, |run| {
         find_event!(run, Event::Read(read) if read.is_last => read).answer = Answer::Error(String::new());
     }),

@@ -109,8 +109,10 @@ pub struct Read {
 #[serde(rename_all = "kebab-case")]
 pub enum Answer {
     Proof(Box<EntryProof>),
-    /// The center states that it does not have the entry.
-    Absent(String),
+    /// The center states that there is no such entry.
+    Absent,
+    /// The center states that the root has anchored the index, and that it does not have the data.
+    Unavailable,
     /// A timeout or a connection error.
     Error(String),
 }

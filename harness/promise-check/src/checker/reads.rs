@@ -23,11 +23,14 @@ impl Checker<'_> {
             let Event::Read(read) = &timed.event else { continue };
             let (location, has_forked) = (read.location, self.run.faults.has_forked(read.location.log));
             let Answer::Proof(proof) = &read.answer else {
-                // During a fork, a quorum may be on the other branch.
-                let is_excused = !read.is_last && (has_forked || matches!(read.answer, Answer::Error(_)));
-                self.require(Rule::AcknowledgedIsReadable, is_excused, || format!("{name}: {read:?}"));
-                let is_absent = matches!(read.answer, Answer::Absent(_));
-                self.add_count(if is_absent { "reads, absent" } else { "reads, no answer" }, 1);
+                // The proof that an entry lost needs the winner's data, which a losing branch fetches after the ruling.
+                let (is_excused, count_name) = match read.answer {
+                    Answer::Absent => (false, "reads, absent"),
+                    Answer::Unavailable => (has_forked, "reads, unavailable"),
+                    _ => (true, "reads, no answer"),
+                };
+                self.require(Rule::AcknowledgedIsReadable, is_excused && !read.is_last, || format!("{name}: {read:?}"));
+                self.add_count(count_name, 1);
                 continue;
             };
             let status = proof.verdict.get_status();

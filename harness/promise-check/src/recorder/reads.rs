@@ -36,9 +36,8 @@ async fn read_sample(recorder: &Recorder, reader: &Client, sample: &Sample, is_l
     let answer =
         match reader.get_entry(EntryLocation { log: location.log, index: location.index }, Some(leaf_hash)).await {
             Ok(proven) => Answer::Proof(Box::new(proven.proof)),
-            Err(error @ (ClientError::EntryNotFound(_) | ClientError::Refused(Refusal::Unavailable))) => {
-                Answer::Absent(error.to_string())
-            }
+            Err(ClientError::EntryNotFound(_)) => Answer::Absent,
+            Err(ClientError::Refused(Refusal::Unavailable)) => Answer::Unavailable,
             Err(error) => Answer::Error(error.to_string()),
         };
     recorder.write_event(Event::Read(Box::new(Read { start_us, location, leaf_hash, is_last, answer })));
