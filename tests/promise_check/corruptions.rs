@@ -73,6 +73,10 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
         proof.verdict =
             Verdict::Orphaned { ground: proof.verdict.get_ground_certificate().unwrap().clone(), winner: None };
     }),
+    (StatusMatchesRoot, |run| {
+        declare_fork(run);
+        get_read(run, EntryStatus::RootFinal).answer = Answer::Orphaned;
+    }),
     (StatusNeverRegresses, |run| {
         let read = Read { start_us: u64::MAX, ..get_read(run, EntryStatus::GroundFinal).clone() };
         insert_event(run, Event::Read(Box::new(read)));

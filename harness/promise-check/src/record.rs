@@ -113,6 +113,8 @@ pub enum Answer {
     Absent,
     /// The center states that the root has anchored the index, and that it does not have the data.
     Unavailable,
+    /// The session's head has closed the epoch below the index, and no validator gave a proof.
+    Orphaned,
     /// A timeout or a connection error.
     Error(String),
 }

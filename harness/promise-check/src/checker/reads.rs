@@ -22,6 +22,12 @@ impl Checker<'_> {
             }
             let Event::Read(read) = &timed.event else { continue };
             let (location, has_forked) = (read.location, self.run.faults.has_forked(read.location.log));
+            if matches!(read.answer, Answer::Orphaned) {
+                let is_true = has_forked && !self.is_anchored(location) && self.final_head.has_ruled(location);
+                self.require(Rule::StatusMatchesRoot, is_true, || format!("{name}: {read:?}"));
+                self.add_count("reads, orphaned without a proof", 1);
+                continue;
+            }
             let Answer::Proof(proof) = &read.answer else {
                 // The proof that an entry lost needs the winner's data, which a losing branch fetches after the ruling.
                 let (is_excused, count_name) = match read.answer {

@@ -37,6 +37,7 @@ async fn read_sample(recorder: &Recorder, reader: &Client, sample: &Sample, is_l
         match reader.get_entry(EntryLocation { log: location.log, index: location.index }, Some(leaf_hash)).await {
             Ok(proven) => Answer::Proof(Box::new(proven.proof)),
             Err(ClientError::EntryNotFound(_)) => Answer::Absent,
+            Err(ClientError::Orphaned(_)) => Answer::Orphaned,
             Err(ClientError::Refused(Refusal::Unavailable)) => Answer::Unavailable,
             Err(error) => Answer::Error(error.to_string()),
         };
