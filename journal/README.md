@@ -33,4 +33,5 @@ were not measured with it.
 | | [mission-control-gate](mission-control-gate.md) | Giving bare CCSDS packets an author and a target |
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
 | | [real-process-runs](real-process-runs.md) | The same scenarios on real processes, and what they found |
+| | [promise-check](promise-check.md) | An independent recorder and checker, and what it found on 60 machines |
 | | [design-review](design-review.md) | Crate boundaries, duplicated logic and names: what changed and what stayed |
