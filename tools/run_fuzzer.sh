@@ -7,11 +7,12 @@ duration_s=${1:?expected the seconds per target}
 shift
 
 all_targets=$(cargo run --quiet --package orbital-fuzz-targets --example write_seeds fuzz/corpus/seeds)
+if [ $# -gt 0 ]; then targets=("$@"); else mapfile -t targets <<<"$all_targets"; fi
 cargo fuzz build --sanitizer none --debug-assertions
 fuzzer=fuzz/target/$(rustc --print host-tuple)/release/decoder
 mkdir -p fuzz/artifacts
 status=0
-for target in ${*:-$all_targets}; do
+for target in "${targets[@]}"; do
   mkdir -p "fuzz/corpus/$target"
   log=fuzz/artifacts/$target.log
   if ORBITAL_FUZZ_TARGET=$target "$fuzzer" "fuzz/corpus/$target" fuzz/corpus/seeds -max_total_time="$duration_s" \
