@@ -131,7 +131,12 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             first_index += held.get_entry_count();
         }
         let entry_count: u64 = submissions.iter().map(SharedSubmission::get_entry_count).sum();
-        if first_index != self.log.get_batch_start(size, batch.time) || first_index + entry_count != id.position {
+        let list_client_runs = || submissions.chunk_by(|left, right| left.get_client() == right.get_client());
+        let continues_log = first_index == self.log.get_batch_start(size, batch.time)
+            && first_index + entry_count == id.position
+            && batch.time >= self.log.get_last_time()
+            && list_client_runs().all(|run| run[0].get_sequence() == self.log.get_next_sequence(run[0].get_client()));
+        if !continues_log {
             return Err(LedgerError::DivergentBlock { height: id.height, size });
         }
         let appended = self.log.append_batch(batch.time, submissions)?;
@@ -140,7 +145,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             first_index += submission.get_entry_count();
         }
         let is_loaded = batch.get_weight() >= LOADED_BATCH_WEIGHT;
-        for run in submissions.chunk_by(|left, right| left.get_client() == right.get_client()) {
+        for run in list_client_runs() {
             let client = run[0].get_client();
             self.mempool.remove_committed(self.now, client, self.log.get_next_sequence(client), is_loaded);
         }

@@ -40,6 +40,12 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     pub(super) fn advance_transfer(&mut self) {
         let Some(mut transfer) = self.transfer.take() else { return };
         let (first_index, target_size) = (self.get_size(), transfer.get_target_size());
+        let (committed, target) = (self.replica.get_status().committed, transfer.certificate.vote.block);
+        // Every block adds entries, so such a target is on another branch. A jump to it would append that branch's
+        // blocks to this one. The validator keeps running, so that a conflicting receipt can still reach it.
+        if target.height > committed.height && target.position <= committed.position {
+            return;
+        }
         if self.durable_size >= target_size {
             self.replica.handle_caught_up(self.now, transfer.certificate);
             let result = self.sign_durable_checkpoint();

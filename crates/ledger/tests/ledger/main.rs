@@ -3,4 +3,5 @@
 mod admission;
 mod blocks;
 mod faults;
+mod forks;
 mod network;

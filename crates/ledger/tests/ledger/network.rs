@@ -30,6 +30,12 @@ pub struct Disk {
     synced_record_count: usize,
 }
 
+impl Disk {
+    pub fn from_log(log: MemoryLog) -> Self {
+        Self { log, ..Self::default() }
+    }
+}
+
 pub struct Network {
     pub fleet: TestFleet,
     pub random: ChaCha8Rng,

@@ -253,9 +253,7 @@ impl Validator {
             process.apply_input(&mut self.disk, local_time, input, &mut outputs)?;
         }
         match process.drain_effects(&mut self.disk, local_time, &mut outputs) {
-            Err(error)
-                if matches!(error.downcast_ref(), Some(LedgerError::DivergentBlock { .. } | LedgerError::Log(_))) =>
-            {
+            Err(error) if matches!(error.downcast_ref(), Some(LedgerError::DivergentBlock { .. })) => {
                 anyhow::ensure!(context.scenario.does_center_fork(self.id.log.center), error);
                 self.disk.log = process.ledger.take().map(Ledger::into_log).unwrap_or_default();
             }

@@ -1,0 +1,64 @@
+//! An honest validator that meets the other branch of a forked center. Two networks with the same keys are the branches.
+
+use crate::network::*;
+use orbital_ledger::*;
+use orbital_protocol::*;
+use std::time::Duration;
+
+const HONEST: ValidatorId = ValidatorId(7);
+
+/// Returns two branches of size 2: the first has one block, and the second has two blocks of `client` and lacks `HONEST`.
+fn create_branches(client: PrincipalId) -> (Network, Network) {
+    let (mut first, mut second) = (Network::start(1), Network::start(2));
+    let entries = vec![Entry::OperatorAction { bytes: vec![2; 8] }; 2];
+    assert!(is_committed(&first.submit_and_run(HONEST, first.sign_submission(CLIENTS[0], 0, entries))));
+    second.stop_validator(HONEST);
+    for sequence in 0..2 {
+        assert!(is_committed(&second.submit_and_run(ValidatorId(2), second.create_submission(client, sequence, 8))));
+    }
+    // `HONEST` sees no conflicting receipt, and must skip the first two blocks.
+    second.filter = Box::new(|_, recipient, message| match message {
+        Message::Receipt(_) if recipient == HONEST => None,
+        Message::Consensus(orbital_bft::Message::Report(mut report)) if recipient == HONEST => {
+            report.pruned_height = 2;
+            Some(Message::Consensus(orbital_bft::Message::Report(report)))
+        }
+        message => Some(message),
+    });
+    second.now = second.now.max(first.now);
+    (first, second)
+}
+
+/// Connects `HONEST` to the other validators of `network`, which then commit submission `sequence` of `client`.
+fn extend_branch(network: &mut Network, client: PrincipalId, sequence: u64) {
+    for peer in VALIDATORS.into_iter().filter(|peer| *peer != HONEST) {
+        for is_connected in [false, true] {
+            network.update_ledger(peer, |ledger| ledger.set_peer_connected(HONEST, is_connected));
+            network.update_ledger(HONEST, |ledger| ledger.set_peer_connected(peer, is_connected));
+        }
+    }
+    network.run_for(Duration::from_secs(5));
+    network.submit_at(ValidatorId(2), network.create_submission(client, sequence, 8));
+    network.run_for(Duration::from_secs(5));
+    assert_eq!(network.get_status(ValidatorId(2)).size, 3);
+}
+
+#[test]
+fn append_no_block_of_other_branch_whose_position_fits() {
+    let (mut first, mut second) = create_branches(CLIENTS[1]);
+    // The third block of the second branch is valid after either branch.
+    second.ledgers.insert(HONEST, first.ledgers.remove(&HONEST).unwrap());
+    second.disks.insert(HONEST, first.disks.remove(&HONEST).unwrap());
+    extend_branch(&mut second, CLIENTS[2], 0);
+    assert_eq!(second.get_status(HONEST).size, 2);
+}
+
+#[test]
+#[should_panic(expected = "DivergentBlock")]
+fn report_divergence_if_sequence_number_of_other_branch_does_not_fit() {
+    let (first, mut second) = create_branches(CLIENTS[0]);
+    // Without its write-ahead log, the validator does not know which blocks its entries came from.
+    second.disks.insert(HONEST, Disk::from_log(first.ledgers[&HONEST].get_log().clone()));
+    second.start_validator(HONEST);
+    extend_branch(&mut second, CLIENTS[0], 2);
+}
