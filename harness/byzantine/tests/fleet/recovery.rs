@@ -148,6 +148,20 @@ fn keep_storage_bounded_over_a_year() {
 }
 
 #[test]
+fn keep_uploaded_image_across_gateway_restart_before_its_command() {
+    let mut fleet = VirtualFleet::start();
+    let now = fleet.now;
+    let image = fleet.get_gateway(CENTERS[0]).upload_blob(now, &[4; 5000]).unwrap();
+    // One poll, after which the process acknowledges the upload.
+    fleet.run_for(1);
+    CENTERS.into_iter().for_each(|center| fleet.stop_node(center));
+    CENTERS.into_iter().for_each(|center| fleet.start_node(center));
+    let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..fleet.create_order(TARGET, BURN_APID) };
+    let load = fleet.submit_order(&order);
+    fleet.wait_for_outcome(TARGET, load, Executed);
+}
+
+#[test]
 fn report_lost_image_and_load_it_after_second_upload() {
     let (mut fleet, image) = (VirtualFleet::start(), [4; 5000]);
     let load = submit_load(&mut fleet, &image);

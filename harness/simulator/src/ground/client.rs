@@ -346,7 +346,8 @@ impl Ground {
         }
     }
 
-    /// An image exists only where it was uploaded, so operators upload it again to a gateway that has restarted.
+    /// An image exists only where it was uploaded, so operators upload it again to a gateway that may lack it. A restart
+    /// with an intact disk is no such case: the gateway must keep what it has acknowledged.
     pub(super) fn upload_images_again(&mut self, context: &mut Context, gateway: NodeId) {
         self.images.retain(|image| !context.observer.was_executed(image.command));
         self.images.iter().for_each(|image| image.upload_image(context, gateway));

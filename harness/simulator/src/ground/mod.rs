@@ -48,7 +48,10 @@ pub(crate) enum GroundEvent {
         center: NodeId,
         message: Arc<FromGateway>,
     },
-    GatewayStarted(NodeId),
+    GatewayStarted {
+        gateway: NodeId,
+        may_lack_images: bool,
+    },
     ForkStarted {
         center: NodeId,
         validators: Vec<ValidatorId>,
@@ -128,7 +131,12 @@ impl Ground {
             GroundEvent::FromGateway { gateway, center, message } => {
                 self.deliver_gateway_message(context, gateway, center, &message)
             }
-            GroundEvent::GatewayStarted(gateway) => self.reconnect_gateway(context, gateway),
+            GroundEvent::GatewayStarted { gateway, may_lack_images } => {
+                if may_lack_images {
+                    self.upload_images_again(context, gateway);
+                }
+                self.reconnect_gateway(context, gateway)
+            }
             GroundEvent::ForkStarted { center, validators } => self.start_fork(context, center, &validators),
             GroundEvent::ForkRevealed(log) => self.reveal_fork(context, log),
             GroundEvent::ForkEnded(center) => self.replace_forked_validators(context, center),
@@ -265,7 +273,6 @@ impl Ground {
 
     /// Makes the validators connect again to a gateway that has restarted.
     fn reconnect_gateway(&mut self, context: &mut Context, gateway: NodeId) -> anyhow::Result<()> {
-        self.upload_images_again(context, gateway);
         self.gateway_connections.retain(|(_, other)| *other != gateway);
         self.update_gateway_connections(context)
     }

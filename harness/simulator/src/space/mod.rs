@@ -165,7 +165,7 @@ impl Space {
         for node in fleet.get_satellites().chain(fleet.get_centers()) {
             let software = context.conditions.is_node_online(node).then(|| self.select_software(context, node));
             if self.stations[&node.into()].get_software() != software {
-                self.replace_processes(context, node, software);
+                self.replace_processes(context, node, software, true);
             }
         }
         self.update_wan_sessions(context);
@@ -182,7 +182,7 @@ impl Space {
             DiskState::Stale => (station.disk, station.was_rolled_back) = (station.backup.clone(), node.is_satellite()),
         }
         let software = station.get_software();
-        self.replace_processes(context, node, software);
+        self.replace_processes(context, node, software, !matches!(disk_state, DiskState::Intact));
         self.update_wan_sessions(context);
     }
 
@@ -194,7 +194,14 @@ impl Space {
         }
     }
 
-    fn replace_processes(&mut self, context: &mut Context, node: NodeId, software: Option<Software>) {
+    /// `may_lack_images` is set if the node has lost its disk, or was offline or Byzantine during an upload.
+    fn replace_processes(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        software: Option<Software>,
+        may_lack_images: bool,
+    ) {
         let ids = [false, true].map(|is_twin| StationId { node, is_twin });
         self.close_wan_sessions(|(first, second)| first.node == node || second.node == node);
         self.twin_links.retain(|link| link.0 != node);
@@ -219,7 +226,7 @@ impl Space {
             self.unpolled.insert(id);
         }
         if node.is_center() {
-            context.schedule_after(0, GroundEvent::GatewayStarted(node));
+            context.schedule_after(0, GroundEvent::GatewayStarted { gateway: node, may_lack_images });
         }
     }
 
