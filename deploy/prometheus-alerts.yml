@@ -37,6 +37,12 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "The gateway of center {{ $labels.center }} does not answer." }
+      - alert: OrbitalBlobMissing
+        # Without a WAN, a gateway can also be waiting for a copy that satellites carry.
+        expr: orbital_gateway_missing_blobs > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "The gateway of center {{ $labels.center }} lacks a software image or contact plan. Upload it again." }
       - alert: OrbitalQuorumMargin
         # A gateway that has just started needs a sweep of the fleet to hear from every satellite.
         expr: max(orbital_gateway_voting_satellites) - max(orbital_root_quorum_size) < 4

@@ -61,6 +61,9 @@ const GATEWAY_METRICS: &[Metric<GatewayStatus>] = &[
     ("gateway_pending_commands", "Commands without a terminal outcome", |gateway| {
         Some(gateway.pending_command_count.into())
     }),
+    ("gateway_missing_blobs", "Software images and contact plans that the gateway needs and lacks", |gateway| {
+        Some(gateway.missing_blobs.len() as u64)
+    }),
     ("gateway_unlogged_entries", "Uplinks and outcomes that no ledger has confirmed", |gateway| {
         Some(gateway.unlogged_entry_count.into())
     }),
