@@ -6,7 +6,8 @@ use crate::record::LoggedSubmission;
 use anyhow::Context;
 use orbital_client::{Client, EntryLocation};
 use orbital_cluster::{Cluster, ProcessId};
-use orbital_net::ledger::MAX_BATCH_ENTRY_COUNT;
+use orbital_config::ValidatorConfig;
+use orbital_net::ledger::{MAX_BATCH_ENTRY_COUNT, ValidatorStatus};
 use orbital_protocol::{Leaf, LogId, NodeId, ValidatorId};
 use orbital_storage::{Directory, LogReader};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use tokio::runtime::Handle;
 const READ_BYTES: usize = 1 << 20;
 /// A replica that lacks acknowledged entries is awaited until it has not grown for this long.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(20);
+const RESCAN_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Which logs to check.
@@ -60,12 +62,39 @@ impl Replica<'_> {
         let mut scan = expected.start_scan();
         let size = self.wait_for_size(expected.get_indexes().end).and_then(|size| {
             match self.data_directory {
-                Some(directory) => scan_stored_log(&open_log(directory, self.log)?, expected, &mut scan),
+                Some(directory) => scan = self.scan_until_repaired(directory, expected, size)?,
                 None => self.scan_served_log(expected.get_indexes().start, size, &mut scan)?,
             }
             Ok(size)
         });
         (scan, size)
+    }
+
+    /// Returns whether the validator answers, and so runs its scrubber.
+    pub fn is_running(&self) -> bool {
+        self.is_awaited && self.get_status().is_ok()
+    }
+
+    /// Scans again while some of the first `size` entries fail their checksum, for as long as the validator runs and
+    /// two passes of its scrubber take at the default rate.
+    fn scan_until_repaired<'a>(
+        &self,
+        directory: &Path,
+        expected: &'a ExpectedLog,
+        size: u64,
+    ) -> anyhow::Result<ReplicaScan<'a>> {
+        let pass_duration_s =
+            crate::disk::measure_allocated_bytes(directory) / ValidatorConfig::get_default_scrub_rate().get();
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT + Duration::from_secs(2 * pass_duration_s);
+        loop {
+            let mut scan = expected.start_scan();
+            scan_stored_log(&open_log(directory, self.log)?, expected, &mut scan);
+            let is_intact = scan.count_covered_entries() >= size.saturating_sub(expected.get_indexes().start);
+            if is_intact || Instant::now() > deadline || !self.is_running() {
+                return Ok(scan);
+            }
+            std::thread::sleep(RESCAN_INTERVAL);
+        }
     }
 
     fn wait_for_size(&self, expected_size: u64) -> anyhow::Result<u64> {
@@ -87,11 +116,15 @@ impl Replica<'_> {
         if let Some(directory) = self.data_directory {
             return Ok(open_log(directory, self.log)?.compute_checkpoint().size);
         }
-        let statuses =
-            self.runtime.block_on(self.client.get_validator_statuses(self.log.center, Duration::from_secs(2)))?;
-        let status = statuses.into_iter().find(|(number, _)| *number == self.number).context("no address")?.1?;
+        let status = self.get_status()?;
         anyhow::ensure!(status.log == self.log, "the validator is in {}", status.log);
         Ok(status.size)
+    }
+
+    fn get_status(&self) -> anyhow::Result<ValidatorStatus> {
+        let statuses =
+            self.runtime.block_on(self.client.get_validator_statuses(self.log.center, Duration::from_secs(2)))?;
+        Ok(statuses.into_iter().find(|(number, _)| *number == self.number).context("no address")?.1?)
     }
 
     fn scan_served_log(&self, start_index: u64, size: u64, scan: &mut ReplicaScan<'_>) -> anyhow::Result<()> {

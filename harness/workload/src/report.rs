@@ -227,7 +227,8 @@ impl LoadRecord {
                 Ok(size) if size >= indexes.end => {
                     if let unreadable_count @ 1.. = (size - indexes.start).saturating_sub(scan.count_covered_entries())
                     {
-                        report.warnings.push(format!(
+                        let findings = if replica.is_running() { &mut report.violations } else { &mut report.warnings };
+                        findings.push(format!(
                             "{name} has not repaired {unreadable_count} entries that fail their checksum"
                         ));
                     }
