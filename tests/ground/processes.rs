@@ -5,11 +5,8 @@ use orbital_client::EntryLocation;
 use orbital_config::{ConfigFile, ValidatorConfig};
 use orbital_net::ledger::{ClientMessage, Refusal, Request, Response};
 use orbital_protocol::FleetSpec;
-use std::{path::Path, process::Command, time::Duration};
-
-fn copy_directory(source: &Path, target: &Path) {
-    assert!(Command::new("cp").arg("-r").args([source, target]).status().unwrap().success());
-}
+use orbital_workload::copy_directory;
+use std::{process::Command, time::Duration};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn keep_order_through_kill_and_pause_of_leader() {
@@ -49,7 +46,7 @@ async fn catch_up_from_empty_and_old_disk_and_then_vote() {
     let data_directory = center.cluster.get_data_directory(get_process_id(3));
     let backup_directory = data_directory.with_extension("backup");
     center.kill_process(3);
-    copy_directory(&data_directory, &backup_directory);
+    copy_directory(&data_directory, &backup_directory).unwrap();
     center.start_process(3);
     // More than the peers retain as blocks, so the rest must come from their logs.
     load.wait_for_receipts(700).await;

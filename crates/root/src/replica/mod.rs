@@ -236,15 +236,6 @@ impl Replica {
         self.apply_registry();
     }
 
-    /// Makes a satellite rejoin, after the driver has found other proof that its disk is old.
-    pub fn force_rejoin(&mut self, now: MissionTime) {
-        self.set_time(now);
-        if !self.vote_state.is_rejoining {
-            self.begin_rejoin();
-            self.advance_state();
-        }
-    }
-
     pub fn get_context(&self) -> &CryptoContext {
         &self.context
     }
