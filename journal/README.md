@@ -13,6 +13,8 @@ were not measured with it.
 | | [ground-timeouts](ground-timeouts.md) | Fast failover without heartbeats or needless view changes |
 | | [ground-recovery](ground-recovery.md) | Every start assumes an old disk |
 | | [ground-signatures](ground-signatures.md) | Ed25519 tables per key, and the cache misses that first cancelled their gain |
+| | [ground-ledger](ground-ledger.md) | Strict blocks, fair admission, catch-up and leases for reads |
+| | [ground-latency](ground-latency.md) | The roofline of latency and throughput, and what each change gained |
 | | [anchors](anchors.md) | Compact ranges, anchor sizes that follow from the log, and one tree per epoch |
 | Storage | [entry-log](entry-log.md) | One stream of records, from which every index is derived |
 | | [disk-writes](disk-writes.md) | Direct I/O, frequent writes of the entry log, and recovery after a failed `fsync` |
@@ -34,4 +36,7 @@ were not measured with it.
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
 | | [real-process-runs](real-process-runs.md) | The same scenarios on real processes, and what they found |
 | | [promise-check](promise-check.md) | An independent recorder and checker, and what it found on 60 machines |
+| | [promise-check](promise-check.md) | A separate recorder and checker of the guarantees, and its findings |
+| | [specification-review](specification-review.md) | The code against the specifications and libraries that it relies on |
+| | [first-use](first-use.md) | Obstacles met when using the product from its documentation alone |
 | | [design-review](design-review.md) | Crate boundaries, duplicated logic and names: what changed and what stayed |

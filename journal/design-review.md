@@ -18,9 +18,8 @@ several jobs. The review is a model's, made without the authors' context.
 | `contact-plan` depended on `config` for one function, so `root`, `sequencer`, `command` and `forecast`, which have no I/O, depended on file access, TOML and the log subscriber | The dependency is reversed: `config` has `read_contact_plan`, beside `read_genesis` |
 | The finality machine (583 lines) held anchor rounds, branch comparison, and the handling of commits and heads | Three modules |
 | The courier's root module (502 lines) also verified peer input and expired stored data | `intake` and `retention` are modules |
-| Unix time, and peak memory in a test, were each computed a second time | They use the existing functions |
+| Unix time, and in tests peak memory and a directory copy, were each written a second time | They use the existing functions |
 | Public items without a caller, and two unused dependency lines | Removed |
-| Two environment variables located third-party test data | Only `ORBITAL_TEST_DATA` |
 | About 25 names used everyday words, such as `judge`, `guess`, `invent`, `liar` and `rig` | Technical terms |
 | `--help` listed the subcommands in the order of their creation | Ordered by topic |
 | The architecture page missed seven crates and two processes; one table of figures and two instructions were on two pages | Completed; each has one location |
@@ -33,6 +32,7 @@ several jobs. The review is a model's, made without the authors' context.
 | Four writes through a temporary file | They promise different things: three checksummed copies on a replaceable disk (`storage`), a large self-verifying blob (`relay`), a merge under a lock (`client`), and no durability (`cluster`) |
 | Percentiles | Latencies use `hdrhistogram`. Scenario reports and plan estimates need exact ranks of a few hundred samples, in two or three lines each. |
 | Hashing and layouts in `promise-check`, `python/` and `tools/contact_floor.py` | They check the product, so they must not share its code |
+| `RFC6962_VECTORS` beside `ORBITAL_TEST_DATA` | We merged them, and had to undo it: external conformance runs set that variable |
 | The CRC trailers of `search` and `storage` | `search` has no other use for `storage`, and needs no seed |
 | `Submitter::cancel_unsent`, which the product never calls | It is part of the client library's interface, and now has a test |
 

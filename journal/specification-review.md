@@ -1,6 +1,6 @@
 # Review against specifications and libraries
 
-A reader who wrote none of the code compared it with the texts and library sources below, and followed untrusted integers
+A model that wrote none of the code compared it with the texts and library sources below, and followed untrusted integers
 and lengths from each network input. The release build aborts on overflow, so one unchecked addition is a remote crash.
 The method was reading; tests were written only for the findings. Nothing here is a proof.
 
