@@ -58,6 +58,25 @@ synced, signs with AWS-LC and defers shares. CPU is the sum over seven validator
 - **Turns of 16 KiB per client** make signatures of one key adjacent in a batch. `unbatched` went from 93,300-96,800 to
   95,100-101,500/s, but other changes landed between those two series.
 
+## Against the baseline
+
+Three alternating 6 s runs each. Ranges.
+
+| Figure | Baseline `9734a92` | `8fcd06c` |
+|---|---|---|
+| `nominal` p50, ms | 4.2 to 4.5 | 3.9 to 4.2 |
+| `nominal` p99, ms | 6.5 to 7.2 | 6.8 to 8.6 |
+| `nominal` read p99, ms | 2.0 to 2.3 | 2.4 to 2.6 |
+| `nominal` cores of the busiest validator | 0.91 to 0.94 | 0.72 to 0.74 |
+| `saturation`, entries/s | 1,464,000 to 1,516,000 | 1,516,000 to 1,592,000 |
+| `unbatched`, entries/s | 95,400 to 101,000 | 91,700 to 94,400 |
+
+The work gained 21% of CPU and a little p50. It lost about 5% on `unbatched`, and some tail latency. The cause was not
+isolated: one block in flight is a suspect, and the baseline also has no scrubber.
+
+Chunks of 768 KiB instead of 256 KiB took catch-up from 720,000 entries/s (one run) to 830,000 and 880,000. Fetching,
+verifying and appending still take turns; requesting the next chunk before the append is the next step.
+
 ## What remains
 
 `nominal` misses p50, p99 and CPU. Fewer blocks would meet the CPU target and raise latency; the two pull in opposite

@@ -56,4 +56,6 @@ the entry, so an approval right after a command failed in 4 of 5 runs. Absence i
 
 - A pipelined block is validated even if its parent is invalid. A parent with sequence number `u64::MAX` made the
   child's check overflow and abort every follower (found by review, reproduced by a test).
+- Receipts were stored only with a new root head, on the assumption that peers can supply one. After a restart without
+  a quorum, acknowledged entries then read as pending for good. Each log sync now stores the newest receipt.
 - While a fork awaited its ruling, no lease formed, so operators could not see that a command was contested.

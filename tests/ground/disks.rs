@@ -77,9 +77,12 @@ async fn refuse_submissions_on_full_disk_and_resume_without_restart() {
     load.wait_for_receipts(20).await;
     let leader = center.get_status(1).await.leader.0;
     disks[&leader].set_free_bytes(Some(0));
-    wait_until("the validator is not ready", async || !center.get_status(leader).await.is_ready).await;
-
     let mut connection = center.connect_client(FleetSpec::FIRST_OPERATOR, leader).await;
+    // `is_ready` is also false while a lease has lapsed. This probe is never admitted, so it cannot wait for the disk.
+    let probe = center.sign_submission(LOG, FleetSpec::FIRST_OPERATOR, 5, 1, 0);
+    let is_full = async || matches!(connection.submit_signed(&probe).await, Err(Refusal::StorageFailure(_)));
+    wait_until("the write-ahead log is full", is_full).await;
+    assert!(!center.get_status(leader).await.is_ready);
     let result = connection.submit_signed(&center.sign_submission(LOG, FleetSpec::FIRST_OPERATOR, 0, 1, 0)).await;
     assert_eq!(result, Err(Refusal::StorageFailure("the disk is full".into())));
     load.wait_for_receipts(50).await;

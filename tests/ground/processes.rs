@@ -137,3 +137,19 @@ async fn stop_older_of_two_processes_with_one_key() {
     load.wait_for_receipts(100).await;
     check_all_validators(&center, load).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn store_receipt_while_consensus_runs() {
+    let center = TestCenter::start_processes().await;
+    let signed = center.sign_submission(LOG, CLIENTS[0], 0, 3, 0);
+    let mut connection = center.connect_client(CLIENTS[0], 2).await;
+    assert_eq!(connection.submit_signed(&signed).await, Ok(0));
+    let proven =
+        center.create_client(FleetSpec::AUDITOR, [2]).get_entry(EntryLocation { log: LOG, index: 0 }, None).await;
+    let root = proven.unwrap().proof.root;
+    // The last of the three copies is renamed last.
+    let state_path = center.cluster.get_data_directory(get_process_id(2)).join("epoch-0/root.2");
+    let has_receipt =
+        async || std::fs::read(&state_path).is_ok_and(|bytes| bytes.windows(32).any(|window| window == root.0));
+    wait_until("the running validator has stored the receipt", has_receipt).await;
+}

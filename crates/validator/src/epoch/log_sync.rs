@@ -61,19 +61,15 @@ impl LogSync {
         self.request_sync();
     }
 
-    /// Syncs the log, and stores the root head and the receipts. A new receipt alone is stored only after consensus has
-    /// stopped: until then peers supply one.
+    /// Syncs the log, and stores the root head and the receipts. If the quorum is lost for good, no peer can
+    /// supply a receipt again.
     pub fn sync_epoch(&self, epoch: &Epoch) -> Result<(), StorageError> {
         let (store, written) = &mut *self.state.lock();
         // The state is read first, so that the synced log covers it.
         let state =
             EpochState { knowledge: epoch.get_prover().get_knowledge().clone(), receipts: epoch.list_receipts() };
         self.durable_size.send_replace(self.syncer.sync_log()?.size);
-        let is_current = |written: &EpochState| {
-            written.knowledge == state.knowledge
-                && (epoch.get_consensus().is_some() || written.receipts == state.receipts)
-        };
-        if !written.as_ref().is_some_and(is_current) {
+        if written.as_ref() != Some(&state) {
             store.write_state(&codec::encode_versioned(STATE_FORMAT_VERSION, &state))?;
             *written = Some(state);
         }
