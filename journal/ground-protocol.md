@@ -23,6 +23,7 @@ These were compared on paper; only the last was built.
 (`ground-recovery.md`), a prepare vote needs no record at all. Only the lock must survive, with its blocks. The first plan
 synced the block on arrival and the lock later; on one log the second sync queues behind the first, so both were on the
 path. Now both go in one sync. The commit needs none: a quorum holds the lock durably, so it commits again if forgotten.
+That argument fails in a forked center, so the [safety review](safety-review.md) added a sync of the commit record.
 
 **The core holds votes back, not the driver.** Commit votes and reports are derived from a copy of the state that changes
 only when a sync completes. The driver may send everything at once and cannot get the order wrong.

@@ -7,9 +7,8 @@
 //! 1. The leader of a view streams blocks without waiting for votes, at most [`Config::pipeline_depth`] above its
 //!    committed block. A proposal is also the leader's prepare vote.
 //! 2. A replica prepare-votes for a valid proposal that extends its lock. Its votes in one view lie on one chain.
-//! 3. A quorum of prepare votes becomes the replica's *lock*. It syncs the lock and its blocks (the only sync of a
-//!    block), then commit-votes.
-//! 4. A quorum of commit votes commits the block and its ancestors.
+//! 3. A quorum of prepare votes becomes the replica's *lock*. It syncs the lock and its blocks, then commit-votes.
+//! 4. A quorum of commit votes commits the block and its ancestors, once the replica has synced that certificate.
 //! 5. A complaint binds nothing and can be withdrawn. A quorum of complaints starts the next view. Each replica syncs
 //!    the view, reports its lock, and votes only after a quorum has reported. The new leader proposes the highest
 //!    lock again, so the core never needs an empty block.

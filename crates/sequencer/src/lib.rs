@@ -30,7 +30,7 @@ use crate::release::{CommittedProposal, Share};
 /// Messages between two polls. The core retransmits what is dropped beyond this count.
 const MAX_INBOX_MESSAGE_COUNT: usize = 4096;
 
-/// A commit takes three WAN delays and one sync; the core needs a timeout of at least four times that.
+/// A commit takes three WAN delays and two syncs; the core needs a timeout of at least four times that.
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// With accelerated mission time the timeout still has to cover real syncs and scheduling delays.

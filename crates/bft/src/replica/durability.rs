@@ -24,11 +24,13 @@ pub(super) struct SyncQueue {
     completed_id: SyncId,
     /// The certificate that the application has caught up to, with the sync of its record.
     jump: Option<(Certificate, SyncId)>,
+    /// The commit certificates whose records await a sync. They lie on one chain of buffered blocks, lowest first.
+    commits: VecDeque<(Certificate, SyncId)>,
 }
 
 impl SyncQueue {
     pub fn new(durable: SafetyState) -> Self {
-        Self { durable, pending: VecDeque::new(), completed_id: SyncId(0), jump: None }
+        Self { durable, pending: VecDeque::new(), completed_id: SyncId(0), jump: None, commits: VecDeque::new() }
     }
 
     pub fn is_syncing(&self) -> bool {
@@ -164,29 +166,38 @@ impl<P: Payload> Replica<P> {
         }
     }
 
-    /// Commits the lowest certified chain once it is durable, and appends the blocks that are not.
+    /// Commits the oldest recorded certificate once its record is durable, or else records the next one.
+    ///
+    /// With more than `f` faulty members another block of the same height can have a certificate too. The sync keeps a
+    /// power loss from replacing a block that the application has already signed for.
     pub(super) fn commit_blocks(&mut self) -> bool {
-        let mut linked_commits = self.store.get_buffered_commits().filter_map(|certificate| {
-            let chain = self.store.get_chain(certificate.vote.block).ok()?;
-            let sync_ids = chain.iter().map(|id| self.store.get_block(id)?.sync_id);
-            let last_sync_id = sync_ids.collect::<Option<Vec<_>>>().and_then(|ids| ids.into_iter().max());
-            Some((certificate, chain, last_sync_id))
-        });
         let completed_id = self.syncs.completed_id;
-        let actionable = linked_commits.find(|(_, _, sync_id)| sync_id.is_none_or(|sync_id| sync_id <= completed_id));
-        let Some((certificate, chain, sync_id)) = actionable else { return false };
+        let Some((certificate, _)) = self.syncs.commits.pop_front_if(|(_, sync_id)| *sync_id <= completed_id) else {
+            return self.record_next_commit();
+        };
+        // A jump may have passed the block since.
+        if certificate.vote.block.height > self.store.get_committed_height()
+            && let Ok(chain) = self.store.get_chain(certificate.vote.block)
+        {
+            for (id, block) in chain.iter().zip(self.store.clone_blocks(&chain)) {
+                self.effects.push_back(Effect::Commit { id: *id, block });
+            }
+            self.finish_commit(certificate);
+        }
+        true
+    }
+
+    /// Appends the lowest certificate that extends the recorded ones, with the blocks that the WAL lacks.
+    fn record_next_commit(&mut self) -> bool {
+        let recorded = self.syncs.commits.back().map(|(certificate, _)| certificate.vote.block);
+        let next = (self.store.get_buffered_commits())
+            .filter(|certificate| recorded.is_none_or(|block| certificate.vote.block.height > block.height))
+            .filter_map(|certificate| Some((certificate, self.store.get_chain(certificate.vote.block).ok()?)))
+            .find(|(_, chain)| recorded.is_none_or(|block| chain.contains(&block)));
+        let Some((certificate, chain)) = next else { return false };
         let certificate = certificate.clone();
-        drop(linked_commits);
-        if sync_id.is_none() {
-            self.persist_record(&chain, Record::Commit(certificate));
-            return true;
-        }
-        // This record needs no sync: a quorum holds a durable lock on the block, so it commits again if the record is lost.
-        self.effects.push_back(Effect::Append(Record::Commit(certificate.clone())));
-        for (id, block) in chain.iter().zip(self.store.clone_blocks(&chain)) {
-            self.effects.push_back(Effect::Commit { id: *id, block });
-        }
-        self.finish_commit(certificate);
+        self.syncs.commits.push_back((certificate.clone(), self.syncs.get_next_id()));
+        self.persist_record(&chain, Record::Commit(certificate));
         true
     }
 

@@ -74,8 +74,10 @@ fn count_neither_repeated_nor_invalid_votes() {
     scripted.deliver_message(0, create_vote(0, vote));
     scripted.deliver_message(2, create_vote(0, vote));
     scripted.deliver_message(9, create_vote(9, vote));
+    scripted.sync_records();
     assert_eq!(scripted.replica.get_status().committed.height, 0);
     scripted.deliver_message(3, create_vote(3, vote));
+    scripted.sync_records();
     assert_eq!(scripted.replica.get_status().committed, vote.block);
 }
 
@@ -134,6 +136,17 @@ fn sync_lock_and_block_before_commit_vote() {
     scripted.sync_records();
     assert_eq!(scripted.take_votes(), [describe_vote(Phase::Commit, 1, block)]);
     assert!(matches!(scripted.synced_records[..], [.., Record::Block(_), Record::Lock(_)]));
+}
+
+#[test]
+fn sync_commit_record_before_commit_of_locked_block() {
+    let block = &create_chain(1, 1)[0];
+    let mut scripted = lock_block(block);
+    scripted.deliver_certificate(2, Phase::Commit, 1, &[block]);
+    assert_eq!(scripted.replica.get_status().committed.height, 0);
+    scripted.sync_records();
+    assert_eq!(scripted.replica.get_status().committed.height, 1);
+    assert!(matches!(scripted.synced_records[..], [.., Record::Commit(_)]));
 }
 
 #[test]

@@ -59,12 +59,12 @@ fn keep_no_timers_and_send_nothing_when_idle() {
 }
 
 #[test]
-fn sync_once_per_block() {
+fn sync_twice_per_block() {
     let mut cluster = start_cluster(7);
     let sync_count = cluster.counters.sync_count;
     apply_load(&mut cluster, 200);
     cluster.run_for(convert_ms(10));
-    assert_eq!(cluster.counters.sync_count - sync_count, 7 * cluster.committed_blocks.len() as u64);
+    assert_eq!(cluster.counters.sync_count - sync_count, 2 * 7 * cluster.committed_blocks.len() as u64);
 }
 
 #[test]

@@ -62,3 +62,15 @@ fn report_divergence_if_sequence_number_of_other_branch_does_not_fit() {
     second.start_validator(HONEST);
     extend_branch(&mut second, CLIENTS[0], 2);
 }
+
+#[test]
+fn sign_no_checkpoint_of_other_branch_after_power_loss() {
+    let (mut first, mut second) = create_branches(CLIENTS[1]);
+    let get_checkpoint = |network: &Network| Checkpoint::read(network.ledgers[&HONEST].get_log(), LOG, 2).ok();
+    let signed_checkpoint = get_checkpoint(&first);
+    first.stop_validator(HONEST);
+    second.disks.insert(HONEST, first.disks.remove(&HONEST).unwrap());
+    second.start_validator(HONEST);
+    extend_branch(&mut second, CLIENTS[2], 0);
+    assert_eq!(get_checkpoint(&second), Some(signed_checkpoint.unwrap()));
+}
