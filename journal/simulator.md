@@ -55,7 +55,7 @@ The first 1,000 seeds had 14 failures, with three causes.
 |---|---|---|---|
 | 8, such as 86 | One center is never anchored again, and nobody complains | Its only gateway restarted with an empty or old disk. Validators resent their anchors at once, while the gateway's head was too old to use them, and never again. | Fixed in the nodes: the gateway keeps early anchors, and validators resend when it has caught up |
 | 5, such as 281 | A software load stays accepted | The only gateway that held the image lost it (two seeds were examined) | No node can recompute an image. Gateways now report missing blobs, and the simulated operator uploads again. |
-| 727 | An honest validator of a forked center fails on an out-of-order append | It received a commit of the other branch at a position that fitted its own log | The simulator treats that as divergence. Whether the validator process survives it is not tested here. |
+| 727 | An honest validator of a forked center fails on an out-of-order append | It received a commit of the other branch at a position that fitted its own log | At first the simulator treated that as divergence. The [safety review](safety-review.md) fixed the ledger instead. |
 
 No seed broke a safety promise. After these changes, seeds 0 to 5499 all passed, at about 1.5 CPU-seconds each.
 
