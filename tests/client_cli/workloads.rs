@@ -134,6 +134,36 @@ fn detect_acknowledged_entries_that_the_disks_do_not_hold() {
 }
 
 #[test]
+fn fail_on_unrepaired_entries_only_if_their_validator_runs() {
+    let test_cluster = TestCluster::start_cluster("validator");
+    let cluster = Cluster::open_directory(&test_cluster.directory.path().join("cluster")).unwrap();
+    let workload = Workload::parse_text(&format_workload(1, 500, "")).unwrap();
+    let mut generator = LoadGenerator::connect_clients(&workload, &cluster, None).unwrap();
+    generator.start_load(Some(Duration::from_secs(1))).sleep_until(Duration::MAX);
+    let record = generator.stop_load();
+    let mut selection = ReplicaSelection::select_stored(&cluster);
+    assert_eq!(record.check_logs(&selection).unwrap().violations, Vec::<String>::new());
+
+    // No scrubber repairs a copy of the data directory.
+    let (validator, copy) = ((NodeId::FIRST_CENTER, ValidatorId(1)), test_cluster.directory.path().join("copy"));
+    get_stdout(test_cluster.run_orbital("cluster down"));
+    copy_directory(&selection.data_directories[&validator], &copy).unwrap();
+    let records_path = copy.join("epoch-0/log/records-0-000000");
+    let mut bytes = fs::read(&records_path).unwrap();
+    let offset = bytes.iter().rposition(|byte| *byte != 0).unwrap() * 3 / 4;
+    bytes[offset] ^= 1;
+    fs::write(records_path, bytes).unwrap();
+    selection.data_directories.insert(validator, copy);
+    let has_finding = |findings: &[String]| findings.iter().any(|finding| finding.contains("has not repaired"));
+
+    let report = record.check_logs(&selection).unwrap();
+    assert!(has_finding(&report.warnings) && report.violations.is_empty(), "{report:?}");
+    get_stdout(test_cluster.run_orbital("cluster up --only validator"));
+    let report = record.check_logs(&selection).unwrap();
+    assert!(has_finding(&report.violations), "{report:?}");
+}
+
+#[test]
 fn remove_processes_and_data_on_interrupt() {
     let directory = tempfile::tempdir().unwrap();
     let temporary_directory = directory.path().join("temporary");
