@@ -35,7 +35,6 @@ were not measured with it.
 | | [mission-control-gate](mission-control-gate.md) | Giving bare CCSDS packets an author and a target |
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
 | | [real-process-runs](real-process-runs.md) | The same scenarios on real processes, and what they found |
-| | [promise-check](promise-check.md) | An independent recorder and checker, and what it found on 60 machines |
 | | [promise-check](promise-check.md) | A separate recorder and checker of the guarantees, and its findings |
 | | [specification-review](specification-review.md) | The code against the specifications and libraries that it relies on |
 | | [first-use](first-use.md) | Obstacles met when using the product from its documentation alone |

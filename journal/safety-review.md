@@ -29,6 +29,8 @@ which holds only with at most two faulty validators. Attribution matters only wh
 The cost is one more sync before each receipt. A sync took 0.44 ms in [ground-latency](ground-latency.md), beside a p50 of
 3.9 ms, and it can queue behind the next block's sync. This review did not measure the cost.
 
+With these fixes and the stricter simulator, seeds 0 to 799 pass.
+
 By reading, the process does not crash-loop: on any ledger error it stops consensus for that epoch, keeps serving reads, and
 follows the root's ruling. No test drives a real process into that state.
 
