@@ -16,14 +16,20 @@ import statistics
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
+Command = list[str | Path]
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 MAX_RSS_BYTES = 512 << 20
 MIN_THROUGHPUT_RATIO = 0.8
 # Beside one busy client, the others may wait this much longer than in a closed loop that saturates the center.
 MAX_LATENCY_RATIO = 2
-FIGURES = {
+FIGURES: dict[str, Callable[[Report], float]] = {
     "entries/s": lambda report: report["entries_per_s"],
     "p50 ms": lambda report: report["latency_ms"]["p50"],
     "p99 ms": lambda report: report["latency_ms"]["p99"],
@@ -35,7 +41,7 @@ FIGURES = {
 }
 
 
-def run_workload(command, workload_path, **overrides):
+def run_workload(command: Command, workload_path: Path, **overrides: float | None) -> Report:
     """Runs `command` on the workload, with the top-level keys in `overrides` replaced, and returns the report."""
     text = workload_path.read_text(encoding="utf-8-sig")
     for key, value in overrides.items():
@@ -45,22 +51,23 @@ def run_workload(command, workload_path, **overrides):
     with tempfile.TemporaryDirectory() as directory:
         input_path, report_path = Path(directory, "workload.toml"), Path(directory, "report.json")
         input_path.write_text(text)
-        if subprocess.run([*command, input_path, "--report", report_path], stdout=subprocess.DEVNULL).returncode != 0:
+        if subprocess.call([*command, input_path, "--report", report_path], stdout=subprocess.DEVNULL) != 0:
             sys.exit(f"error: {command[0]} failed on {workload_path}")
-        return json.loads(report_path.read_text())
+        report: Report = json.loads(report_path.read_text())
+        return report
 
 
-def format_number(value):
+def format_number(value: float) -> str:
     return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
 
 
-def format_range(values):
+def format_range(values: list[float]) -> str:
     """Returns the median, followed by the range if there is more than one value."""
     median = format_number(statistics.median(values))
     return f"{median} ({format_number(min(values))} to {format_number(max(values))})" if len(values) > 1 else median
 
 
-def print_table(rows):
+def print_table(rows: dict[str, list[Report]]) -> None:
     """Prints one Markdown row per label, from that label's reports."""
     print("| | " + " | ".join(FIGURES) + " |\n" + "|---" * (len(FIGURES) + 1) + "|")
     for label, reports in rows.items():
@@ -68,14 +75,14 @@ def print_table(rows):
         print(f"| {label} | " + " | ".join(cells) + " |")
 
 
-def compare_systems(arguments, orbital_command):
+def compare_systems(arguments: argparse.Namespace, orbital_command: Command) -> bool:
     etcd = shutil.which(arguments.etcd) or sys.exit(f"error: {arguments.etcd} was not found; pass --etcd")
     version = subprocess.run([etcd, "--version"], capture_output=True, text=True, check=True).stdout.split()[2]
-    commands = {
+    commands: dict[str, Command] = {
         "Orbital": orbital_command,
         f"etcd {version}": [arguments.binaries / "orbital-etcd-load", "--etcd", etcd],
     }
-    rows = {}
+    rows: dict[str, list[Report]] = {}
     for path in arguments.workloads:
         for _ in range(arguments.rounds):
             for system, command in commands.items():
@@ -85,13 +92,11 @@ def compare_systems(arguments, orbital_command):
     return True
 
 
-def check_overload(arguments, orbital_command):
-    rows, checks = {}, []
+def check_overload(arguments: argparse.Namespace, orbital_command: Command) -> bool:
+    rows: dict[str, list[Report]] = {}
+    checks = []
     for path in arguments.workloads:
-
-        def run_variant(**overrides):
-            return run_workload(orbital_command, path, duration_s=arguments.duration_s, **overrides)
-
+        run_variant = partial(run_workload, orbital_command, path, duration_s=arguments.duration_s)
         closed_loop = run_variant(rate=0)
         capacity = closed_loop["entries_per_s"]
         uniform = run_variant(rate=round(2 * capacity), client_zipf=0)
@@ -131,7 +136,7 @@ def check_overload(arguments, orbital_command):
     return all(is_passed for is_passed, _ in checks)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("benchmark", choices=["compare", "overload"])
     parser.add_argument(
