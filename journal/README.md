@@ -38,5 +38,6 @@ were not measured with it.
 | | [promise-check](promise-check.md) | A separate recorder and checker of the guarantees, and its findings |
 | | [specification-review](specification-review.md) | The code against the specifications and libraries that it relies on |
 | | [first-use](first-use.md) | Obstacles met when using the product from its documentation alone |
+| | [orphan-reads](orphan-reads.md) | Why a quorum cannot deny an entry after a fork |
 | | [safety-review](safety-review.md) | Two changed fault tests, the root's voting rules with rejoins, and why a ground block takes two syncs |
 | | [design-review](design-review.md) | Crate boundaries, duplicated logic and names: what changed and what stayed |
