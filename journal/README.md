@@ -9,7 +9,7 @@ were not measured with it.
 |---|---|---|
 | Foundations | [rejected-foundations](rejected-foundations.md) | Why the root has two voting phases, and the ground its own consensus core |
 | | [baseline](baseline.md) | The first end-to-end version, against which later ones are measured |
-| Ground | [ground-protocol](ground-protocol.md) | A BFT protocol with one disk sync on the path of a receipt |
+| Ground | [ground-protocol](ground-protocol.md) | The choice of BFT protocol, by the disk syncs on the path of a receipt |
 | | [ground-timeouts](ground-timeouts.md) | Fast failover without heartbeats or needless view changes |
 | | [ground-recovery](ground-recovery.md) | Every start assumes an old disk |
 | | [ground-signatures](ground-signatures.md) | Ed25519 tables per key, and the cache misses that first cancelled their gain |
