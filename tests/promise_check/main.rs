@@ -78,7 +78,8 @@ fn record_run(directory: &Path) -> Observations {
     drop(stop_sender);
     recorder.join().unwrap().unwrap();
     supervisor.check_processes().unwrap();
-    cluster.get_process_ids().into_iter().for_each(|id| supervisor.kill_process(id));
+    // After a kill, a validator's newest entries are in its write-ahead log only, which the checker does not read.
+    cluster.get_process_ids().into_iter().for_each(|id| supervisor.stop_process(id, TIMEOUT));
 
     let get_store = |number| cluster.get_data_directory(get_validator(number));
     let mut run = Observations::read_files(directory, &[record_path], &[get_store(3)]).unwrap();
