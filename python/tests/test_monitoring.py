@@ -20,6 +20,7 @@ CASES = {
     "OrbitalCenterStopped": ({"orbital_center_accepting": 1}, "0x900"),
     "OrbitalValidatorDown": ({"orbital_center_ready_validators": 7, "orbital_center_validators": 7}, "6x900"),
     "OrbitalGatewayDown": ({"orbital_gateway_up": 1}, "0x900"),
+    "OrbitalBlobMissing": ({"orbital_gateway_missing_blobs": 0}, "1x900"),
     "OrbitalQuorumMargin": ({"orbital_gateway_voting_satellites": 31, "orbital_root_quorum_size": 21}, "24x900"),
     "OrbitalScrubError": ({"orbital_validator_scrub_errors": 3}, "3x770 4x130"),
     "OrbitalDiskLow": ({"orbital_validator_available_disk_bytes": 10**12}, "1000000x900"),
