@@ -30,6 +30,7 @@ All on 60 virtual machines, as in the docs page.
 | 2: fork and recovery only | `be4b209` | 18.8 million, 533,418 orphaned | The checker passed it. Reading its counts gave finding 1. |
 | 3: 600,000 entries/s per center | `be4b209` | 115.0 million | No violation |
 | 4: three validators replaced, `close-epoch` | `a3d2b00` | 0.25 million | Finding 2 did not recur; only reads were inspected |
+| 5: the faults of run 1, with a real fork | `ac14a1c` | 55.9 million, 569,272 orphaned | No violation. All 818 orphaned reads had a proof. |
 
 ## Findings
 
@@ -45,6 +46,12 @@ All on 60 virtual machines, as in the docs page.
    last submissions among validators that had no quorum. With evidence of a fork they move at once.
 4. **Replacing validators without evidence leaves the old epoch `closing` for good**, and its subscriptions with it. The
    runbook now says to add `close-epoch`.
+
+Finding 1 was rare, so one run without it is weak evidence; the client's own test is the stronger. Run 5 had evidence of a
+fork, and so did not take the paths of findings 2 to 4. Finding 3 was not retested.
+
+In runs 2 and 5 the forked center's recorder used its whole settle timeout, although every rule held. The likely cause is a
+routine command that waits for an orphaned predecessor until its window ends; this was not confirmed.
 
 ## Mistakes in the test
 
