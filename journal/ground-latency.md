@@ -77,9 +77,37 @@ isolated: one block in flight is a suspect, and the baseline also has no scrubbe
 Chunks of 768 KiB instead of 256 KiB took catch-up from 720,000 entries/s (one run) to 830,000 and 880,000. Fetching,
 verifying and appending still take turns; requesting the next chunk before the append is the next step.
 
+## With the second sync per block
+
+The sections above predate the sync of the commit certificate. These are three alternating 7 s runs of each commit on an
+idle machine, in run order. Every run passed the workload's checks. Bold figures miss their target.
+
+| Figure | Target | Baseline `9734a92` | `9cb0513` |
+|---|---|---|---|
+| `nominal` p50, ms | 3 | **4.32, 4.22, 4.46** | **4.64, 4.73, 4.92** |
+| `nominal` p99, ms | 6 | **6.55, 6.80, 7.00** | **7.61, 8.22, 8.41** |
+| `nominal` p99.9, ms | 15 | 7.5, 8.3, 8.8 | 10.7, 11.4, 10.5 |
+| `nominal` read p99, ms | 2 | 1.97, **2.23, 2.19** | **2.14, 2.22, 2.32** |
+| `nominal` cores of the busiest validator | 0.5 | **0.92, 0.92, 0.93** | **0.70, 0.70, 0.72** |
+| `nominal` memory, MiB | 512 | 57, 58, 57 | 73, 72, 72 |
+| `six-centers` p50, ms | | 11.3, 12.3, 12.2 | 10.9, 10.4, 12.1 |
+| `six-centers` p99, ms | 25 | **27.0, 30.3, 30.1** | 22.7, 18.3, 22.7 |
+| `six-centers` p99.9, ms | | 59.6, 52.3, 78.5 | 30.0, 24.2, 28.2 |
+| `saturation`, thousand entries/s | 1,000 | 1,565, 1,564, 1,518 | 1,456, 1,680, 1,587 |
+| `saturation` memory, MiB | 512 | 263, 263, 282 | 269, 271, 284 |
+| `unbatched`, thousand entries/s | 100 | 104.7, 102.8, 101.5 | **95.3**, 103.5, **96.4** |
+
+By the medians, `nominal` is now slower than the baseline, by 10% at p50 and 21% at p99, and uses 24% less CPU.
+`six-centers` gains 25% at p99, `unbatched` loses 6%, and `saturation` is not resolved. The second sync was not measured
+by itself: other changes landed with it.
+
+One full `failover` run of `9cb0513` stalled for 36 ms after the kill, 113 ms after the pause and 114 ms after the
+isolation, and for 12, 10 and 11 ms at the returns. None of its 4,500,055 entries was lost, duplicated or reordered.
+
 ## What remains
 
-`nominal` misses p50, p99 and CPU. Fewer blocks would meet the CPU target and raise latency; the two pull in opposite
+`unbatched` misses its rate in two runs of three, and `nominal` misses p50, p99, read p99 and CPU.
+Fewer blocks would meet the CPU target and raise latency; the two pull in opposite
 directions at this cost per block. The measured latency is twice the estimate, and the gap was not traced. The suspect
 is the wake-up of idle virtual CPUs, which occurs at each of about 14 steps. Untried:
 

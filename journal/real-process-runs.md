@@ -21,7 +21,7 @@ same faults, and be judged by the same observer, without a test hook in any node
 
 ## Runs
 
-Each is a single run on a shared 32-core machine, and none had the machine to itself. Waits are p50 / p99 in hours.
+Each is a single run on a 32-core machine, and only the last had the machine to itself. Waits are p50 / p99 in hours.
 
 | Scenario | Proposers | Speed | Load average | Real processes | Simulator | Result |
 |---|---|---|---|---|---|---|
@@ -30,9 +30,21 @@ Each is a single run on a shared 32-core machine, and none had the machine to it
 | `no-quorum` | satellites | 2,000 | 65 to 100 | 9.08 / 30.95 | not run | 300 final, 299 executed; the other one's target was wiped |
 | `short` | sequencer | 2,000 | 97 | 15.33 / 17.50 | 4.81 / 5.71 | 300 final, 279 executed when the plan ended |
 | `short`, 120,000 entries/s, twice | sequencer | 600 | 260 to 400 | none | 4.81 / 5.71 | Stopped after 400 s, past the plan's end. Other jobs held 25 of the 32 cores. |
+| `short`, 120,000 entries/s | sequencer | 600 | saturated, 0.5% idle | 6.71 / 7.87 | 4.81 / 5.71 | 300 of 300 executed; 119,982 entries/s; satellite 18.5 MB and 0.22 CPU-s per pass; pass p99 221 kB |
+| `short`, 120,000 entries/s, commit `9cb0513` | sequencer | 600 | no other jobs | 4.98 / 6.16 | 4.81 / 5.71 | 300 of 300 executed; 119,995 entries/s; satellite 16.5 MB and 0.20 CPU-s per pass; pass p99 141 kB |
 
-No finished run had a violation or a view change. **The agreement with the simulator has not been measured with the
-sequencer on a machine that can carry the load.** The fourth row is a warning, and its cause was not isolated. At speed
+No finished run had a violation. The first four and the last had no view change; the count was not recorded for the
+saturated run. **With the sequencer, real processes agree with the simulator within 10% only on the idle machine:**
++3.6% / +8.0%, against +40% / +38% on the saturated one.
+
+The idle run's waits were 1.037 / 1.082 times the floor, and the longest was 6.30 h. Its 1,150 `pass_bytes` samples had a
+p50 of 9,209, a p99 of 140,644 and a maximum of 249,936; that p99 is above the 96,000 set for `reference`. Ground latency was
+11.7 ms at p50, 28.3 ms at p99 (the target is 25), 47.8 ms at p99.9 and 128 ms at most.
+
+A profile on the shared machine showed satellite CPU time to be nearly all BLS verification: one check per block and per
+anchor. Each state write also costs three file syncs and a directory sync inside the event loop.
+
+The fourth row is a warning, and its cause was not isolated. At speed
 2,000 a pass lasts 240 ms, and a satellite needs 130 ms of CPU for it on a machine with three times more runnable threads than
 cores. The sequencer also makes seven times as many blocks (414 against 57 in the simulator), and each needs verifying.
 
