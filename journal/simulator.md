@@ -77,3 +77,13 @@ and twins test cover those rules.
 Without a WAN, evidence could reach the proposer before the forked center's earlier anchors. In one run with 7 satellites
 the epoch closed at size 0, which orphaned 17 hours of entries that both branches shared. The rules allow it, but it is
 avoidable: anchors below a conflict now precede its evidence.
+
+## Ten thousand seeds
+
+All 10,000 seeds ran at commit `ac14a1c`, in 180 CPU-minutes. None had a violation. One, 7473, refused a command that had
+to run: five bit flips hit a satellite that had never had a pass, whose stored state was therefore a few bytes long. It lost
+all three copies, rejoined under a new incarnation, and correctly refused a command signed for the old one.
+
+Padding the record would have made the seed pass without making any stored bit safer. Instead the state store now uses the
+checksum to find a bit that flipped in two copies and outvoted the third. With that change the seed passes; the other seeds
+were not run again.

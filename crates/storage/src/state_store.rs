@@ -9,6 +9,8 @@ use crate::error::PoisonFlag;
 use crate::{Directory, FORMAT_VERSION, StorageError};
 
 const COPY_COUNT: usize = 3;
+/// Each trial risks a checksum collision with probability 2^-32.
+const MAX_DISPUTED_BIT_COUNT: usize = 16;
 
 /// What a store held when it was loaded.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,7 +44,7 @@ impl StateCopies {
         if self.copies.iter().all(Vec::is_empty) {
             return StoredState::Empty;
         }
-        let majority = self.compute_bitwise_majority();
+        let majority = self.correct_outvoted_bit(self.compute_bitwise_majority());
         let candidates = self.copies.iter().chain([&majority]);
         let newest = candidates.filter_map(|copy| Some((decode_copy(copy)?, copy))).max_by_key(|(value, _)| value.0);
         let Some(((generation, payload), copy)) = newest else { return StoredState::Corrupt };
@@ -68,6 +70,25 @@ impl StateCopies {
     fn compute_bitwise_majority(&self) -> Vec<u8> {
         let [first, second, third] = &self.copies;
         first.iter().zip(second).zip(third).map(|((a, b), c)| (a & b) | (a & c) | (b & c)).collect()
+    }
+
+    /// A bit that flipped in two copies outvotes the third. The checksum tells which disputed bit that was.
+    fn correct_outvoted_bit(&self, mut majority: Vec<u8>) -> Vec<u8> {
+        if decode_copy(&majority).is_some() {
+            return majority;
+        }
+        let is_disputed = |&bit_index: &usize| {
+            self.copies.iter().any(|copy| (copy[bit_index / 8] ^ majority[bit_index / 8]) >> (bit_index % 8) & 1 == 1)
+        };
+        let disputed_bits: Vec<_> = (0..majority.len() * 8).filter(is_disputed).take(MAX_DISPUTED_BIT_COUNT).collect();
+        for bit_index in disputed_bits {
+            majority[bit_index / 8] ^= 1 << (bit_index % 8);
+            if decode_copy(&majority).is_some() {
+                break;
+            }
+            majority[bit_index / 8] ^= 1 << (bit_index % 8);
+        }
+        majority
     }
 
     fn find_unsupported_version(&self) -> Option<u8> {

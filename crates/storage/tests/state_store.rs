@@ -112,3 +112,13 @@ fn refuse_second_lock_on_one_directory() {
     drop(lock);
     DirectoryLock::acquire(temporary.path()).unwrap();
 }
+
+#[test]
+fn repair_bit_that_flipped_in_two_copies_while_third_is_damaged() {
+    let mut state = StateCopies::default();
+    state.write_state(b"votes");
+    for (copy_index, byte_index) in [(0, 10), (1, 10), (2, 3)] {
+        state.copies[copy_index][byte_index] ^= 4;
+    }
+    assert_eq!(state.load_state(), StoredState::Intact { payload: b"votes".to_vec(), repaired_copy_count: 3 });
+}
