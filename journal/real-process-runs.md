@@ -63,3 +63,9 @@ The demo took 153 s on 2 cores that other jobs also used, and 46 s at speed 900 
    gain by itself was not measured; the two overloaded runs at speed 600 still had 68 and 94 fallbacks.
 5. **The testbed reported `accepted_s` after `executed_s`,** because it took the time of the "executed" outcome, which is signed
    when execution ends.
+
+## `center-fork` with the sequencer
+
+One run at speed 1,500 without a workload, at commit `ac14a1c`, beside test runs: 5.93 / 7.72 h against the simulator's
+5.69 / 7.69 h. 280 commands were executed and the forked center refused its 20. The root named validators 1, 2 and 3, and there
+was no violation and no view change.
