@@ -265,7 +265,8 @@ components:
         stage:
           description: From `accepted` on, the value is one that the target has signed.
           enum: [awaiting-approval, awaiting-root, awaiting-uplink, uplinked, window-ended, contested, orphaned, accepted,
-                 executed, failed, expired, cancelled, cancelled-too-late, wrong-incarnation, predecessor-failed, unauthorized]
+                 executed, failed, expired, cancelled, cancelled-too-late, wrong-incarnation, predecessor-failed, unauthorized,
+                 held, missed, effect-unknown, wrong-boot]
         class: { enum: [routine, hazardous] }
         is_authorized:
           type: boolean

@@ -101,6 +101,7 @@ impl Client {
             not_after,
             execute_at,
             predecessor,
+            extensions: Default::default(),
             action,
         }
     }

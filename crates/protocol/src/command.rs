@@ -7,9 +7,6 @@ use std::sync::Arc;
 pub const MAX_COMMAND_PACKET_BYTES: usize = 4096;
 pub const MAX_COMMAND_SIGNATURE_COUNT: usize = 4;
 
-/// Identifies a [`CommandOrder`]; see [`CommandOrder::compute_id`].
-pub type CommandId = Hash;
-
 /// The largest software image or contact plan that a satellite stores.
 pub const MAX_BLOB_BYTES: u32 = 8 << 20;
 
@@ -28,76 +25,6 @@ impl BlobId {
     /// Returns `None` from 4 GiB on.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         Some(Self { digest: Hash::compute(bytes), size: bytes.len().try_into().ok()? })
-    }
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-#[serde(tag = "kind", rename_all = "kebab-case")]
-pub enum CommandAction {
-    /// One CCSDS space packet for the flight software.
-    Packet {
-        #[serde(with = "hex")]
-        bytes: Vec<u8>,
-    },
-    SoftwareLoad {
-        image: BlobId,
-    },
-    /// Made by [`CommandOrder::create_cancellation`].
-    Cancel {
-        order_hash: Hash,
-    },
-}
-
-/// What operators sign.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-pub struct CommandOrder {
-    /// Random, so that two orders with equal fields are two commands.
-    #[serde(with = "hex")]
-    pub nonce: [u8; 16],
-    pub satellite: NodeId,
-    /// A wiped satellite has forgotten what it ran, and gets a new incarnation.
-    pub incarnation: u32,
-    pub not_before: MissionTime,
-    pub not_after: MissionTime,
-    /// `None`: as soon as accepted.
-    pub execute_at: Option<MissionTime>,
-    /// A command that must have been executed first.
-    pub predecessor: Option<CommandId>,
-    pub action: CommandAction,
-}
-
-impl Statement for CommandOrder {
-    const DOMAIN: &'static str = "orbital/1/command";
-}
-
-impl CommandOrder {
-    pub fn compute_id(&self) -> CommandId {
-        self.derive_id(self.compute_hash())
-    }
-
-    /// Returns the order that cancels this one. It has the same window, but the gate applies it on arrival.
-    pub fn create_cancellation(&self, nonce: [u8; 16]) -> Self {
-        Self {
-            nonce,
-            execute_at: None,
-            predecessor: None,
-            action: CommandAction::Cancel { order_hash: self.compute_hash() },
-            ..*self
-        }
-    }
-
-    /// Returns the command that this order cancels, if it is a cancellation.
-    pub fn compute_cancelled_id(&self) -> Option<CommandId> {
-        match self.action {
-            CommandAction::Cancel { order_hash } => Some(self.derive_id(order_hash)),
-            _ => None,
-        }
-    }
-
-    /// A cancellation can name only a command with its own satellite, incarnation and `not_after`. A gate that
-    /// accepts the cancellation therefore still remembers that command, and knows for how long to block it.
-    fn derive_id(&self, order_hash: Hash) -> CommandId {
-        codec::hash_value("orbital/1/command-id", &(self.satellite, self.incarnation, self.not_after, order_hash))
     }
 }
 
@@ -121,6 +48,8 @@ pub enum CommandError {
     InvalidWindow { not_before: MissionTime, not_after: MissionTime, max_validity_ms: u64 },
     #[error("execute_at {0} is outside the validity window")]
     ExecutionOutsideWindow(MissionTime),
+    #[error("tolerance_ms is {0}, but the order has no execute_at")]
+    ToleranceWithoutTime(u64),
     #[error("signature_count {0} is above {MAX_COMMAND_SIGNATURE_COUNT}")]
     TooManySignatures(usize),
     #[error("command has no valid signature of an operator")]
@@ -164,10 +93,21 @@ impl SignedCommand {
         let class = registry.hazard_table.classify_action(&self.order.action);
         let has_two_signers = list_signers(Role::Operator)
             .any(|operator| list_signers(Role::Approver).any(|approver| approver.key != operator.key));
-        if class == CommandClass::Hazardous && !has_two_signers {
+        if (class == CommandClass::Hazardous || self.order.extensions.needs_approver) && !has_two_signers {
             return Err(CommandError::MissingApprover);
         }
         Ok(class)
+    }
+
+    /// Returns whether the signers of this authorized cancellation may cancel `target`. Any operator may cancel a routine
+    /// command. A hazardous one needs one of its own signers, or two people.
+    pub fn may_cancel(&self, target: &SignedCommand, context: &CryptoContext, registry: &Registry) -> bool {
+        let is_target_signer = |id| target.list_valid_signers(context, registry).any(|(signer, _)| signer == id);
+        let is_protected = target.order.extensions.needs_approver
+            || registry.hazard_table.classify_action(&target.order.action) == CommandClass::Hazardous;
+        !is_protected
+            || self.order.extensions.needs_approver
+            || self.list_valid_signers(context, registry).any(|(id, _)| is_target_signer(id))
     }
 
     /// Returns the first operator with a valid signature. Quotas are charged to it, since nobody can forge it.
@@ -199,6 +139,9 @@ impl SignedCommand {
         }
         if let Some(time) = execute_at.filter(|time| !(not_before..=not_after).contains(time)) {
             return Err(CommandError::ExecutionOutsideWindow(time));
+        }
+        if let (Some(tolerance_ms), None) = (self.order.extensions.tolerance_ms, execute_at) {
+            return Err(CommandError::ToleranceWithoutTime(tolerance_ms));
         }
         if let CommandAction::Packet { bytes } = action
             && !(1..=MAX_COMMAND_PACKET_BYTES).contains(&bytes.len())
@@ -292,7 +235,7 @@ pub enum DeliveryEvent {
 )]
 #[serde(rename_all = "kebab-case")]
 pub enum OutcomeKind {
-    /// The gate holds the command until its execution time, predecessor or image arrives.
+    /// The command waits until its execution time, predecessor or image arrives.
     Accepted,
     Executed,
     /// Execution started, and failed or was interrupted by a restart. It is not repeated.
@@ -304,13 +247,27 @@ pub enum OutcomeKind {
     /// The satellite has lost its state since the command was signed. An earlier incarnation may have executed it.
     WrongIncarnation,
     PredecessorFailed,
-    /// A key was revoked or the class changed between acceptance and execution.
+    /// A key was revoked or the class changed between acceptance and execution. For a cancellation or confirmation
+    /// also: its signers have no authority over its command.
     Unauthorized,
+    /// The command could have run before this boot, and its record could be lost. It waits for a confirmation.
+    Held,
+    /// A timed command could not start within its tolerance.
+    Missed,
+    /// The command has not run since this boot and never will. The satellite cannot tell whether it ran before.
+    EffectUnknown,
+    /// For a confirmation: the satellite has restarted since the boot that it names.
+    WrongBoot,
 }
 
 impl OutcomeKind {
     pub fn is_terminal(self) -> bool {
-        self != Self::Accepted
+        !matches!(self, Self::Accepted | Self::Held)
+    }
+
+    /// Returns whether this terminal outcome leaves open if the command took effect.
+    pub fn is_effect_unknown(self) -> bool {
+        matches!(self, Self::Failed | Self::WrongIncarnation | Self::EffectUnknown)
     }
 }
 

@@ -33,7 +33,7 @@ pub struct RoutineRule {
 impl HazardTable {
     pub fn classify_action(&self, action: &CommandAction) -> CommandClass {
         match action {
-            CommandAction::Cancel { .. } => CommandClass::Routine,
+            CommandAction::Cancel { .. } | CommandAction::Confirm { .. } => CommandClass::Routine,
             CommandAction::Packet { bytes } if self.is_routine_packet(bytes) => CommandClass::Routine,
             CommandAction::Packet { .. } | CommandAction::SoftwareLoad { .. } => CommandClass::Hazardous,
         }

@@ -109,7 +109,7 @@ fn compute_packet_digest(entry: &Entry) -> Option<Hash> {
         Entry::Command(command) => match &command.order.action {
             CommandAction::Packet { bytes } => Some(Hash::compute(bytes)),
             CommandAction::SoftwareLoad { image } => Some(image.digest),
-            CommandAction::Cancel { .. } => None,
+            CommandAction::Cancel { .. } | CommandAction::Confirm { .. } => None,
         },
         _ => None,
     }

@@ -92,6 +92,7 @@ impl Scenario {
             not_after: self.get_validity_end(),
             execute_at: None,
             predecessor: None,
+            extensions: Default::default(),
             action,
         };
         (order, image)

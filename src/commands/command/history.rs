@@ -65,6 +65,7 @@ fn format_row(session: &ClientSession, report: &CommandReport) -> [String; COLUM
     let (action, content) = match &order.action {
         CommandAction::Packet { bytes } => ("packet", hex::encode(bytes)),
         CommandAction::SoftwareLoad { image } => ("software-load", image.digest.to_string()),
+        CommandAction::Confirm { .. } => ("confirm", order.compute_confirmed_id().unwrap_or_default().to_string()),
         CommandAction::Cancel { .. } => ("cancel", order.compute_cancelled_id().unwrap_or_default().to_string()),
     };
     let uplinks = report.deliveries.iter().filter(|delivery| matches!(delivery.event, DeliveryEvent::Uplinked { .. }));

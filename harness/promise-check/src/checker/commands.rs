@@ -137,7 +137,7 @@ impl Checker<'_> {
 
     fn is_hazardous(&self, order: &CommandOrder) -> bool {
         match &order.action {
-            CommandAction::Cancel { .. } => false,
+            CommandAction::Cancel { .. } | CommandAction::Confirm { .. } => false,
             CommandAction::SoftwareLoad { .. } => true,
             CommandAction::Packet { bytes } => {
                 let apid = bytes.first_chunk().map(|word| u16::from_be_bytes(*word) & 0x7ff);
@@ -152,7 +152,7 @@ impl Checker<'_> {
         let expected_digest: Option<Hash> = match &order.action {
             CommandAction::Packet { bytes } => Some(hash_parts([bytes])),
             CommandAction::SoftwareLoad { image } => Some(image.digest),
-            CommandAction::Cancel { .. } => None,
+            CommandAction::Cancel { .. } | CommandAction::Confirm { .. } => None,
         };
         let mut earlier =
             self.run.nodes[&node].executions.iter().take_while(|other| other.command != execution.command);
@@ -208,8 +208,8 @@ impl Checker<'_> {
                 (OutcomeKind::Executed, Some(target)) => {
                     commands.get(&target).is_none_or(|facts| facts.executions.is_empty())
                 }
-                (OutcomeKind::Executed, None) => is_executed,
-                (OutcomeKind::Accepted | OutcomeKind::Failed | OutcomeKind::WrongIncarnation, _) => true,
+                (OutcomeKind::Executed, None) => is_executed || order.compute_confirmed_id().is_some(),
+                _ if !kind.is_terminal() || kind.is_effect_unknown() => true,
                 _ => !is_executed,
             };
             self.require(Rule::OutcomeIsTrue, is_true, describe_command);

@@ -1,0 +1,205 @@
+//! Orders: what operators sign.
+
+use crate::{codec::Statement, derive::*, *};
+use borsh::io;
+
+/// How long after `execute_at` a command may still start, unless its order names another tolerance.
+pub const DEFAULT_TOLERANCE_MS: u64 = 60_000;
+
+/// Identifies a [`CommandOrder`]; see [`CommandOrder::compute_id`].
+pub type CommandId = Hash;
+
+/// Identifies one start of a satellite. It is random, so no restored disk or clock can repeat it.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(transparent)]
+pub struct BootId(#[serde(with = "hex")] pub [u8; 16]);
+
+impl BootId {
+    /// `entropy` must be new at every start.
+    pub fn derive(entropy: &[u8; 32]) -> Self {
+        let hash = codec::hash_value("orbital/1/boot-id", entropy);
+        Self(std::array::from_fn(|index| hash.0[index]))
+    }
+}
+
+impl std::fmt::Display for BootId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+pub enum CommandAction {
+    /// One CCSDS space packet for the flight software.
+    Packet {
+        #[serde(with = "hex")]
+        bytes: Vec<u8>,
+    },
+    SoftwareLoad {
+        image: BlobId,
+    },
+    /// Made by [`CommandOrder::create_cancellation`].
+    Cancel {
+        order_hash: Hash,
+    },
+    /// Made by [`CommandOrder::create_confirmation`].
+    Confirm {
+        order_hash: Hash,
+        boot: BootId,
+    },
+}
+
+/// What operators sign.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandOrder {
+    /// Random, so that two orders with equal fields are two commands.
+    #[serde(with = "hex")]
+    pub nonce: [u8; 16],
+    pub satellite: NodeId,
+    /// A wiped satellite has forgotten what it ran, and gets a new incarnation.
+    pub incarnation: u32,
+    pub not_before: MissionTime,
+    pub not_after: MissionTime,
+    /// `None`: as soon as accepted.
+    pub execute_at: Option<MissionTime>,
+    /// A command that must have been executed first.
+    pub predecessor: Option<CommandId>,
+    #[serde(flatten)]
+    pub extensions: OrderExtensions,
+    pub action: CommandAction,
+}
+
+/// The optional fields of an order. A field with its default value takes no bytes.
+///
+/// Each other field is encoded before the action, as its tag and its value, in ascending order of tag. Tags start at
+/// 128 and those of [`CommandAction`] stay below, so the first lower byte ends the list. An unknown tag is an error,
+/// because a field may restrict what the operators authorize.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct OrderExtensions {
+    /// When the operator signed. It shows a satellite that the command is newer than its start. Without it the
+    /// satellite relies on the time of the ledger entry, which only the center signs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub issued_at: Option<MissionTime>,
+    /// Replaces [`DEFAULT_TOLERANCE_MS`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tolerance_ms: Option<u64>,
+    /// The order is valid only with the two signers of a hazardous command, whatever its class.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub needs_approver: bool,
+}
+
+const ISSUED_AT_TAG: u8 = 128;
+const TOLERANCE_TAG: u8 = 129;
+const NEEDS_APPROVER_TAG: u8 = 130;
+
+impl BorshSerialize for CommandOrder {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor, extensions, action } =
+            self;
+        let OrderExtensions { issued_at, tolerance_ms, needs_approver } = extensions;
+        borsh::to_writer(
+            &mut *writer,
+            &(nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor),
+        )?;
+        if let Some(issued_at) = issued_at {
+            borsh::to_writer(&mut *writer, &(ISSUED_AT_TAG, issued_at))?;
+        }
+        if let Some(tolerance_ms) = tolerance_ms {
+            borsh::to_writer(&mut *writer, &(TOLERANCE_TAG, tolerance_ms))?;
+        }
+        if *needs_approver {
+            writer.write_all(&[NEEDS_APPROVER_TAG])?;
+        }
+        borsh::to_writer(writer, action)
+    }
+}
+
+impl BorshDeserialize for CommandOrder {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut extensions = OrderExtensions::default();
+        let mut tag = u8::deserialize_reader(reader)?;
+        if tag == ISSUED_AT_TAG {
+            extensions.issued_at = Some(MissionTime::deserialize_reader(reader)?);
+            tag = u8::deserialize_reader(reader)?;
+        }
+        if tag == TOLERANCE_TAG {
+            extensions.tolerance_ms = Some(u64::deserialize_reader(reader)?);
+            tag = u8::deserialize_reader(reader)?;
+        }
+        if tag == NEEDS_APPROVER_TAG {
+            extensions.needs_approver = true;
+            tag = u8::deserialize_reader(reader)?;
+        }
+        // An unknown, repeated or misordered extension fails here, as an unknown action.
+        let action = borsh::de::EnumExt::deserialize_variant(reader, tag)?;
+        Ok(Self { nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor, extensions, action })
+    }
+}
+
+impl Statement for CommandOrder {
+    const DOMAIN: &'static str = "orbital/1/command";
+}
+
+impl CommandOrder {
+    pub fn compute_id(&self) -> CommandId {
+        self.derive_id(self.compute_hash())
+    }
+
+    /// Returns the first time at which the command may start.
+    pub fn get_start_time(&self) -> MissionTime {
+        self.execute_at.unwrap_or(self.not_before)
+    }
+
+    /// Returns the last time at which the command may start.
+    pub fn get_start_deadline(&self) -> MissionTime {
+        let tolerance_ms = self.extensions.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS);
+        self.execute_at.map_or(self.not_after, |time| time.add_ms(tolerance_ms).min(self.not_after))
+    }
+
+    /// Returns the order that cancels this one. It has the same window, but the gate applies it on arrival.
+    ///
+    /// See [`SignedCommand::may_cancel`] for who must sign it.
+    pub fn create_cancellation(&self, nonce: [u8; 16]) -> Self {
+        self.create_control_order(nonce, CommandAction::Cancel { order_hash: self.compute_hash() })
+    }
+
+    /// Returns the order that lets this command, which is of `class` and held, run until the end of `boot`.
+    pub fn create_confirmation(&self, nonce: [u8; 16], boot: BootId, class: CommandClass) -> Self {
+        let mut order =
+            self.create_control_order(nonce, CommandAction::Confirm { order_hash: self.compute_hash(), boot });
+        order.extensions.needs_approver = class == CommandClass::Hazardous || self.extensions.needs_approver;
+        order
+    }
+
+    /// Returns the command that this order cancels, if it is a cancellation.
+    pub fn compute_cancelled_id(&self) -> Option<CommandId> {
+        match self.action {
+            CommandAction::Cancel { order_hash } => Some(self.derive_id(order_hash)),
+            _ => None,
+        }
+    }
+
+    /// Returns the command that this order confirms, if it is a confirmation.
+    pub fn compute_confirmed_id(&self) -> Option<CommandId> {
+        match self.action {
+            CommandAction::Confirm { order_hash, .. } => Some(self.derive_id(order_hash)),
+            _ => None,
+        }
+    }
+
+    fn create_control_order(&self, nonce: [u8; 16], action: CommandAction) -> Self {
+        Self { nonce, execute_at: None, predecessor: None, extensions: OrderExtensions::default(), action, ..*self }
+    }
+
+    /// A cancellation or confirmation can name only a command with its own satellite, incarnation and `not_after`. A
+    /// gate that accepts it therefore still remembers that command, and knows for how long to block it.
+    fn derive_id(&self, order_hash: Hash) -> CommandId {
+        codec::hash_value("orbital/1/command-id", &(self.satellite, self.incarnation, self.not_after, order_hash))
+    }
+}

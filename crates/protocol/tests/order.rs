@@ -1,0 +1,59 @@
+//! The encoding of orders and their extensions.
+
+use orbital_protocol::*;
+
+/// The fields of [`create_order`] that precede the extensions.
+const PREFIX_HEX: &str = concat!(
+    "07070707070707070707070707070707",
+    "0300",
+    "01000000",
+    "0a00000000000000",
+    "0000100000000000",
+    "011400000000000000",
+    "00"
+);
+const ACTION_HEX: &str = "0001000000ab";
+
+fn create_order(extensions: OrderExtensions) -> CommandOrder {
+    CommandOrder {
+        nonce: [7; 16],
+        satellite: NodeId(3),
+        incarnation: 1,
+        not_before: MissionTime(10),
+        not_after: MissionTime(1 << 20),
+        execute_at: Some(MissionTime(20)),
+        predecessor: None,
+        extensions,
+        action: CommandAction::Packet { bytes: vec![0xab] },
+    }
+}
+
+fn create_bytes(extensions_hex: &str) -> Vec<u8> {
+    hex::decode([PREFIX_HEX, extensions_hex, ACTION_HEX].concat()).unwrap()
+}
+
+#[test]
+fn encode_order_to_known_bytes() {
+    let all = OrderExtensions { issued_at: Some(MissionTime(5)), tolerance_ms: Some(6), needs_approver: true };
+    for (extensions, extensions_hex) in [(Default::default(), ""), (all, "80050000000000000081060000000000000082")] {
+        let (order, bytes) = (create_order(extensions), create_bytes(extensions_hex));
+        assert_eq!(codec::encode(&order), bytes);
+        assert_eq!(codec::decode(&bytes).as_ref(), Ok(&order));
+        assert_eq!(serde_json::from_str::<CommandOrder>(&serde_json::to_string(&order).unwrap()).unwrap(), order);
+    }
+}
+
+#[test]
+fn reject_unknown_repeated_or_misordered_extension() {
+    for extensions_hex in ["83", "8282", "82800500000000000000"] {
+        assert!(codec::decode::<CommandOrder>(&create_bytes(extensions_hex)).is_err(), "{extensions_hex}");
+    }
+}
+
+#[test]
+fn limit_start_by_tolerance_and_window() {
+    for (tolerance_ms, expected_deadline) in [(None, 60_020), (Some(0), 20), (Some(u64::MAX), 1 << 20)] {
+        let order = create_order(OrderExtensions { tolerance_ms, ..Default::default() });
+        assert_eq!(order.get_start_deadline(), MissionTime(expected_deadline));
+    }
+}
