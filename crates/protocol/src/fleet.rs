@@ -88,6 +88,7 @@ impl FleetSpec {
         let governance_keys =
             (0..self.governance_key_count).map(|index| Ok(get_keys(KeyOwner::Governance(index))?.ed25519));
         let registry = Registry {
+            extensions: RegistryExtensions::default(),
             committee: Hashed::new(Committee { epoch: 0, members }),
             centers,
             principals,

@@ -52,6 +52,9 @@ pub enum GovernanceAction {
     SetParameters {
         parameters: Parameters,
     },
+    SetRecoveryRules {
+        rules: Vec<RoutineRule>,
+    },
 }
 
 /// Actions that take effect together or not at all.
@@ -212,6 +215,7 @@ impl Draft {
             }
             GovernanceAction::SetGovernanceKeys { keys } => self.registry.governance_keys = keys,
             GovernanceAction::SetParameters { parameters } => self.registry.parameters = parameters,
+            GovernanceAction::SetRecoveryRules { rules } => self.registry.extensions.recovery_rules = rules,
         }
         Ok(())
     }

@@ -110,7 +110,7 @@ pub struct GovernanceKeys {
     pub keys: Vec<Ed25519PublicKey>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Registry {
     pub committee: Hashed<Committee>,
@@ -125,6 +125,8 @@ pub struct Registry {
     /// The sequence number of the next governance operation.
     pub governance_sequence: u64,
     pub parameters: Parameters,
+    #[serde(default, skip_serializing_if = "extension::is_default")]
+    pub extensions: RegistryExtensions,
 }
 
 impl Statement for Registry {
