@@ -47,9 +47,9 @@ fn create_scenario(commands: &[(u64, u16, u16)], faults: &str) -> Scenario {
         })
     }));
     let commands =
-        commands.iter().zip(CommandKind::ALL.into_iter().cycle()).map(|(&(time_s, center, satellite), kind)| {
+        commands.iter().zip(CommandKind::HAZARDOUS.into_iter().cycle()).map(|(&(time_s, center, satellite), kind)| {
             let submit_time = MissionTime::from_seconds(time_s);
-            ScenarioCommand { submit_time, center: NodeId(center), satellite: NodeId(satellite), kind }
+            ScenarioCommand::new(submit_time, NodeId(center), NodeId(satellite), kind)
         });
     Scenario {
         fleet: FleetSize { satellite_count: 4, center_count: 2 },

@@ -13,12 +13,14 @@
 
 mod adversary;
 mod archive;
+mod collusion;
 mod forgery;
 mod gateway;
 mod machine;
 mod satellite;
 
 pub use adversary::FLOOD_BYTES;
+pub use collusion::{ColludingGateway, Collusion};
 pub use gateway::ByzantineGateway;
 pub use machine::NodeMachine;
 pub use satellite::ByzantineSatellite;

@@ -1,6 +1,6 @@
 //! One type for every state machine that a driver on virtual time runs.
 
-use crate::{ByzantineGateway, ByzantineSatellite};
+use crate::{ByzantineGateway, ByzantineSatellite, ColludingGateway};
 use orbital_gateway::{GatewayMachine, GatewayNode};
 use orbital_protocol::MissionTime;
 use orbital_relay::{NodeSetup, RadioNode, Records, Relay};
@@ -12,6 +12,7 @@ pub enum NodeMachine {
     Gateway(Box<GatewayNode>),
     ByzantineSatellite(Box<ByzantineSatellite>),
     ByzantineGateway(Box<ByzantineGateway>),
+    ColludingGateway(Box<ColludingGateway>),
 }
 
 impl NodeMachine {
@@ -30,7 +31,7 @@ impl NodeMachine {
         match self {
             Self::Satellite(node) => Some(node.get_relay()),
             Self::Gateway(node) => Some(node.get_relay()),
-            Self::ByzantineSatellite(_) | Self::ByzantineGateway(_) => None,
+            Self::ByzantineSatellite(_) | Self::ByzantineGateway(_) | Self::ColludingGateway(_) => None,
         }
     }
 
@@ -40,6 +41,7 @@ impl NodeMachine {
             Self::Gateway(node) => &mut **node,
             Self::ByzantineSatellite(node) => &mut **node,
             Self::ByzantineGateway(node) => &mut **node,
+            Self::ColludingGateway(node) => &mut **node,
         }
     }
 
@@ -47,7 +49,7 @@ impl NodeMachine {
         match self {
             Self::Satellite(node) => Some(&mut **node),
             Self::ByzantineSatellite(node) => Some(&mut **node),
-            Self::Gateway(_) | Self::ByzantineGateway(_) => None,
+            Self::Gateway(_) | Self::ByzantineGateway(_) | Self::ColludingGateway(_) => None,
         }
     }
 
@@ -55,6 +57,7 @@ impl NodeMachine {
         match self {
             Self::Gateway(node) => Some(&mut **node),
             Self::ByzantineGateway(node) => Some(&mut **node),
+            Self::ColludingGateway(node) => Some(&mut **node),
             Self::Satellite(_) | Self::ByzantineSatellite(_) => None,
         }
     }

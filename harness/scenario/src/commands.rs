@@ -1,4 +1,4 @@
-//! `commands.csv`: the hazardous commands that the harness submits.
+//! `commands.csv`: the commands that the harness submits.
 
 use crate::FleetSize;
 use crate::scenario::validate_seconds;
@@ -6,16 +6,20 @@ use orbital_protocol::{MissionTime, NodeId};
 use std::fmt;
 
 const COLUMNS: [&str; 4] = ["submit_s", "center", "satellite", "kind"];
+const OPTIONAL_COLUMNS: [&str; 2] = ["execute_s", "cancel_s"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CommandKind {
     Burn,
     KeyRotation,
     SoftwareLoad,
+    /// Needs one operator and a receipt, but no root finality.
+    Routine,
 }
 
 impl CommandKind {
-    pub const ALL: [Self; 3] = [Self::Burn, Self::KeyRotation, Self::SoftwareLoad];
+    pub const HAZARDOUS: [Self; 3] = [Self::Burn, Self::KeyRotation, Self::SoftwareLoad];
+    pub const ALL: [Self; 4] = [Self::Burn, Self::KeyRotation, Self::SoftwareLoad, Self::Routine];
 }
 
 impl fmt::Display for CommandKind {
@@ -24,6 +28,7 @@ impl fmt::Display for CommandKind {
             Self::Burn => "burn",
             Self::KeyRotation => "key-rotation",
             Self::SoftwareLoad => "software-load",
+            Self::Routine => "routine",
         })
     }
 }
@@ -35,6 +40,17 @@ pub struct ScenarioCommand {
     pub center: NodeId,
     pub satellite: NodeId,
     pub kind: CommandKind,
+    /// `None`: as soon as the target accepts the command.
+    pub execute_time: Option<MissionTime>,
+    /// When the operators submit a cancellation through the same center.
+    pub cancel_time: Option<MissionTime>,
+}
+
+impl ScenarioCommand {
+    /// Returns a command that is neither timed nor cancelled.
+    pub const fn new(submit_time: MissionTime, center: NodeId, satellite: NodeId, kind: CommandKind) -> Self {
+        Self { submit_time, center, satellite, kind, execute_time: None, cancel_time: None }
+    }
 }
 
 /// Parses the rows of `commands.csv`. Columns are found by name in any order and case, other columns, empty rows
@@ -59,14 +75,18 @@ pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioComman
         records.iter().position(|record| record.iter().any(|name| normalize_name(name) == time_column)).unwrap_or(0);
     let header =
         records.get(header_index).ok_or_else(|| format!("the file is empty; expected the header {expected_header}"))?;
+    let find_column = |column: &str| header.iter().position(|name| normalize_name(name) == normalize_name(column));
+    let optional_indexes = OPTIONAL_COLUMNS.map(find_column);
     let mut indexes = [0; COLUMNS.len()];
     for (index, column) in indexes.iter_mut().zip(COLUMNS) {
-        *index = (header.iter().position(|name| normalize_name(name) == normalize_name(column)))
+        *index = find_column(column)
             .ok_or_else(|| format!("the header has no column {column}; expected {expected_header}"))?;
     }
     let parse_record = |record: &csv::StringRecord| {
         let fields = indexes.map(|index| record.get(index).unwrap_or_default());
-        parse_command(fields, delimiter != b',', fleet).map_err(|reason| {
+        let optional_fields =
+            optional_indexes.map(|index| index.and_then(|index| record.get(index)).unwrap_or_default());
+        parse_command(fields, optional_fields, delimiter != b',', fleet).map_err(|reason| {
             // A record's position precedes the blank lines that the reader skipped.
             let offset = record.position().map_or(0, |position| position.byte() as usize);
             let start = text.len() - text[offset..].trim_start_matches(['\r', '\n']).len();
@@ -87,7 +107,7 @@ fn normalize_name(name: &str) -> String {
 }
 
 /// With a semicolon or tab as the delimiter, the locale is unknown: `1.500` and `1,500` are each 1.5 or 1500.
-fn parse_seconds(field: &str, has_decimal_comma: bool) -> Result<f64, String> {
+fn parse_time(column: &str, field: &str, has_decimal_comma: bool) -> Result<MissionTime, String> {
     let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
     if let Some((left, right)) = field.split_once(['.', ',']).filter(|_| has_decimal_comma)
         && (1..=3).contains(&left.len())
@@ -96,21 +116,42 @@ fn parse_seconds(field: &str, has_decimal_comma: bool) -> Result<f64, String> {
         && is_digits(left)
         && is_digits(right)
     {
-        return Err(format!("submit_s `{field}` is ambiguous; write {left}{right}, or {field}0 for a fraction"));
+        return Err(format!("{column} `{field}` is ambiguous; write {left}{right}, or {field}0 for a fraction"));
     }
     let digits = if has_decimal_comma { field.replace(',', ".") } else { field.to_owned() };
-    digits.parse().map_err(|_| format!("submit_s `{field}` is not a number of seconds without units or digit grouping"))
+    let seconds = (digits.parse())
+        .map_err(|_| format!("{column} `{field}` is not a number of seconds without units or digit grouping"))?;
+    validate_seconds(column, seconds)?;
+    Ok(MissionTime::from_fractional_seconds(seconds))
 }
 
 fn parse_kind(field: &str) -> Result<CommandKind, String> {
     (CommandKind::ALL.into_iter().find(|kind| kind.to_string().eq_ignore_ascii_case(field)))
-        .ok_or_else(|| format!("kind `{field}` is not burn, key-rotation or software-load"))
+        .ok_or_else(|| format!("kind `{field}` is not burn, key-rotation, software-load or routine"))
 }
 
-fn parse_command(fields: [&str; 4], has_decimal_comma: bool, fleet: FleetSize) -> Result<ScenarioCommand, String> {
+fn parse_command(
+    fields: [&str; 4],
+    optional_fields: [&str; 2],
+    has_decimal_comma: bool,
+    fleet: FleetSize,
+) -> Result<ScenarioCommand, String> {
     let [submit_s, center, satellite, kind] = fields;
-    let submit_s = parse_seconds(submit_s, has_decimal_comma)?;
-    validate_seconds("submit_s", submit_s)?;
+    let submit_time = parse_time("submit_s", submit_s, has_decimal_comma)?;
+    let parse_later_time = |column: &str, field: &str| {
+        if field.is_empty() {
+            return Ok(None);
+        }
+        match parse_time(column, field, has_decimal_comma)? {
+            time if time < submit_time => Err(format!(
+                "{column} {field} is before submit_s {submit_s}; all times count from the start of the run"
+            )),
+            time => Ok(Some(time)),
+        }
+    };
+    let [execute_s, cancel_s] = optional_fields;
+    let (execute_time, cancel_time) =
+        (parse_later_time("execute_s", execute_s)?, parse_later_time("cancel_s", cancel_s)?);
     let parse_node = |column: &str, field: &str| {
         // A column with an empty cell is exported as floating point by pandas.
         let digits = field.strip_suffix(".0").unwrap_or(field);
@@ -120,16 +161,25 @@ fn parse_command(fields: [&str; 4], has_decimal_comma: bool, fleet: FleetSize) -
     fleet.check_center(center)?;
     fleet.check_satellite(satellite)?;
     let kind = parse_kind(kind)?;
-    Ok(ScenarioCommand { submit_time: MissionTime::from_fractional_seconds(submit_s), center, satellite, kind })
+    Ok(ScenarioCommand { submit_time, center, satellite, kind, execute_time, cancel_time })
 }
 
 /// Formats commands as text that [`parse_commands`] reads back.
 pub fn format_commands(commands: &[ScenarioCommand]) -> String {
-    let rows = commands.iter().map(|command| {
-        let ScenarioCommand { submit_time, center, satellite, kind } = command;
-        format!("{},{},{},{kind}\n", submit_time.to_fractional_seconds(), center.0, satellite.0)
-    });
-    format!("{}\n{}", COLUMNS.join(","), rows.collect::<String>())
+    let has_times = commands.iter().any(|command| command.execute_time.or(command.cancel_time).is_some());
+    let format_time =
+        |time: Option<MissionTime>| time.map(|time| time.to_fractional_seconds().to_string()).unwrap_or_default();
+    let mut text = COLUMNS.join(",");
+    if has_times {
+        text += &format!(",{}", OPTIONAL_COLUMNS.join(","));
+    }
+    for &ScenarioCommand { submit_time, center, satellite, kind, execute_time, cancel_time } in commands {
+        text += &format!("\n{},{},{},{kind}", submit_time.to_fractional_seconds(), center.0, satellite.0);
+        if has_times {
+            text += &format!(",{},{}", format_time(execute_time), format_time(cancel_time));
+        }
+    }
+    text + "\n"
 }
 
 #[cfg(test)]
@@ -140,12 +190,8 @@ mod tests {
 
     #[test]
     fn parse_files_as_spreadsheets_save_them() {
-        let expected = vec![ScenarioCommand {
-            submit_time: MissionTime(60_500),
-            center: NodeId(1002),
-            satellite: NodeId(7),
-            kind: CommandKind::KeyRotation,
-        }];
+        let expected =
+            vec![ScenarioCommand::new(MissionTime(60_500), NodeId(1002), NodeId(7), CommandKind::KeyRotation)];
         for text in [
             &format_commands(&expected),
             "\n\"submit_s\",\"center\",\"satellite\",\"kind\"\r\n\"60.5\", 1002 ,7,\"key-rotation\"\r\n,,,\r\n\r\n",
@@ -155,6 +201,25 @@ mod tests {
             "# Exported: 2027-01-06\nSubmit S,center,satellite,kind\n60.500,1002.0,7.0,key-rotation\n",
         ] {
             assert_eq!(parse_commands(text, FLEET).as_ref(), Ok(&expected), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn parse_execution_and_cancellation_times() {
+        let routine = ScenarioCommand::new(MissionTime(1_000), NodeId(1001), NodeId(2), CommandKind::Routine);
+        let expected = vec![
+            ScenarioCommand { execute_time: Some(MissionTime(9_500)), ..routine },
+            ScenarioCommand { cancel_time: Some(MissionTime(3_000)), ..routine },
+            routine,
+        ];
+        let text = "submit_s;center;satellite;kind;Cancel (s);Execute S\n\
+            1;1001;2;routine;;9,5\n1;1001;2;routine;3\n1;1001;2;routine\n";
+        assert_eq!(parse_commands(text, FLEET).as_ref(), Ok(&expected));
+        assert_eq!(parse_commands(&format_commands(&expected), FLEET), Ok(expected));
+        for (times, expected) in [("0,", "execute_s 0 is before submit_s 1"), (",never", "cancel_s `never`")] {
+            let text = format!("submit_s,center,satellite,kind,execute_s,cancel_s\n1,1001,2,burn,{times}\n");
+            let message = parse_commands(&text, FLEET).unwrap_err();
+            assert!(message.contains(expected), "{message}");
         }
     }
 

@@ -1,7 +1,7 @@
 //! The combined effect of a scenario's faults at one time. Both modes apply faults through this module, so that
 //! overlapping faults mean the same in each.
 
-use crate::{FaultKind, Scenario};
+use crate::{CenterStrategy, FaultKind, Scenario};
 use orbital_protocol::{MissionTime, NodeId, ValidatorId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +11,7 @@ pub struct Conditions {
     offline_nodes: BTreeSet<NodeId>,
     offline_validators: BTreeSet<(NodeId, ValidatorId)>,
     byzantine_nodes: BTreeSet<NodeId>,
+    center_strategies: BTreeMap<NodeId, CenterStrategy>,
     clock_offsets_ms: BTreeMap<NodeId, i64>,
     partitions: Vec<Vec<Vec<NodeId>>>,
     has_wan: bool,
@@ -29,6 +30,11 @@ impl Conditions {
     /// Tests whether a satellite, or a center's gateway, is Byzantine.
     pub fn is_node_byzantine(&self, node: NodeId) -> bool {
         self.byzantine_nodes.contains(&node)
+    }
+
+    /// Returns the strategy of a center with a `center-byzantine` fault. Of several faults, the last in the file applies.
+    pub fn get_center_strategy(&self, center: NodeId) -> Option<CenterStrategy> {
+        self.center_strategies.get(&center).copied()
     }
 
     /// Returns how far the clock of a satellite, or of a center's processes, is ahead.
@@ -56,9 +62,14 @@ impl Scenario {
             match &fault.kind {
                 FaultKind::SatelliteDown { nodes }
                 | FaultKind::SatelliteWipe { nodes }
+                | FaultKind::SatelliteRollback { nodes }
                 | FaultKind::CenterDown { nodes } => conditions.offline_nodes.extend(nodes),
                 FaultKind::SatelliteByzantine { nodes } | FaultKind::StationByzantine { nodes } => {
                     conditions.byzantine_nodes.extend(nodes);
+                }
+                FaultKind::CenterByzantine { nodes, strategy } => {
+                    conditions.byzantine_nodes.extend(nodes);
+                    conditions.center_strategies.extend(nodes.iter().map(|&center| (center, *strategy)));
                 }
                 FaultKind::ValidatorDown { nodes, validators } => {
                     for &center in nodes {
@@ -83,25 +94,32 @@ impl Scenario {
         times.filter(|&time| time < self.duration).collect()
     }
 
-    /// Tests whether `center` has a `center-fork` fault at any time.
+    /// Tests whether `center` has a `center-fork` or `center-byzantine` fault at any time.
     pub fn does_center_fork(&self, center: NodeId) -> bool {
         !self.get_forking_validators(center).is_empty()
     }
 
-    /// Returns the validators of `center` that any `center-fork` fault names.
+    /// Returns the validators of `center` that any `center-fork` fault names, or all of a Byzantine center.
     pub fn get_forking_validators(&self, center: NodeId) -> BTreeSet<ValidatorId> {
         let lists = self.faults.iter().filter_map(|fault| match &fault.kind {
-            FaultKind::CenterFork { nodes, validators } if nodes.contains(&center) => Some(validators),
+            FaultKind::CenterFork { nodes, validators } if nodes.contains(&center) => Some(validators.clone()),
+            FaultKind::CenterByzantine { nodes, .. } if nodes.contains(&center) => {
+                Some((1..=crate::VALIDATOR_COUNT).map(ValidatorId).collect())
+            }
             _ => None,
         });
-        lists.flatten().copied().collect()
+        lists.flatten().collect()
     }
 
     /// Tests whether a satellite, or a center's gateway, is never Byzantine.
     pub fn is_node_honest(&self, node: NodeId) -> bool {
         !self.faults.iter().any(|fault| {
-            matches!(fault.kind, FaultKind::SatelliteByzantine { .. } | FaultKind::StationByzantine { .. })
-                && fault.kind.get_nodes().contains(&node)
+            matches!(
+                fault.kind,
+                FaultKind::SatelliteByzantine { .. }
+                    | FaultKind::StationByzantine { .. }
+                    | FaultKind::CenterByzantine { .. }
+            ) && fault.kind.get_nodes().contains(&node)
         })
     }
 }

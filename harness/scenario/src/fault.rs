@@ -9,6 +9,9 @@ use std::collections::BTreeSet;
 /// The most bits that one fault flips per satellite.
 const MAX_FLIP_COUNT: u32 = 1_000_000;
 
+/// How long before `start_s` the disk of a `satellite-rollback` fault is copied.
+const ROLLBACK_AGE_MS: u64 = 3 * 3_600_000;
+
 /// A fault that is active from `start_s` until just before `end_s`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
@@ -28,6 +31,10 @@ pub enum FaultKind {
     },
     /// Powered off, and restarted with an empty disk.
     SatelliteWipe {
+        nodes: Vec<NodeId>,
+    },
+    /// Powered off, and restarted with the disk that it had at [`Fault::get_backup_time`].
+    SatelliteRollback {
         nodes: Vec<NodeId>,
     },
     /// Never votes or relays helpfully, always complains, and equivocates, replays and floods with its real key.
@@ -61,10 +68,27 @@ pub enum FaultKind {
     StationByzantine {
         nodes: Vec<NodeId>,
     },
+    /// The gateway, all validators and one operator collude.
+    CenterByzantine {
+        nodes: Vec<NodeId>,
+        strategy: CenterStrategy,
+    },
     /// Centers on different sides cannot reach each other. A center on no side reaches all.
     WanPartition {
         sides: Vec<Vec<NodeId>>,
     },
+}
+
+/// What the members of a Byzantine center do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum CenterStrategy {
+    /// Sends the most and the largest valid blocks and anchors.
+    Flood,
+    /// Holds the items of other centers until just before each deadline.
+    Delay,
+    /// Signs private receipts, drops outcomes and falsely reports them as logged.
+    Hide,
 }
 
 impl FaultKind {
@@ -73,12 +97,14 @@ impl FaultKind {
         match self {
             Self::SatelliteDown { nodes }
             | Self::SatelliteWipe { nodes }
+            | Self::SatelliteRollback { nodes }
             | Self::SatelliteByzantine { nodes }
             | Self::SatelliteBitFlip { nodes, .. }
             | Self::ClockSkew { nodes, .. }
             | Self::CenterDown { nodes }
             | Self::ValidatorDown { nodes, .. }
             | Self::CenterFork { nodes, .. }
+            | Self::CenterByzantine { nodes, .. }
             | Self::StationByzantine { nodes } => nodes,
             Self::WanPartition { .. } => &[],
         }
@@ -91,12 +117,14 @@ impl FaultKind {
             _ if nodes.is_empty() => return Err("nodes is empty".to_owned()),
             Self::SatelliteDown { .. }
             | Self::SatelliteWipe { .. }
+            | Self::SatelliteRollback { .. }
             | Self::SatelliteByzantine { .. }
             | Self::SatelliteBitFlip { .. } => nodes.iter().try_for_each(|&node| fleet.check_satellite(node))?,
             Self::ClockSkew { .. } => nodes.iter().try_for_each(|&node| fleet.check_node(node))?,
             Self::CenterDown { .. }
             | Self::ValidatorDown { .. }
             | Self::CenterFork { .. }
+            | Self::CenterByzantine { .. }
             | Self::StationByzantine { .. } => nodes.iter().try_for_each(|&node| fleet.check_center(node))?,
         }
         match self {
@@ -137,6 +165,11 @@ impl Fault {
 
     pub fn get_end(&self) -> Option<MissionTime> {
         self.end_s.map(MissionTime::from_fractional_seconds)
+    }
+
+    /// Returns the time of the disk that a `satellite-rollback` fault restores.
+    pub fn get_backup_time(&self) -> MissionTime {
+        MissionTime(self.get_start().0.saturating_sub(ROLLBACK_AGE_MS))
     }
 
     pub fn is_active(&self, time: MissionTime) -> bool {

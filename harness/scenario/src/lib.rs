@@ -14,8 +14,8 @@ mod submissions;
 
 pub use commands::{CommandKind, ScenarioCommand, format_commands, parse_commands};
 pub use conditions::Conditions;
-pub use fault::{Fault, FaultKind};
+pub use fault::{CenterStrategy, Fault, FaultKind};
 pub use observer::{EntryKey, Observer};
 pub use report::{CommandReport, CommandStatus, Distribution, ForkReport, Promise, Report, Violation};
 pub use scenario::{FleetSize, GroundNetwork, Scenario, VALIDATOR_COUNT};
-pub use submissions::{ScheduledSubmission, Subject};
+pub use submissions::{COLLUDING_OPERATOR, ScheduledSubmission, Subject};

@@ -2,11 +2,14 @@
 
 use crate::{CommandKind, FaultKind, Scenario};
 use orbital_protocol::{
-    BURN_APID, BlobId, CommandAction, CommandOrder, Entry, FleetSpec, Hash, KEY_ROTATION_APID, MissionTime, NodeId,
-    create_telecommand_packet,
+    BURN_APID, BlobId, CommandAction, CommandOrder, Entry, FleetSpec, HOUSEKEEPING_APID, Hash, KEY_ROTATION_APID,
+    MissionTime, NodeId, PrincipalId, Role, create_telecommand_packet,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+/// The operator whose key a Byzantine center holds. It exists only in a scenario with a `center-byzantine` fault.
+pub const COLLUDING_OPERATOR: PrincipalId = PrincipalId(5);
 
 const TELEMETRY_SAMPLE_COUNT: u64 = 300;
 const PACKET_DATA_BYTES: usize = 32;
@@ -38,6 +41,10 @@ impl Scenario {
         let mut spec = orbital_cluster::create_fleet_spec(satellite_count, center_count, &self.plan, self.ground.wan);
         let validity_ms = &mut spec.parameters.max_command_validity_ms;
         *validity_ms = self.get_validity_end().0.max(*validity_ms);
+        if self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::CenterByzantine { .. })) {
+            let operator = spec.add_principal("colluding-operator".into(), vec![Role::Operator]);
+            assert_eq!(operator, COLLUDING_OPERATOR, "the default fleet has four principals");
+        }
         spec
     }
 
@@ -78,6 +85,7 @@ impl Scenario {
         let (action, image) = match command.kind {
             CommandKind::Burn => (create_packet(BURN_APID), None),
             CommandKind::KeyRotation => (create_packet(KEY_ROTATION_APID), None),
+            CommandKind::Routine => (create_packet(HOUSEKEEPING_APID), None),
             CommandKind::SoftwareLoad => {
                 let bytes = generate_bytes(IMAGE_BYTES);
                 let image = BlobId::from_bytes(&bytes).expect("IMAGE_BYTES is below 4 GiB");
@@ -90,7 +98,7 @@ impl Scenario {
             incarnation,
             not_before: MissionTime::ZERO,
             not_after: self.get_validity_end(),
-            execute_at: None,
+            execute_at: command.execute_time,
             predecessor: None,
             extensions: Default::default(),
             action,
@@ -104,7 +112,8 @@ impl Scenario {
             FaultKind::ClockSkew { offset_s, .. } => MissionTime::from_fractional_seconds(offset_s).0,
             _ => 0,
         });
-        skews_ms.fold(self.duration.add_ms(1), MissionTime::add_ms)
+        let execute_times = self.commands.iter().filter_map(|command| command.execute_time);
+        skews_ms.fold(execute_times.fold(self.duration, MissionTime::max).add_ms(1), MissionTime::add_ms)
     }
 }
 

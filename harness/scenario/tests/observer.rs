@@ -37,12 +37,7 @@ impl History {
             seed: 1,
             actual: plan.clone(),
             plan,
-            commands: vec![ScenarioCommand {
-                submit_time: MissionTime::ZERO,
-                center: LOG.center,
-                satellite: TARGET,
-                kind: CommandKind::Burn,
-            }],
+            commands: vec![ScenarioCommand::new(MissionTime::ZERO, LOG.center, TARGET, CommandKind::Burn)],
             link: LinkConditions::default(),
             ground: GroundNetwork::default(),
             faults: fault_kind.into_iter().map(|kind| Fault { kind, start_s: 0.0, end_s: None }).collect(),

@@ -5,16 +5,17 @@ use crate::context::Context;
 use orbital_client::{Client, ClientError, CommandReport, EntryLocation, ProvenEntry, Refusal, Submitter};
 use orbital_config::ValidatorAddress;
 use orbital_protocol::{
-    CommandId, Entry, EntryStatus, FleetSpec, KeyOwner, Leaf, LogId, MissionTime, NodeId, PrincipalId, SignedCommand,
-    Verdict, compute_quorum_size,
+    CommandId, CommandOrder, Entry, EntryStatus, FleetSpec, KeyOwner, Leaf, LogId, MissionTime, NodeId, PrincipalId,
+    SignedCommand, Verdict, compute_quorum_size,
 };
-use orbital_scenario::{EntryKey, ScheduledSubmission, Subject, VALIDATOR_COUNT};
+use orbital_scenario::{CommandKind, EntryKey, ScheduledSubmission, Subject, VALIDATOR_COUNT};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
+const OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A center that has a quorum for this much wall time must give a receipt.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -54,6 +55,17 @@ impl CenterClient {
             Subject::Command(index) => self.create_command(index),
             Subject::Sample { .. } | Subject::Probe => (submission.create_telemetry_entry(), None),
         };
+        let order = match &entry {
+            Entry::Command(command) => Some(command.order.clone()),
+            _ => None,
+        };
+        let cancel_command = async {
+            let (Subject::Command(index), Some(order)) = (submission.subject, order) else { return };
+            let Some(cancel_time) = self.context.scenario.commands[index].cancel_time else { return };
+            self.context.sleep_until(cancel_time).await;
+            let entry = self.sign_command(order.create_cancellation(order.nonce), &OPERATORS);
+            self.follow_entry(self.submit_entry(Subject::Probe, entry).await).await;
+        };
         let follow_entry = async {
             let Subject::Command(index) = submission.subject else {
                 return drop(self.follow_entry(self.submit_entry(submission.subject, entry).await).await);
@@ -73,7 +85,7 @@ impl CenterClient {
                 self.finished_commands.lock().insert(index);
             }
         };
-        tokio::join!(follow_entry, self.upload_image(image));
+        tokio::join!(follow_entry, cancel_command, self.upload_image(image));
     }
 
     /// Submits `entry` until the center accepts it, which a forked center does only in its next epoch.
@@ -216,17 +228,22 @@ impl CenterClient {
         result.ok()
     }
 
-    /// Returns the command with the signatures of both operators, and its image.
+    /// Returns the command with the signatures that its class needs, and its image.
     fn create_command(&self, index: usize) -> (Entry, Option<Vec<u8>>) {
         let (session, scenario) = (self.get_client().get_session(), &self.context.scenario);
         let incarnation = session.get_head().state.get_incarnation(scenario.commands[index].satellite);
         let (order, image) = scenario.create_order(index, incarnation);
+        let signer_count = if scenario.commands[index].kind == CommandKind::Routine { 1 } else { 2 };
+        (self.sign_command(order, &OPERATORS[..signer_count]), image)
+    }
+
+    fn sign_command(&self, order: CommandOrder, operators: &[PrincipalId]) -> Entry {
         let mut command = SignedCommand::create_unsigned(order);
-        for operator in [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR] {
+        for &operator in operators {
             let signer = self.context.fleet.create_signer(KeyOwner::Principal(operator));
-            command.add_signature(session.get_context(), operator, &*signer);
+            command.add_signature(self.get_client().get_session().get_context(), operator, &*signer);
         }
-        (Entry::Command(Box::new(command)), image)
+        Entry::Command(Box::new(command))
     }
 
     /// Uploads to the gateways that the center can reach, until an honest one has stored the image.

@@ -27,12 +27,8 @@ const CONSOLE_PLAN_DURATION_S: f64 = 90.0 * 86_400.0;
 /// Entries per second and center with the console: about 0.4 GB of disk per hour.
 const CONSOLE_RATE: u32 = 50;
 const TOKEN_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
-const BURN: ScenarioCommand = ScenarioCommand {
-    submit_time: MissionTime::from_seconds(600),
-    center: NodeId::FIRST_CENTER,
-    satellite: NodeId(7),
-    kind: CommandKind::Burn,
-};
+const BURN: ScenarioCommand =
+    ScenarioCommand::new(MissionTime::from_seconds(600), NodeId::FIRST_CENTER, NodeId(7), CommandKind::Burn);
 /// Entries per second and center: today's load on a machine with 32 cores, and less in proportion on a smaller one.
 const FULL_RATE: usize = 20_000;
 const FULL_RATE_CORE_COUNT: usize = 32;

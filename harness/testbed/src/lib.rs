@@ -14,7 +14,7 @@ mod run;
 mod testbed;
 mod wan;
 
-pub use byzantine::{run_byzantine_gateway, run_byzantine_satellite};
+pub use byzantine::{FLEET_KEY_FILE, run_byzantine_gateway, run_byzantine_satellite, run_colluding_gateway};
 pub use demo::{DemoOptions, run_demo};
 pub use run::run_scenario;
 pub use testbed::{RunOptions, Testbed};

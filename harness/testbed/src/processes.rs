@@ -1,18 +1,20 @@
 //! Keeps a set of processes in the state that a scenario's conditions prescribe.
 
+use clap::ValueEnum;
 use orbital_cluster::{Cluster, ProcessId, Supervisor};
 use orbital_config::{ConfigFile, GatewayConfig, NodeFiles, SatelliteConfig, ValidatorConfig};
 use orbital_protocol::NodeId;
-use orbital_scenario::Conditions;
-use orbital_workload::ProcessUsage;
+use orbital_scenario::{CenterStrategy, Conditions};
+use orbital_workload::{ProcessUsage, copy_directory};
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// How a running process was started. A change needs a restart.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Launch {
     clock_offset_ms: i64,
     is_byzantine: bool,
+    strategy: Option<CenterStrategy>,
 }
 
 pub(crate) struct ProcessGroup {
@@ -53,6 +55,31 @@ impl ProcessGroup {
         self.launches.entry(id).and_modify(|launch| *launch = None);
     }
 
+    /// Copies the data directory while the process is paused, so that the copy is a state that a crash could leave.
+    pub fn copy_disk(&mut self, id: ProcessId, backup_index: usize) -> anyhow::Result<()> {
+        let is_running = self.supervisor.is_running(id);
+        if is_running {
+            self.supervisor.pause_process(id)?;
+        }
+        copy_directory(&self.cluster.get_data_directory(id), &self.get_backup_directory(id, backup_index))?;
+        if is_running {
+            self.supervisor.resume_process(id)?;
+        }
+        Ok(())
+    }
+
+    /// Kills the process, and replaces its data directory with a copy from [`Self::copy_disk`].
+    pub fn restore_disk(&mut self, id: ProcessId, backup_index: usize) -> anyhow::Result<()> {
+        self.kill_process(id);
+        self.cluster.wipe_data(id)?;
+        copy_directory(&self.get_backup_directory(id, backup_index), &self.cluster.get_data_directory(id))?;
+        Ok(())
+    }
+
+    fn get_backup_directory(&self, id: ProcessId, backup_index: usize) -> PathBuf {
+        self.cluster.get_process_directory(id).join(format!("backup-{backup_index}"))
+    }
+
     /// Returns the usage over all runs of the process.
     pub fn read_usage(&self, id: ProcessId) -> ProcessUsage {
         let mut usage = self.past_usages.get(&id).copied().unwrap_or_default();
@@ -81,7 +108,9 @@ impl ProcessGroup {
         for id in changed_ids {
             let Some(launch) = get_launch(id) else { continue };
             self.update_node_files(id, |files| files.clock_offset_ms = launch.clock_offset_ms)?;
-            let arguments = ["byzantine", id.get_role()];
+            let strategy = launch.strategy.and_then(|strategy| strategy.to_possible_value());
+            let mut arguments = vec!["byzantine", id.get_role()];
+            arguments.extend(strategy.iter().flat_map(|strategy| ["--strategy", strategy.get_name()]));
             self.supervisor.start_process_with(id, &arguments[usize::from(!launch.is_byzantine)..], &[])?;
             self.launches.insert(id, Some(launch));
         }
@@ -90,8 +119,11 @@ impl ProcessGroup {
 }
 
 fn compute_launch(conditions: &Conditions, id: ProcessId) -> Option<Launch> {
-    let create_launch =
-        |node: NodeId, is_byzantine| Launch { clock_offset_ms: conditions.get_clock_offset_ms(node), is_byzantine };
+    let create_launch = |node: NodeId, is_byzantine| Launch {
+        clock_offset_ms: conditions.get_clock_offset_ms(node),
+        is_byzantine,
+        strategy: conditions.get_center_strategy(node).filter(|_| is_byzantine),
+    };
     match id {
         ProcessId::Emulator => Some(Launch::default()),
         ProcessId::Validator { center, number } => {

@@ -108,6 +108,8 @@ fn generate_command(options: &GeneratorOptions, random: &mut ChaCha8Rng) -> Scen
         center: choose_node(options.fleet.get_centers(), random),
         satellite: choose_node(options.fleet.get_satellites(), random),
         kind: weighted_kinds.choose_weighted(random, |(_, weight)| *weight).expect("the weights are positive").0,
+        execute_time: None,
+        cancel_time: None,
     }
 }
 

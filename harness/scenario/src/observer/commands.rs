@@ -84,6 +84,9 @@ impl Observer {
         let mut topologies = BTreeMap::new();
         for index in 0..self.commands.len() {
             let Some(accepted_time) = self.commands[index].accepted_time else { continue };
+            if self.scenario.commands[index].kind == crate::CommandKind::Routine {
+                continue;
+            }
             if self.get_entry_status(index) == Some(EntryStatus::Orphaned) {
                 let description = format!("command {index} was accepted from an orphaned branch");
                 self.record_violation(accepted_time, Promise::Command, description);

@@ -7,7 +7,7 @@ use crate::space::SpaceEvent;
 use orbital_fixtures::TestFleet;
 use orbital_ledger::{LedgerLog, Outcome, Rejection, Reply, SharedSubmission};
 use orbital_protocol::*;
-use orbital_scenario::{Promise, ScheduledSubmission, Subject};
+use orbital_scenario::{CommandKind, Promise, ScheduledSubmission, Subject};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -103,6 +103,14 @@ impl Ground {
         let operators = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
         let [request, approval] =
             [1, 2].map(|count| Entry::Command(Box::new(context.keys.sign_command(order.clone(), &operators[..count]))));
+        if let Some(cancel_time) = context.scenario.commands[index].cancel_time {
+            let cancellation = context.keys.sign_command(order.create_cancellation(order.nonce), &operators);
+            let item = Box::new(Item::new(Entry::Command(Box::new(cancellation)), Origin::Harness(Subject::Probe)));
+            context.schedule_at(cancel_time, GroundEvent::LogRequest { center, item });
+        }
+        if context.scenario.commands[index].kind == CommandKind::Routine {
+            return self.submit_item(context, center, branch, Item::new(request, Origin::Harness(subject)));
+        }
         self.submit_item(context, center, branch, Item::new(request, Origin::Background))?;
         self.submit_item(context, center, branch, Item { entry: approval, origin: Origin::Harness(subject), image })
     }

@@ -2,11 +2,12 @@
 
 use super::disk::RecordDisk;
 use crate::context::{Context, Timer};
-use orbital_byzantine::NodeMachine;
+use orbital_byzantine::{ColludingGateway, Collusion, NodeMachine};
 use orbital_gateway::GatewayMachine;
 use orbital_protocol::NodeId;
 use orbital_relay::{NodeSetup, RadioNode, Relay};
 use orbital_satellite::SatelliteMachine;
+use orbital_scenario::CenterStrategy;
 
 /// A node's key, and one of the two hosts that may hold it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +28,7 @@ pub(crate) enum Software {
     /// Honest software whose key another process holds too.
     Twin,
     Byzantine,
+    Colluding(CenterStrategy),
 }
 
 #[derive(Default)]
@@ -43,7 +45,13 @@ pub(crate) struct Host {
 impl Host {
     pub fn start_process(&mut self, context: &Context, software: Software, setup: NodeSetup) {
         let (now, records) = (context.get_local_time(setup.node), self.disk.read_records());
-        let machine = NodeMachine::new(now, setup, records, software == Software::Byzantine);
+        let machine = match software {
+            Software::Colluding(strategy) => {
+                let collusion = Collusion { strategy, fleet: context.keys.fleet };
+                NodeMachine::ColludingGateway(Box::new(ColludingGateway::new(now, setup, records, collusion)))
+            }
+            _ => NodeMachine::new(now, setup, records, software == Software::Byzantine),
+        };
         self.process = Some((software, machine));
     }
 

@@ -23,12 +23,37 @@ const STORAGE_INTERVAL_MS: u64 = 6 * 3_600_000;
 
 pub(crate) enum SpaceEvent {
     Timeout(HostId),
-    WanMessage { sender: HostId, recipient: HostId, session: u64, message: Box<WanMessage> },
-    ValidatorConnected { gateway: NodeId, center: NodeId },
-    ToGateway { log: LogId, validator: ValidatorId, gateway: NodeId, message: Arc<ToGateway> },
-    EntryLogged { gateway: NodeId, request_id: u64 },
-    BlobUploaded { gateway: NodeId, bytes: Vec<u8> },
+    WanMessage {
+        sender: HostId,
+        recipient: HostId,
+        session: u64,
+        message: Box<WanMessage>,
+    },
+    ValidatorConnected {
+        gateway: NodeId,
+        center: NodeId,
+    },
+    ToGateway {
+        log: LogId,
+        validator: ValidatorId,
+        gateway: NodeId,
+        message: Arc<ToGateway>,
+    },
+    EntryLogged {
+        gateway: NodeId,
+        request_id: u64,
+    },
+    BlobUploaded {
+        gateway: NodeId,
+        bytes: Vec<u8>,
+    },
     DiskWiped(NodeId),
+    /// The disk is copied now, and the copy replaces it at `restore_time`.
+    DiskCopied {
+        node: NodeId,
+        restore_time: MissionTime,
+    },
+    DiskRestored(NodeId, RecordDisk),
     BitFlipped(NodeId),
     StorageMeasurementDue,
 }
@@ -119,6 +144,14 @@ impl Space {
                 });
             }
             SpaceEvent::DiskWiped(node) => self.restart_node(context, node, DiskState::Empty),
+            SpaceEvent::DiskCopied { node, restore_time } => {
+                context
+                    .schedule_at(restore_time, SpaceEvent::DiskRestored(node, self.hosts[&node.into()].disk.clone()));
+            }
+            SpaceEvent::DiskRestored(node, disk) => {
+                self.hosts.entry(node.into()).or_default().backup = disk;
+                self.restart_node(context, node, DiskState::Stale);
+            }
             SpaceEvent::BitFlipped(node) => {
                 // A running node never reads its disk, so only a restart puts the damage to the test.
                 self.hosts.entry(node.into()).or_default().disk.flip_bit(&mut context.random);
@@ -185,6 +218,9 @@ impl Space {
     }
 
     fn select_software(&self, context: &Context, node: NodeId) -> Software {
+        if let Some(strategy) = context.conditions.get_center_strategy(node) {
+            return Software::Colluding(strategy);
+        }
         match self.options.byzantine_behavior {
             _ if !context.conditions.is_node_byzantine(node) => Software::Honest,
             ByzantineBehavior::Hostile => Software::Byzantine,
@@ -301,6 +337,9 @@ fn schedule_disk_faults(context: &mut Context) {
         for &node in fault.kind.get_nodes() {
             match fault.kind {
                 FaultKind::SatelliteWipe { .. } => context.schedule_at(start, SpaceEvent::DiskWiped(node)),
+                FaultKind::SatelliteRollback { .. } => {
+                    context.schedule_at(fault.get_backup_time(), SpaceEvent::DiskCopied { node, restore_time: start });
+                }
                 FaultKind::SatelliteBitFlip { count, .. } if start < end => {
                     for _ in 0..count {
                         let time = MissionTime(context.random.random_range(start.0..end.0));

@@ -19,7 +19,7 @@ use orbital_scenario::{FaultKind, Observer, Scenario, Subject};
 use orbital_workload::{LoadGenerator, Workload, create_rng, flip_stored_bit};
 use parking_lot::Mutex;
 use rand::RngExt;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +50,9 @@ pub struct RunOptions {
 enum Step {
     EndFork(NodeId),
     StartFork(NodeId, Vec<ValidatorId>),
+    /// Copies the data directory for the fault with this index.
+    CopyDisk(NodeId, usize),
+    RestoreDisk(NodeId, usize),
     WipeSatellite(NodeId),
     ApplyConditions,
     FlipBit(NodeId),
@@ -219,6 +222,12 @@ impl Testbed {
                     self.processes.kill_process(ProcessId::Satellite(satellite));
                     self.context.cluster.wipe_data(ProcessId::Satellite(satellite))?;
                 }
+                Step::CopyDisk(satellite, fault_index) => {
+                    self.processes.copy_disk(ProcessId::Satellite(satellite), fault_index)?
+                }
+                Step::RestoreDisk(satellite, fault_index) => {
+                    self.processes.restore_disk(ProcessId::Satellite(satellite), fault_index)?
+                }
                 Step::FlipBit(satellite) => {
                     let mut random = create_rng(self.context.scenario.seed, ("bit", satellite, time));
                     flip_stored_bit(
@@ -312,6 +321,12 @@ fn create_context(
     let path = std::path::absolute(options.directory.as_deref().unwrap_or(directory.get_path()))?;
     let cluster = create_cluster(&path, &cluster_options)?;
     let genesis = cluster.read_genesis()?;
+    let colluding_faults =
+        scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::CenterByzantine { .. }));
+    for center in colluding_faults.flat_map(|fault| fault.kind.get_nodes()).collect::<BTreeSet<_>>() {
+        let path = cluster.get_process_directory(ProcessId::Gateway(*center)).join(crate::FLEET_KEY_FILE);
+        write_key_file(&path, &cluster_options.key_seed)?;
+    }
     let core_count = std::thread::available_parallelism().map_or(1, |count| count.get());
     let start_cpu_time = START_CPU_TIME_PER_PROCESS * cluster.get_process_ids().len() as u32;
     Ok(Context {
@@ -331,11 +346,15 @@ fn list_steps(scenario: &Scenario) -> VecDeque<(MissionTime, Step)> {
     let fault_times = scenario.get_fault_times().into_iter().chain([MissionTime::ZERO]);
     let mut steps: Vec<_> = fault_times.map(|time| (time, Step::ApplyConditions)).collect();
     let mut random = create_rng(scenario.seed, "bit flip times");
-    for fault in &scenario.faults {
+    for (fault_index, fault) in scenario.faults.iter().enumerate() {
         let (start, end) = (fault.get_start(), fault.get_end());
         for &node in fault.kind.get_nodes() {
             match &fault.kind {
                 FaultKind::SatelliteWipe { .. } => steps.push((start, Step::WipeSatellite(node))),
+                FaultKind::SatelliteRollback { .. } => steps.extend([
+                    (fault.get_backup_time(), Step::CopyDisk(node, fault_index)),
+                    (start, Step::RestoreDisk(node, fault_index)),
+                ]),
                 FaultKind::SatelliteBitFlip { count, .. } => {
                     let times_ms = start.0..=end.unwrap_or(scenario.duration).max(start).0;
                     steps.extend(
