@@ -22,6 +22,7 @@ mod serve;
 mod store;
 mod submit;
 mod telemetry;
+mod time_argument;
 mod token;
 mod validator;
 mod verify;

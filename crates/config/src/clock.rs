@@ -57,6 +57,12 @@ impl MissionClock {
         MissionTime(self.get_elapsed_ms(get_unix_time()).max(0.0) as u64)
     }
 
+    /// Returns what the clock shows at `unix_time`, or `None` if that is before the mission's start.
+    pub fn convert_unix_time(&self, unix_time: Duration) -> Option<MissionTime> {
+        let elapsed_ms = self.get_elapsed_ms(unix_time).round();
+        (elapsed_ms >= 0.0).then_some(MissionTime(elapsed_ms as u64))
+    }
+
     /// Returns the mission seconds per wall second.
     pub fn get_speed(&self) -> f64 {
         self.config.speed

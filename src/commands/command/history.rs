@@ -7,7 +7,7 @@ use orbital_client::CommandReport;
 use orbital_protocol::{CommandAction, DeliveryEvent, MissionTime};
 use orbital_storage::durable_file::replace_file;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const COLUMNS: [&str; 17] = [
     "id",
@@ -29,7 +29,14 @@ const COLUMNS: [&str; 17] = [
     "outcome_s",
 ];
 
-pub async fn print_history(session: &ClientSession, csv_path: Option<&Path>) -> anyhow::Result<()> {
+#[derive(clap::Args)]
+pub struct HistoryArguments {
+    /// Write one row per command to this CSV file; `-` is standard output.
+    #[arg(long, value_name = "FILE")]
+    csv: Option<PathBuf>,
+}
+
+pub async fn print_history(session: &ClientSession, arguments: HistoryArguments) -> anyhow::Result<()> {
     let spinner = start_spinner(format!("reading and verifying the commands of center {}", session.center));
     let (mut reports, missing_logs) = session.client.list_command_reports(session.center).await?;
     spinner.finish_and_clear();
@@ -38,7 +45,7 @@ pub async fn print_history(session: &ClientSession, csv_path: Option<&Path>) -> 
     for log in missing_logs {
         eprintln!("warning: the center's validators do not hold {log}, so its commands are not listed");
     }
-    let Some(path) = csv_path else {
+    let Some(path) = arguments.csv.as_deref() else {
         let format_line = |report: &CommandReport| {
             let (class, satellite) = (format_variant(report.class), report.command.order.satellite);
             format!("{}  {}  satellite {satellite:<4} {class:<9}  {}", report.id, report.issued_at, report.stage)

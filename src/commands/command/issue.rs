@@ -1,0 +1,137 @@
+//! `orbital command issue`, `approve` and `cancel`.
+
+use super::{TrackArguments, status::wait_for_outcome};
+use crate::commands::client_session::ClientSession;
+use crate::commands::input::{parse_hash, parse_hex_bytes, parse_satellite, read_input_file};
+use crate::commands::progress::start_spinner;
+use crate::commands::time_argument::{TimeArgument, parse_time};
+use anyhow::{Context, bail, ensure};
+use orbital_client::{ClientError, CommandStage, OrderOptions};
+use orbital_protocol::{CommandAction, CommandId, NodeId, OutcomeKind, Role, create_telecommand_packet};
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("content").required(true))]
+pub struct IssueArguments {
+    #[arg(long, value_parser = parse_satellite)]
+    satellite: NodeId,
+    /// A whole CCSDS space packet.
+    #[arg(long, group = "content", value_name = "HEX", value_parser = parse_hex_bytes)]
+    packet: Option<Box<[u8]>>,
+    /// A file that holds a whole CCSDS space packet.
+    #[arg(long, group = "content", value_name = "FILE")]
+    packet_file: Option<PathBuf>,
+    /// Build a telecommand packet with this APID (decimal, or hexadecimal after 0x) and --data.
+    #[arg(long, group = "content", requires = "data", value_parser = parse_apid)]
+    apid: Option<u16>,
+    /// The packet data field for --apid.
+    #[arg(long, requires = "apid", value_name = "HEX", value_parser = parse_hex_bytes)]
+    data: Option<Box<[u8]>>,
+    /// Upload this software image to the gateways, and issue the command that loads it.
+    #[arg(long, group = "content", value_name = "FILE")]
+    image: Option<PathBuf>,
+    /// The start of the validity window: mission seconds, RFC 3339, or a duration from now, as in +2h [default: now].
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    not_before: Option<TimeArgument>,
+    /// The length of the validity window, in mission time.
+    #[arg(long, default_value = "48h", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+    /// When to execute, in the format of --not-before [default: on arrival].
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    execute_at: Option<TimeArgument>,
+    /// Execute only after this command has been executed.
+    #[arg(long, value_name = "ID", value_parser = parse_hash)]
+    after: Option<CommandId>,
+    /// Wait for the satellite's signed outcome, and exit nonzero unless the command was executed.
+    #[arg(long)]
+    pub wait: bool,
+}
+
+fn parse_apid(text: &str) -> Result<u16, String> {
+    let apid = text.strip_prefix("0x").map_or_else(|| text.parse(), |digits| u16::from_str_radix(digits, 16));
+    apid.ok().filter(|apid| *apid < 0x800).ok_or_else(|| "expected a number from 0 to 2047 (0x7ff)".to_owned())
+}
+
+pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -> anyhow::Result<CommandId> {
+    session.require_role(Role::Operator)?;
+    let action = match (arguments.packet, arguments.packet_file, arguments.apid.zip(arguments.data), arguments.image) {
+        (Some(bytes), ..) => CommandAction::Packet { bytes: bytes.into() },
+        (_, Some(path), ..) => CommandAction::Packet { bytes: read_input_file(&path)? },
+        (_, _, Some((apid, data)), _) => CommandAction::Packet {
+            bytes: create_telecommand_packet(apid, &data).context("--data must have 1 to 65,536 bytes")?,
+        },
+        (.., Some(path)) => {
+            let _spinner = start_spinner(format!("uploading {}", path.display()));
+            CommandAction::SoftwareLoad { image: session.client.upload_blob(read_input_file(&path)?).await?.0 }
+        }
+        _ => bail!("pass --packet, --packet-file, --apid or --image"),
+    };
+    let clock = session.profile.read_clock()?;
+    let now = clock.get_time();
+    let not_before = arguments.not_before.map_or(Ok(now), |time| time.resolve_time(&clock, now))?;
+    let not_after = not_before + arguments.valid_for;
+    ensure!(not_after > now, "the validity window ends at {not_after}, but the mission time is already {now}");
+    let execute_at = arguments.execute_at.map(|time| time.resolve_time(&clock, now)).transpose()?;
+    let options = OrderOptions { not_before, not_after, execute_at, predecessor: arguments.after };
+    let order = session.client.create_order(arguments.satellite, action, options);
+    let (id, submitter) = (order.compute_id(), session.client.open_submitter(session.center));
+    session
+        .await_receipt(&submitter, submitter.issue_command(order))
+        .await
+        .with_context(|| format!("cannot issue command {id}"))?;
+    Ok(id)
+}
+
+pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::Result<()> {
+    session.require_role(Role::Approver)?;
+    let report = session.client.get_command_report(session.center, id).await?;
+    match report.stage {
+        CommandStage::AwaitingApproval => {}
+        CommandStage::Orphaned | CommandStage::Contested => {
+            bail!("command {id} is {} and is never replayed; issue a new one", report.stage)
+        }
+        stage => {
+            eprintln!("command {id} needs no further signature: it is {stage}");
+            return Ok(());
+        }
+    }
+    ensure!(session.get_time()? <= report.command.order.not_after, ClientError::CommandExpired(id));
+    ensure!(
+        !report.list_signers().contains(&session.client.get_principal()?),
+        "you have already signed command {id}; a different operator must approve it (--as or --profile)"
+    );
+    let submitter = session.client.open_submitter(session.center);
+    session.await_receipt(&submitter, submitter.approve_command(report.command)).await.map(drop)
+}
+
+pub async fn cancel_command(
+    session: &ClientSession,
+    TrackArguments { id, wait }: TrackArguments,
+) -> anyhow::Result<()> {
+    session.require_role(Role::Operator)?;
+    let report = session.client.get_command_report(session.center, id).await?;
+    if report.get_terminal_outcome() == Some(OutcomeKind::Cancelled) {
+        return session.print_result(&serde_json::json!({"id": id, "result": "cancelled"}), "cancelled");
+    }
+    let submitter = session.client.open_submitter(session.center);
+    let (cancellation, _) =
+        session.await_receipt(&submitter, submitter.cancel_command(&report, session.get_time()?)).await?;
+    let stage = if wait { Some(wait_for_outcome(session, cancellation).await?.stage) } else { None };
+    let (result, explanation) = match stage {
+        None => {
+            ("requested", "the command may still execute until the satellite has signed the cancellation".to_owned())
+        }
+        Some(CommandStage::Reported(OutcomeKind::Executed)) => {
+            ("cancelled", "the satellite has signed that it will not execute the command".to_owned())
+        }
+        Some(CommandStage::Reported(OutcomeKind::CancelledTooLate)) => {
+            ("too-late", "the satellite had already started the command".to_owned())
+        }
+        Some(stage) => ("not-cancelled", format!("the cancellation ended as {stage}")),
+    };
+    let text = format!("{result}: {explanation}\n  command       {id}\n  cancellation  {cancellation}");
+    session.print_result(&serde_json::json!({"id": id, "result": result, "cancellation": cancellation}), text)?;
+    ensure!(matches!(result, "requested" | "cancelled"), "command {id} was not cancelled");
+    Ok(())
+}

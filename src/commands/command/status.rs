@@ -1,0 +1,82 @@
+//! `orbital command status`: one command's report, at once or after its outcome.
+
+use super::TrackArguments;
+use super::report::{format_forecast, format_report};
+use crate::commands::{client_session::ClientSession, progress::start_spinner};
+use anyhow::{Context, ensure};
+use orbital_client::{CommandReport, CommandStage, Forecast};
+use orbital_protocol::{CommandClass, CommandId, OutcomeKind};
+use std::time::Duration;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Polls until nothing further can happen to the command, also through outages of the center.
+pub async fn wait_for_outcome(session: &ClientSession, id: CommandId) -> anyhow::Result<CommandReport> {
+    let spinner = start_spinner(format!("command {id:.16}"));
+    loop {
+        match session.client.get_command_report(session.center, id).await {
+            Ok(mut report) => {
+                let now = session.get_time()?;
+                report.apply_time(now);
+                if report.get_terminal_outcome().is_some()
+                    || matches!(report.stage, CommandStage::Orphaned | CommandStage::WindowEnded)
+                    || (now > report.command.order.not_after && report.stage == CommandStage::AwaitingRoot)
+                {
+                    return Ok(report);
+                }
+                spinner.set_message(format!("command {id:.16}: {}", report.stage));
+            }
+            Err(error) if error.is_retryable() => {
+                spinner.set_message(format!("command {id:.16}: the center is unreachable"))
+            }
+            Err(error) => return Err(error.into()),
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+pub async fn report_command(
+    session: &ClientSession,
+    TrackArguments { id, wait }: TrackArguments,
+) -> anyhow::Result<()> {
+    let mut report = session
+        .client
+        .get_command_report(session.center, id)
+        .await
+        .with_context(|| format!("cannot read command {id}"))?;
+    if wait {
+        report.apply_time(session.get_time()?);
+        if report.stage == CommandStage::AwaitingApproval {
+            eprintln!("waiting for a second operator to run `orbital command approve {id}`");
+        }
+        if let Some(forecast) = fetch_forecast(session, &report).await {
+            eprintln!("{}", format_forecast(&forecast, report.stage, session.get_time()?));
+        }
+        report = wait_for_outcome(session, id).await?;
+    }
+    // After a window that ended before approval, the forecast shows how long a new command's window must be.
+    let forecast = fetch_forecast(session, &report).await;
+    report.apply_time(session.get_time()?);
+    let mut value = serde_json::to_value(&report)?;
+    value["forecast"] = serde_json::to_value(forecast)?;
+    session.print_result(&value, format_report(session, &report, forecast)?)?;
+    ensure!(
+        !wait || report.get_terminal_outcome() == Some(OutcomeKind::Executed),
+        "command {id} ended as {}",
+        report.stage
+    );
+    Ok(())
+}
+
+/// A forecast is advice, so its absence is only a warning.
+async fn fetch_forecast(session: &ClientSession, report: &CommandReport) -> Option<Forecast> {
+    if report.class != CommandClass::Hazardous || !report.outcomes.is_empty() {
+        return None;
+    }
+    let compute_forecast = async {
+        let plan = session.client.get_contact_plan().await?;
+        anyhow::Ok(session.client.forecast_command(report, &plan, session.get_time()?).await?)
+    };
+    let result = tokio::time::timeout(session.get_timeout(), compute_forecast).await.context("no gateway answered");
+    result.flatten().inspect_err(|error| eprintln!("warning: no forecast: {error:#}")).ok()?
+}
