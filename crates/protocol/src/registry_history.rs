@@ -1,0 +1,222 @@
+//! Every registry that a fleet has had. A root head holds only the newest.
+//!
+//! The history is rebuilt by replaying logged governance operations from genesis. It is verified when the replay
+//! arrives at the registry of a verified head, so the operations may come from any source.
+
+use crate::*;
+use std::collections::{BTreeSet, HashMap};
+
+/// How many competing replays are followed at once. A larger value is tried only if the smaller one discarded some.
+const SEARCH_WIDTHS: [usize; 3] = [4, 64, 1024];
+
+/// A governance entry of any log. It need not be valid, and need not have taken effect.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LoggedOperation {
+    pub logged_at: MissionTime,
+    pub governance: SignedGovernance,
+}
+
+impl LoggedOperation {
+    pub fn from_leaf(leaf: &Leaf) -> Option<Self> {
+        let Entry::Governance(governance) = &leaf.entry else { return None };
+        Some(Self { logged_at: leaf.time, governance: (**governance).clone() })
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RegistryVersion {
+    pub registry: Hashed<Registry>,
+    /// When the last of the operations that lead to it was logged. Root blocks have no time, and each node adopts a
+    /// registry when it learns of it, so this is a lower bound, by the clock of the center that logged the operation.
+    pub earliest_time: MissionTime,
+    /// The operation that produced it. `None` for genesis, and if the operation is missing.
+    pub operation: Option<LoggedOperation>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RegistryHistory {
+    /// In order of `governance_sequence`, from genesis to the head. Two versions have the same sequence number only if
+    /// later operations overwrote the difference between competing ones, so that the head is consistent with both.
+    versions: Vec<RegistryVersion>,
+    is_complete: bool,
+}
+
+impl RegistryHistory {
+    /// `head_registry` must be that of a verified head. `operations` may be in any order and hold duplicates.
+    pub fn reconstruct(
+        context: &CryptoContext,
+        genesis: &Genesis,
+        head_registry: &Hashed<Registry>,
+        operations: impl IntoIterator<Item = LoggedOperation>,
+    ) -> Self {
+        let mut operations: Vec<_> = operations.into_iter().collect();
+        operations.sort_by_cached_key(|operation| (operation.logged_at, codec::encode(&operation.governance)));
+        let mut replay = Replay { context, operations: &operations, steps: Vec::new(), has_discarded: false };
+        for width in SEARCH_WIDTHS {
+            replay.replay_operations(genesis, head_registry.governance_sequence, width);
+            if let Some(head_index) = replay.steps.iter().position(|step| step.state.registry == *head_registry) {
+                return replay.collect_ancestors(head_index);
+            }
+            if !replay.has_discarded {
+                break;
+            }
+        }
+        let mut versions: Vec<_> = replay.steps.iter().map(|step| replay.create_version(step)).collect();
+        let earliest_time = versions.iter().map(|version| version.earliest_time).max().unwrap_or_default();
+        versions.push(RegistryVersion { registry: head_registry.clone(), earliest_time, operation: None });
+        Self { versions, is_complete: false }
+    }
+
+    /// Returns whether no operation between genesis and the head is missing. If one is, the versions in between follow
+    /// from validly signed operations, but the head does not confirm them, and some keys may be unknown.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// Returns every version, from genesis to the head.
+    pub fn get_versions(&self) -> &[RegistryVersion] {
+        &self.versions
+    }
+
+    pub fn get_head_registry(&self) -> &Hashed<Registry> {
+        &self.versions.last().expect("genesis is a version").registry
+    }
+
+    /// Returns the newest registry that any node can have had at `time`.
+    pub fn get_registry_at(&self, time: MissionTime) -> &Hashed<Registry> {
+        self.list_registries_until(time).next().expect("the earliest_time of genesis is 0")
+    }
+
+    /// Lists the registries that a node can have had at `time`, newest first.
+    pub fn list_registries_until(&self, time: MissionTime) -> impl Iterator<Item = &Hashed<Registry>> {
+        self.versions.iter().rev().filter(move |version| version.earliest_time <= time).map(|version| &version.registry)
+    }
+
+    /// Lists all registries: those until `time`, newest first, and then the later ones, oldest first.
+    pub fn list_registries_around(&self, time: MissionTime) -> impl Iterator<Item = &Hashed<Registry>> {
+        let later_versions = self.versions.iter().filter(move |version| version.earliest_time > time);
+        self.list_registries_until(time).chain(later_versions.map(|version| &version.registry))
+    }
+
+    /// Lists the distinct keys under which validators can have admitted a submission of `client` at `time`, newest first.
+    pub fn list_client_keys(&self, client: PrincipalId, time: MissionTime) -> Vec<Ed25519PublicKey> {
+        collect_distinct(self.list_registries_until(time).filter_map(|registry| Some(*registry.get_client(client)?.0)))
+    }
+}
+
+fn collect_distinct(keys: impl Iterator<Item = Ed25519PublicKey>) -> Vec<Ed25519PublicKey> {
+    let mut distinct_keys = Vec::new();
+    for key in keys {
+        if !distinct_keys.contains(&key) {
+            distinct_keys.push(key);
+        }
+    }
+    distinct_keys
+}
+
+/// A breadth-first search over the states that the operations can produce. The log does not say which of two competing
+/// operations the root applied.
+struct Replay<'a> {
+    context: &'a CryptoContext,
+    /// In order of `logged_at`.
+    operations: &'a [LoggedOperation],
+    /// In order of `governance_sequence`.
+    steps: Vec<ReplayStep>,
+    has_discarded: bool,
+}
+
+struct ReplayStep {
+    state: RootState,
+    earliest_time: MissionTime,
+    /// An index into `Replay::operations`, for the first parent.
+    operation_index: Option<usize>,
+    parent_indexes: Vec<usize>,
+    /// How many applicable operations that were logged earlier this replay has passed over.
+    reorder_count: usize,
+    has_missing_operation: bool,
+}
+
+impl Replay<'_> {
+    fn replay_operations(&mut self, genesis: &Genesis, end_sequence: u64, width: usize) {
+        self.has_discarded = false;
+        self.steps = vec![ReplayStep {
+            state: genesis.create_snapshot().state,
+            earliest_time: MissionTime::ZERO,
+            operation_index: None,
+            parent_indexes: Vec::new(),
+            reorder_count: 0,
+            has_missing_operation: false,
+        }];
+        let mut parent_indexes = 0..1;
+        for _ in genesis.registry.governance_sequence..end_sequence {
+            let mut children: Vec<_> = parent_indexes.clone().flat_map(|index| self.list_children(index)).collect();
+            children.sort_by_key(|child| (child.has_missing_operation, child.reorder_count));
+            let mut indexes_by_hash = HashMap::<Hash, usize>::new();
+            for child in children {
+                let hash = child.state.registry.get_hash();
+                if let Some(&index) = indexes_by_hash.get(&hash) {
+                    self.steps[index].parent_indexes.extend(child.parent_indexes);
+                } else if indexes_by_hash.len() < width {
+                    indexes_by_hash.insert(hash, self.steps.len());
+                    self.steps.push(child);
+                } else {
+                    self.has_discarded = true;
+                }
+            }
+            parent_indexes = parent_indexes.end..self.steps.len();
+        }
+    }
+
+    /// Applies each valid operation to a step. If there is none, skips the sequence number, so that the keys and names
+    /// of later operations are still recovered.
+    fn list_children(&self, parent_index: usize) -> Vec<ReplayStep> {
+        let parent = &self.steps[parent_index];
+        let mut children = Vec::new();
+        for (index, LoggedOperation { logged_at, governance }) in self.operations.iter().enumerate() {
+            // The sequence number rejects most operations, and costs less to check than their signatures.
+            let Ok(state) = governance.operation.compute_next_state(&*self.context.scheme, &parent.state) else {
+                continue;
+            };
+            if governance.verify(self.context, &parent.state.registry.governance_keys).is_ok() {
+                children.push(ReplayStep {
+                    state,
+                    earliest_time: parent.earliest_time.max(*logged_at),
+                    operation_index: Some(index),
+                    parent_indexes: vec![parent_index],
+                    reorder_count: parent.reorder_count + children.len(),
+                    has_missing_operation: parent.has_missing_operation,
+                });
+            }
+        }
+        if children.is_empty() {
+            let mut registry = (*parent.state.registry).clone();
+            registry.governance_sequence += 1;
+            children.push(ReplayStep {
+                state: RootState { registry: Hashed::new(registry), chain: parent.state.chain.clone() },
+                operation_index: None,
+                parent_indexes: vec![parent_index],
+                has_missing_operation: true,
+                ..*parent
+            });
+        }
+        children
+    }
+
+    fn collect_ancestors(&self, head_index: usize) -> RegistryHistory {
+        let (mut pending_indexes, mut versions) = (BTreeSet::from([head_index]), Vec::new());
+        while let Some(index) = pending_indexes.pop_last() {
+            versions.push(self.create_version(&self.steps[index]));
+            pending_indexes.extend(&self.steps[index].parent_indexes);
+        }
+        versions.reverse();
+        RegistryHistory { versions, is_complete: !self.steps[head_index].has_missing_operation }
+    }
+
+    fn create_version(&self, step: &ReplayStep) -> RegistryVersion {
+        RegistryVersion {
+            registry: step.state.registry.clone(),
+            earliest_time: step.earliest_time,
+            operation: step.operation_index.map(|index| self.operations[index].clone()),
+        }
+    }
+}
