@@ -34,11 +34,19 @@ pub enum Entry {
     Command(Box<SignedCommand>),
     /// What a gateway did with a command.
     Delivery(Box<Delivery>),
-    /// What the target did with a command.
+    /// What the target did with a command, as satellites signed it before they kept an outcome chain.
     Outcome(Box<SignedOutcome>),
     Governance(Box<SignedGovernance>),
     /// The last entry of an epoch that ends as planned.
     Closing,
+    /// A link of a satellite's outcome chain that holds an outcome. Its JSON extends that of [`Self::Outcome`].
+    #[serde(rename = "outcome", skip_deserializing)]
+    ChainedOutcome(Box<SignedLink>),
+    /// Any other link of that chain.
+    #[serde(skip_deserializing)]
+    ChainLink(Box<SignedLink>),
+    #[serde(skip_deserializing)]
+    ChainHead(Box<ReceivedChainHead>),
 }
 
 impl Entry {
@@ -54,7 +62,11 @@ impl Entry {
                 &[Role::Submitter, Role::Operator]
             }
             Self::Command(_) | Self::Governance(_) => &[Role::Operator, Role::Approver],
-            Self::Delivery(_) | Self::Outcome(_) => &[Role::Gateway],
+            Self::Delivery(_)
+            | Self::Outcome(_)
+            | Self::ChainedOutcome(_)
+            | Self::ChainLink(_)
+            | Self::ChainHead(_) => &[Role::Gateway],
             Self::Closing => &[],
         }
     }

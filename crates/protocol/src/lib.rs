@@ -7,6 +7,8 @@
 mod anchor;
 mod bitmap;
 mod block;
+mod chain;
+mod chain_check;
 mod checkpoint;
 pub mod codec;
 mod command;
@@ -36,6 +38,8 @@ mod vote;
 pub use anchor::*;
 pub use bitmap::*;
 pub use block::*;
+pub use chain::*;
+pub use chain_check::*;
 pub use checkpoint::*;
 pub use codec::Hashed;
 pub use command::*;

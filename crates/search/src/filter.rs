@@ -15,6 +15,8 @@ pub enum EntryKind {
     Outcome,
     Governance,
     Closing,
+    ChainLink,
+    ChainHead,
 }
 
 /// An entry matches if it satisfies every field that is set.
@@ -96,6 +98,9 @@ impl Row {
             Entry::Outcome(signed) => (EntryKind::Outcome, Some(signed.outcome.satellite)),
             Entry::Governance(_) => (EntryKind::Governance, None),
             Entry::Closing => (EntryKind::Closing, None),
+            Entry::ChainedOutcome(signed) => (EntryKind::Outcome, Some(signed.link.satellite)),
+            Entry::ChainLink(signed) => (EntryKind::ChainLink, Some(signed.link.satellite)),
+            Entry::ChainHead(received) => (EntryKind::ChainHead, Some(received.signed.head.satellite)),
         };
         let fingerprint = compute_packet_digest(&leaf.entry).map(Fingerprint::from_digest);
         Self { key: Key { kind, satellite, client: leaf.client }, time: leaf.time, fingerprint }

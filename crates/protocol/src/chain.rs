@@ -1,0 +1,280 @@
+//! A satellite's outcome chain: the numbered, hash-linked and signed record of what one incarnation did.
+//!
+//! [`check_chain`] decides whether a set of links is complete. `docs/outcomes.md` specifies the protocol.
+
+use crate::{codec::Statement, derive::*, *};
+
+/// One element of the chain. Its hash does not cover the signature, so a new key can sign it again.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ChainLink {
+    pub satellite: NodeId,
+    pub incarnation: u32,
+    pub boot: BootId,
+    /// Consecutive per incarnation, from 0.
+    pub sequence: u64,
+    /// The hash of the link with the preceding `sequence`. It is zero in the first link.
+    pub previous: Hash,
+    /// The satellite has verified that every link below this sequence number is root-final.
+    pub final_count: u64,
+    /// By the satellite's clock.
+    pub time: MissionTime,
+    #[serde(flatten)]
+    pub event: ChainEvent,
+}
+
+impl Statement for ChainLink {
+    const DOMAIN: &'static str = "orbital/1/chain-link";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(tag = "event", rename_all = "kebab-case")]
+pub enum ChainEvent {
+    /// The first link of every boot.
+    Start {
+        /// Whether a monotonic counter has shown that the disk records every command that ran before this boot.
+        is_disk_current: bool,
+    },
+    /// Replaces the [`ChainHead`] of a satellite with too few ground passes. It names the oldest link that the satellite
+    /// still keeps, and asks other satellites to carry the proofs from there on.
+    Heartbeat { oldest_incarnation: u32, oldest_sequence: u64 },
+    /// A decision of the gate.
+    Outcome {
+        outcome: Outcome,
+        /// Present in the first link that follows the gate's admission of the command's bundle.
+        copy: Option<Box<CommandCopy>>,
+    },
+}
+
+/// The content of a bundle that a gate admitted, so that no center can withhold it.
+///
+/// It repeats the fields of [`Leaf`], because an entry that holds a leaf could nest without limit.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct CommandCopy {
+    pub log: LogId,
+    pub index: u64,
+    pub time: MissionTime,
+    pub client: PrincipalId,
+    pub sequence: u64,
+    pub position: u16,
+    pub command: SignedCommand,
+    /// Absent if the bundle had a root-final proof.
+    pub ground_proof: Option<GroundProof>,
+}
+
+/// A receipt, and the path from a leaf to its checkpoint.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct GroundProof {
+    pub receipt: Receipt,
+    pub inclusion: Vec<Hash>,
+}
+
+impl CommandCopy {
+    pub fn from_bundle(bundle: &CommandBundle) -> Result<Self, CommandError> {
+        let Leaf { time, client, sequence, position, .. } = bundle.leaf;
+        let ground_proof = match &bundle.finality {
+            CommandFinality::GroundFinal(receipt) => {
+                Some(GroundProof { receipt: receipt.clone(), inclusion: bundle.inclusion.clone() })
+            }
+            CommandFinality::RootFinal(_) => None,
+        };
+        let (log, command) = (bundle.get_checkpoint().log, bundle.get_command()?.clone());
+        Ok(Self { log, index: bundle.index, time, client, sequence, position, command, ground_proof })
+    }
+
+    /// Returns the leaf that `log` must hold at `index`.
+    pub fn to_leaf(&self) -> Leaf {
+        let Self { time, client, sequence, position, .. } = *self;
+        Leaf { time, client, sequence, position, entry: Entry::Command(Box::new(self.command.clone())) }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct SignedLink {
+    #[serde(flatten)]
+    pub link: ChainLink,
+    pub signature: Ed25519Signature,
+}
+
+impl ChainLink {
+    pub fn sign(self, context: &CryptoContext, signer: &dyn Signer) -> SignedLink {
+        SignedLink { signature: context.sign_ed25519(signer, &self), link: self }
+    }
+
+    pub fn get_outcome(&self) -> Option<&Outcome> {
+        match &self.event {
+            ChainEvent::Outcome { outcome, .. } => Some(outcome),
+            ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => None,
+        }
+    }
+
+    pub fn get_copy(&self) -> Option<&CommandCopy> {
+        match &self.event {
+            ChainEvent::Outcome { copy, .. } => copy.as_deref(),
+            ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => None,
+        }
+    }
+}
+
+/// Holds a packet of [`MAX_COMMAND_PACKET_BYTES`] with the longest path and the largest receipt.
+pub const MAX_LINK_BYTES: usize = 12 * 1024;
+
+impl SignedLink {
+    /// Checks the satellite's signature and that the parts of the link agree. It does not check the copy's signatures.
+    pub fn verify(&self, verifier: &RootVerifier) -> Result<KeyStatus, ChainError> {
+        let (link, size) = (&self.link, codec::get_encoded_size(self));
+        if size > MAX_LINK_BYTES {
+            return Err(ChainError::LinkTooLarge(size));
+        }
+        if let Some(outcome) = link.get_outcome() {
+            if outcome.satellite != link.satellite {
+                return Err(ChainError::ForeignOutcome { signer: link.satellite, satellite: outcome.satellite });
+            }
+            if link.get_copy().is_some_and(|copy| copy.command.order.compute_id() != outcome.command) {
+                return Err(ChainError::WrongCopy(outcome.command));
+            }
+        }
+        verify_satellite_statement(verifier, link.satellite, link, &self.signature)
+    }
+}
+
+/// A satellite's statement that its chain has no further link at `time`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ChainHead {
+    pub satellite: NodeId,
+    pub incarnation: u32,
+    pub boot: BootId,
+    pub link_count: u64,
+    /// The hash of the last link.
+    pub hash: Hash,
+    /// See [`ChainLink::final_count`].
+    pub final_count: u64,
+    /// By the satellite's clock.
+    pub time: MissionTime,
+}
+
+impl Statement for ChainHead {
+    const DOMAIN: &'static str = "orbital/1/chain-head";
+}
+
+impl ChainHead {
+    pub fn sign(self, context: &CryptoContext, signer: &dyn Signer) -> SignedChainHead {
+        SignedChainHead { signature: context.sign_ed25519(signer, &self), head: self }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct SignedChainHead {
+    #[serde(flatten)]
+    pub head: ChainHead,
+    pub signature: Ed25519Signature,
+}
+
+impl SignedChainHead {
+    pub fn verify(&self, verifier: &RootVerifier) -> Result<KeyStatus, ChainError> {
+        verify_satellite_statement(verifier, self.head.satellite, &self.head, &self.signature)
+    }
+}
+
+/// A head as the gateway that received it in a pass logs it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ReceivedChainHead {
+    #[serde(flatten)]
+    pub signed: SignedChainHead,
+    /// By the gateway's clock.
+    pub received_at: MissionTime,
+}
+
+impl ReceivedChainHead {
+    /// Returns how far the satellite's clock is ahead of the gateway's, less the transmission delay.
+    pub fn get_clock_offset_ms(&self) -> i64 {
+        let (time, received_at) = (self.signed.head.time.0, self.received_at.0);
+        let magnitude = i64::try_from(time.abs_diff(received_at)).unwrap_or(i64::MAX);
+        if time < received_at { -magnitude } else { magnitude }
+    }
+}
+
+/// The standing of the key that signed a satellite's statement, under the newest committee that the verifier knows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum KeyStatus {
+    Current,
+    /// The last key of a satellite that has left the committee.
+    Retired,
+    /// Governance has replaced the key, possibly because it leaked. The statement may be older than that, or forged.
+    Replaced,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ChainError {
+    #[error("satellite {0} has never been in the fleet")]
+    UnknownSatellite(NodeId),
+    #[error("signature matches no current or former key of satellite {0}")]
+    InvalidSignature(NodeId),
+    #[error("link has {0} bytes; the limit is {MAX_LINK_BYTES}")]
+    LinkTooLarge(usize),
+    #[error("link of satellite {signer} holds an outcome of satellite {satellite}")]
+    ForeignOutcome { signer: NodeId, satellite: NodeId },
+    #[error("link holds a copy of another command than {0}")]
+    WrongCopy(CommandId),
+    #[error("entry is not an outcome, a chain link or a chain head")]
+    NotASatelliteStatement,
+}
+
+/// Verifies `signature` under each key that `satellite` has had in the committees that `verifier` knows.
+pub fn verify_satellite_statement(
+    verifier: &RootVerifier,
+    satellite: NodeId,
+    statement: &impl Statement,
+    signature: &Ed25519Signature,
+) -> Result<KeyStatus, ChainError> {
+    let committees = (0..).map_while(|epoch| verifier.get_committee(epoch).ok());
+    let keys_by_epoch: Vec<_> = committees.map(|committee| Some(committee.get_keys(satellite)?.ed25519)).collect();
+    let is_member = keys_by_epoch.last().is_some_and(Option::is_some);
+    let mut keys: Vec<_> = keys_by_epoch.into_iter().rev().flatten().collect();
+    keys.dedup();
+    match keys.iter().position(|key| verifier.get_context().verify_ed25519(key, statement, signature)) {
+        Some(0) if is_member => Ok(KeyStatus::Current),
+        Some(0) => Ok(KeyStatus::Retired),
+        Some(_) => Ok(KeyStatus::Replaced),
+        None if keys.is_empty() => Err(ChainError::UnknownSatellite(satellite)),
+        None => Err(ChainError::InvalidSignature(satellite)),
+    }
+}
+
+impl From<SignedLink> for Entry {
+    fn from(signed: SignedLink) -> Self {
+        match signed.link.get_outcome() {
+            Some(_) => Self::ChainedOutcome(Box::new(signed)),
+            None => Self::ChainLink(Box::new(signed)),
+        }
+    }
+}
+
+impl Entry {
+    pub fn get_link(&self) -> Option<&SignedLink> {
+        match self {
+            Self::ChainedOutcome(signed) | Self::ChainLink(signed) => Some(signed),
+            _ => None,
+        }
+    }
+
+    /// Returns the outcome of a chained or unchained outcome entry, without verifying it.
+    pub fn get_outcome(&self) -> Option<&Outcome> {
+        match self {
+            Self::Outcome(signed) => Some(&signed.outcome),
+            _ => self.get_link()?.link.get_outcome(),
+        }
+    }
+
+    /// Verifies an outcome, a link or a head. `verifier` must have verified the handovers of the newest root head.
+    pub fn verify_satellite_signature(&self, verifier: &RootVerifier) -> Result<KeyStatus, ChainError> {
+        match self {
+            Self::Outcome(signed) => {
+                verify_satellite_statement(verifier, signed.outcome.satellite, &signed.outcome, &signed.signature)
+            }
+            Self::ChainedOutcome(signed) | Self::ChainLink(signed) => signed.verify(verifier),
+            Self::ChainHead(received) => received.signed.verify(verifier),
+            _ => Err(ChainError::NotASatelliteStatement),
+        }
+    }
+}
