@@ -1,0 +1,9 @@
+//! Data that a release wrote must open whole in every later version.
+//!
+//! `version-1.tar.gz` was written by the binary of commit 05a83c2 with `write_data.sh`, and `version-1-records.txt` by
+//! that commit's library. Neither is ever written again; a later release adds files of its own.
+
+mod cluster;
+mod data;
+mod files;
+mod records;
