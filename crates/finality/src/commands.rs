@@ -1,29 +1,15 @@
 //! Follows logged commands, and releases each one once it has the finality that its class needs.
 
 use crate::Prover;
-use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{MerkleError, prove_inclusion};
 use orbital_protocol::*;
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-/// Older histories are forgotten here and remain in the log.
-const MAX_HISTORY_COUNT: usize = 65_536;
-const MAX_INDEXES_PER_KIND: usize = 16;
 /// An expired command is still delivered for this long, so that its target signs that it did not run.
 const EXPIRED_DELIVERY_MS: u64 = 2 * 86_400_000;
-
-/// The indexes of the entries about one command, in log order.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CommandHistory {
-    /// The first holds the order; later ones add signatures.
-    pub command_indexes: Vec<u64>,
-    pub delivery_indexes: Vec<u64>,
-    /// Only outcomes with a valid signature of the satellite that they name.
-    pub outcome_indexes: Vec<u64>,
-}
 
 /// A command entry that may still need delivery.
 struct OpenCommand {
@@ -36,8 +22,6 @@ struct OpenCommand {
 
 #[derive(Default)]
 pub(crate) struct CommandTracker {
-    histories: HashMap<CommandId, CommandHistory>,
-    history_order: VecDeque<CommandId>,
     /// By index. Only operators add to it, and each command leaves with its outcome or its validity window.
     open: BTreeMap<u64, OpenCommand>,
     /// Two indexes of `open`, so that an entry costs no scan of it. They may still name commands that have left.
@@ -48,10 +32,6 @@ pub(crate) struct CommandTracker {
 }
 
 impl CommandTracker {
-    pub(crate) fn get_history(&self, command: &CommandId) -> Option<&CommandHistory> {
-        self.histories.get(command)
-    }
-
     pub(crate) fn get_first_awaiting_index(&self) -> Option<u64> {
         self.first_awaiting_index
     }
@@ -63,7 +43,7 @@ impl CommandTracker {
 
     pub(crate) fn add_entry(
         &mut self,
-        context: &CryptoContext,
+        verifier: &RootVerifier,
         registry: &Registry,
         now: MissionTime,
         index: u64,
@@ -73,10 +53,9 @@ impl CommandTracker {
             Entry::Command(command) => {
                 let CommandOrder { satellite, not_after, .. } = command.order;
                 let id = command.order.compute_id();
-                append_index(&mut self.get_or_create_history(id).command_indexes, index);
                 let delivery_end = not_after.add_ms(EXPIRED_DELIVERY_MS);
-                if now <= delivery_end {
-                    let class = command.authorize(context, registry).ok();
+                if now <= delivery_end && !command.signatures.is_empty() {
+                    let class = command.authorize(verifier.get_context(), registry).ok();
                     match class {
                         Some(CommandClass::Routine) => _ = self.first_awaiting_index.get_or_insert(index),
                         Some(CommandClass::Hazardous) => _ = self.hazardous_indexes.insert(index),
@@ -86,17 +65,13 @@ impl CommandTracker {
                     self.open.insert(index, OpenCommand { satellite, delivery_end, class, released: None });
                 }
             }
-            Entry::Delivery(delivery) => {
-                if let Some(history) = self.histories.get_mut(&delivery.command) {
-                    append_index(&mut history.delivery_indexes, index);
-                }
-            }
-            Entry::Outcome(signed) if signed.verify(context, registry).is_ok() => {
-                let Outcome { command: id, satellite, kind, .. } = signed.outcome;
-                append_index(&mut self.get_or_create_history(id).outcome_indexes, index);
+            _ if let Some(&Outcome { command: id, satellite, kind, .. }) = entry.get_outcome() => {
                 for (_, index) in self.indexes_by_id.range((id, 0)..=(id, u64::MAX)) {
                     // Another satellite's word must not stop the delivery.
-                    if kind.is_terminal() && self.open.get(index).is_some_and(|open| open.satellite == satellite) {
+                    if kind.is_terminal()
+                        && self.open.get(index).is_some_and(|open| open.satellite == satellite)
+                        && entry.verify_satellite_signature(verifier).is_ok_and(|status| status != KeyStatus::Replaced)
+                    {
                         self.open.remove(index);
                     }
                 }
@@ -164,24 +139,6 @@ impl CommandTracker {
         };
         self.open.iter().filter_map(read_bundle).collect()
     }
-
-    fn get_or_create_history(&mut self, command: CommandId) -> &mut CommandHistory {
-        if !self.histories.contains_key(&command) {
-            if self.history_order.len() >= MAX_HISTORY_COUNT
-                && let Some(oldest) = self.history_order.pop_front()
-            {
-                self.histories.remove(&oldest);
-            }
-            self.history_order.push_back(command);
-        }
-        self.histories.entry(command).or_default()
-    }
-}
-
-/// Past the limit, the newest index replaces the previous newest.
-fn append_index(indexes: &mut Vec<u64>, index: u64) {
-    indexes.truncate(MAX_INDEXES_PER_KIND - 1);
-    indexes.push(index);
 }
 
 /// The proofs from which bundles are built.

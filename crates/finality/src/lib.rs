@@ -13,12 +13,13 @@
 //! - Serve reads on any thread from the newest [`Prover`].
 
 mod anchor_pool;
+mod command_index;
 mod commands;
 mod fork_detector;
 mod machine;
 mod prover;
 mod schedule;
 
-pub use commands::CommandHistory;
+pub use command_index::{CommandHistory, CommandIndex};
 pub use machine::{BranchStatus, Effect, Finality, FinalityError, PeerMessage};
 pub use prover::{Prover, ReadError, RootKnowledge};

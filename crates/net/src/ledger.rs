@@ -11,6 +11,8 @@ use orbital_protocol::{
 };
 use serde::Serialize;
 
+pub use orbital_protocol::EntryLocation;
+
 /// The most leaves in one [`EntryBatch`].
 pub const MAX_BATCH_ENTRY_COUNT: u32 = 16_384;
 /// An [`EntryBatch`] ends with the leaf that takes it over this size.
@@ -85,8 +87,8 @@ pub enum Request {
     /// validator waits up to `wait_ms` for one and then answers [`Refusal::NotFound`]. Repeating this request is a
     /// subscription that resumes by index and keeps no state in the validator.
     ReadEntries { log: LogId, start_index: u64, max_count: u32, wait_ms: u32 },
-    /// Answered by [`Response::Locations`]: every committed command, delivery and outcome entry about `command`, in
-    /// all of the center's logs, oldest first.
+    /// Answered by [`Response::Locations`]: the committed copies, cancellations, confirmations, deliveries and outcomes of
+    /// `command` in all of the center's logs, without repetitions.
     FindCommand { command: CommandId },
     /// Answered by [`Response::Locations`]: committed entries with `Entry::is_control`, from `start_index`.
     ListControlEntries { log: LogId, start_index: u64, max_count: u32 },
@@ -96,6 +98,9 @@ pub enum Request {
     ReportEvidence(Box<ForkEvidence>),
     /// Answered by [`Response::NoteSignature`], on the `CheckpointNote` of the first `size` entries, once they are certified.
     SignNote { log: LogId, size: u64 },
+    /// Answered by [`Response::Locations`]: the distinct governance entries of `log` in the validator's own order, after
+    /// the first `skip_count`.
+    FindGovernance { log: LogId, skip_count: u32 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -111,12 +116,6 @@ pub enum Response {
     Locations(Vec<EntryLocation>),
     Done,
     NoteSignature(Ed25519Signature),
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize)]
-pub struct EntryLocation {
-    pub log: LogId,
-    pub index: u64,
 }
 
 /// Consecutive leaves of one log.

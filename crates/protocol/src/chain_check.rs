@@ -51,7 +51,7 @@ impl ChainPoint {
     }
 
     /// Returns the length and the hash of the chain just before the satellite signed this point.
-    fn get_predecessor(&self) -> (u64, Hash) {
+    pub fn get_predecessor(&self) -> (u64, Hash) {
         match self.kind {
             PointKind::Link { previous, .. } => (self.link_count.saturating_sub(1), previous),
             PointKind::Head => (self.link_count, self.hash),

@@ -96,3 +96,12 @@ impl fmt::Display for LogId {
         write!(formatter, "center {} epoch {}", self.center, self.epoch)
     }
 }
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct EntryLocation {
+    pub log: LogId,
+    pub index: u64,
+}

@@ -4,7 +4,7 @@ mod anchoring;
 mod branches;
 
 use crate::{
-    CommandHistory, Prover, RootKnowledge,
+    CommandHistory, CommandIndex, Prover, RootKnowledge,
     anchor_pool::AnchorPool,
     commands::{BundleSource, CommandTracker},
     fork_detector::ForkDetector,
@@ -79,6 +79,7 @@ pub struct Finality {
     is_gateway_behind: bool,
     detector: ForkDetector,
     commands: CommandTracker,
+    command_index: CommandIndex,
     governance: BTreeMap<(u64, Hash), SignedGovernance>,
     effects: Vec<Effect>,
 }
@@ -112,6 +113,7 @@ impl Finality {
             is_gateway_behind: false,
             detector: ForkDetector::default(),
             commands: CommandTracker::default(),
+            command_index: CommandIndex::default(),
             governance: BTreeMap::new(),
             effects: Vec::new(),
         })
@@ -138,8 +140,13 @@ impl Finality {
         self.anchors.get_anchored_size()
     }
 
-    pub fn get_command_history(&self, command: &CommandId) -> Option<&CommandHistory> {
-        self.commands.get_history(command)
+    pub fn get_command_history(&self, command: &CommandId) -> Option<CommandHistory> {
+        self.command_index.get_history(command)
+    }
+
+    /// See [`CommandIndex::list_governance_indexes`].
+    pub fn list_governance_indexes(&self) -> impl Iterator<Item = u64> {
+        self.command_index.list_governance_indexes()
     }
 
     /// Reports that the log now has `size` entries, the last ordered at `last_entry_time`.
@@ -155,6 +162,7 @@ impl Finality {
         (self.size, self.last_entry_time, self.last_commit_time) = (size, last_entry_time, now);
         let prover = Arc::clone(&self.prover);
         for (index, leaf) in control_leaves {
+            self.command_index.add_leaf(&self.verifier, &prover.knowledge.snapshot.state.registry, *index, leaf);
             match &leaf.entry {
                 Entry::Closing => (self.closing_size, self.round) = (Some(index + 1), None),
                 Entry::Governance(governance) => self.add_governance(governance),
@@ -166,7 +174,7 @@ impl Finality {
                     {
                         self.effects.push(Effect::SendToGateways(ToGateway::OutcomeLogged(outcome.clone())));
                     }
-                    self.commands.add_entry(self.verifier.get_context(), registry, now, *index, entry);
+                    self.commands.add_entry(&self.verifier, registry, now, *index, entry);
                 }
             }
         }

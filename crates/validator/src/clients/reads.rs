@@ -51,6 +51,7 @@ pub(super) async fn answer_request(node: Arc<Node>, request: Request) -> Result<
             read_entries(get_epoch(log)?, start_index, max_count.clamp(1, MAX_BATCH_ENTRY_COUNT), wait).await
         }
         Request::FindCommand { command } => find_command(&node, command).await,
+        Request::FindGovernance { log, skip_count } => find_governance(get_epoch(log)?, skip_count).await,
         Request::ListControlEntries { log, start_index, max_count } => {
             list_control_entries(get_epoch(log)?, start_index, max_count.min(MAX_LOCATION_COUNT)).await
         }
@@ -224,12 +225,18 @@ async fn find_command(node: &Node, command: CommandId) -> Result<Response, Refus
         let (sender, receiver) = oneshot::channel();
         queue_input(&epoch, FinalityInput::FindCommand(command, sender))?;
         let history = receiver.await.map_err(|_| Refusal::NotReady)?;
-        let indexes = [history.command_indexes, history.delivery_indexes, history.outcome_indexes].concat();
-        locations.extend(indexes.into_iter().map(|index| EntryLocation { log: epoch.log, index }));
+        locations.extend(history.list_indexes().into_iter().map(|index| EntryLocation { log: epoch.log, index }));
     }
-    locations.sort();
     locations.truncate(MAX_LOCATION_COUNT as usize);
     Ok(Response::Locations(locations))
+}
+
+async fn find_governance(epoch: Arc<Epoch>, skip_count: u32) -> Result<Response, Refusal> {
+    let (reply, receiver) = oneshot::channel();
+    let (skip_count, max_count) = (skip_count as usize, MAX_LOCATION_COUNT as usize);
+    queue_input(&epoch, FinalityInput::FindGovernance { skip_count, max_count, reply })?;
+    let indexes = receiver.await.map_err(|_| Refusal::NotReady)?;
+    Ok(Response::Locations(indexes.into_iter().map(|index| EntryLocation { log: epoch.log, index }).collect()))
 }
 
 async fn list_control_entries(epoch: Arc<Epoch>, start_index: u64, max_count: u32) -> Result<Response, Refusal> {

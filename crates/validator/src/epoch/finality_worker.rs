@@ -30,6 +30,11 @@ pub(crate) enum FinalityInput {
     Certificate(CheckpointCertificate),
     Evidence(Box<ForkEvidence>),
     FindCommand(CommandId, oneshot::Sender<CommandHistory>),
+    FindGovernance {
+        skip_count: usize,
+        max_count: usize,
+        reply: oneshot::Sender<Vec<u64>>,
+    },
     /// Start again on another branch.
     Restart(LogStart),
     Stop,
@@ -188,9 +193,13 @@ impl Worker {
             FinalityInput::Certificate(certificate) => self.machine.handle_certificate(view, certificate)?,
             FinalityInput::Evidence(evidence) => self.machine.handle_evidence(*evidence)?,
             // An incomplete history would deny a committed command.
-            FinalityInput::FindCommand(..) if self.replayed_size.is_some() => {}
+            FinalityInput::FindCommand(..) | FinalityInput::FindGovernance { .. } if self.replayed_size.is_some() => {}
             FinalityInput::FindCommand(command, reply) => {
-                let _canceled = reply.send(self.machine.get_command_history(&command).cloned().unwrap_or_default());
+                let _canceled = reply.send(self.machine.get_command_history(&command).unwrap_or_default());
+            }
+            FinalityInput::FindGovernance { skip_count, max_count, reply } => {
+                let _canceled =
+                    reply.send(self.machine.list_governance_indexes().skip(skip_count).take(max_count).collect());
             }
         }
         Ok(())

@@ -1,0 +1,195 @@
+//! Finds the entries of one log that concern a command, and the log's governance operations.
+//!
+//! Nothing is evicted. Each entry belongs to the *owner* that answers for it: the satellite that signed it, or else
+//! the client that logged it. An owner's repetitions take no memory, and an owner has a bounded share of each answer,
+//! so no owner can displace the entries of another.
+
+use orbital_protocol::*;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+/// Of the entries that one owner has about one command in one [`SlotKind`], an answer holds this many of the oldest,
+/// and as many of the newest.
+const MAX_EDGE_COUNT: usize = 4;
+
+/// The indexes of the entries about one command, each list in log order.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct CommandHistory {
+    /// The first holds the order; later ones add signatures.
+    pub command_indexes: Vec<u64>,
+    /// The orders that cancel or confirm it.
+    pub request_indexes: Vec<u64>,
+    pub delivery_indexes: Vec<u64>,
+    pub outcome_indexes: Vec<u64>,
+}
+
+impl CommandHistory {
+    /// Lists all indexes. Deliveries, which prove nothing, come last.
+    pub fn list_indexes(self) -> Vec<u64> {
+        [self.command_indexes, self.outcome_indexes, self.request_indexes, self.delivery_indexes].concat()
+    }
+}
+
+/// A digest of a [`CommandId`]. A prefix would not do, because an entry can name any identifier.
+type Fingerprint = [u8; 12];
+
+/// The index holds the first entry of each slot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Slot {
+    command: Fingerprint,
+    kind: SlotKind,
+    /// A satellite's number for a verified outcome, and a client's otherwise.
+    owner: u32,
+    /// Separates entries of one kind that say different things.
+    variant: u32,
+}
+
+/// Entries that failed verification are indexed too, since their key may be older or newer than the known registry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SlotKind {
+    Order,
+    AuthorizedOrder,
+    Request,
+    AuthorizedRequest,
+    Uplink,
+    Expiry,
+    /// The status is `None` if the signature did not verify.
+    Outcome(OutcomeKind, Option<KeyStatus>),
+}
+
+#[derive(Default)]
+pub struct CommandIndex {
+    slots: BTreeMap<Slot, u64>,
+    /// Pairs of rank and index. The rank of an operation is 0 if its signatures verified, and otherwise counts the
+    /// unverified operations of its author.
+    operations: BTreeSet<(u64, u64)>,
+    operation_hashes: HashSet<Hash>,
+    unverified_operation_counts: HashMap<PrincipalId, u64>,
+}
+
+impl CommandIndex {
+    /// Adds the leaf at `index`. Calls must be in log order. `registry` is the newest that the caller knows.
+    pub fn add_leaf(&mut self, verifier: &RootVerifier, registry: &Registry, index: u64, leaf: &Leaf) {
+        let (context, author) = (verifier.get_context(), leaf.client);
+        match &leaf.entry {
+            Entry::Command(command) => self.add_command(context, registry, index, author, command),
+            Entry::Governance(governance) => self.add_governance(context, registry, index, author, governance),
+            Entry::Delivery(delivery) => {
+                let (kind, variant) = match delivery.event {
+                    DeliveryEvent::Uplinked { satellite } => (SlotKind::Uplink, satellite.0.into()),
+                    DeliveryEvent::Expired => (SlotKind::Expiry, 0),
+                };
+                let command = compute_fingerprint(&delivery.command);
+                self.fill_slot(Slot { command, kind, owner: author.0, variant }, index);
+            }
+            _ => self.add_outcome(verifier, index, leaf),
+        }
+    }
+
+    /// Returns `None` if no entry concerns `command`.
+    pub fn get_history(&self, command: &CommandId) -> Option<CommandHistory> {
+        let first_slot = Slot { command: compute_fingerprint(command), kind: SlotKind::Order, owner: 0, variant: 0 };
+        let mut groups = BTreeMap::<_, Vec<u64>>::new();
+        for (slot, index) in self.slots.range(first_slot..).take_while(|(slot, _)| slot.command == first_slot.command) {
+            groups.entry((slot.kind, slot.owner)).or_default().push(*index);
+        }
+        if groups.is_empty() {
+            return None;
+        }
+        let mut selected = BTreeSet::new();
+        for ((kind, _), mut indexes) in groups {
+            indexes.sort_unstable();
+            let edges = indexes.iter().take(MAX_EDGE_COUNT).chain(indexes.iter().rev().take(MAX_EDGE_COUNT));
+            selected.extend(edges.map(|index| (*index, kind)));
+        }
+        let mut history = CommandHistory::default();
+        for (index, kind) in selected {
+            match kind {
+                SlotKind::Order | SlotKind::AuthorizedOrder => history.command_indexes.push(index),
+                SlotKind::Request | SlotKind::AuthorizedRequest => history.request_indexes.push(index),
+                SlotKind::Uplink | SlotKind::Expiry => history.delivery_indexes.push(index),
+                SlotKind::Outcome(..) => history.outcome_indexes.push(index),
+            }
+        }
+        Some(history)
+    }
+
+    /// Lists the first copy of each governance entry. Verified ones come first, and the others by turns of their
+    /// authors, so that one author's invalid entries do not delay a reader.
+    pub fn list_governance_indexes(&self) -> impl Iterator<Item = u64> {
+        self.operations.iter().map(|(_, index)| *index)
+    }
+
+    fn add_command(
+        &mut self,
+        context: &CryptoContext,
+        registry: &Registry,
+        index: u64,
+        author: PrincipalId,
+        command: &SignedCommand,
+    ) {
+        let is_authorized = || command.authorize(context, registry).is_ok();
+        let (order, id) = (&command.order, command.order.compute_id());
+        let signature_count = command.signatures.len().min(MAX_COMMAND_SIGNATURE_COUNT + 1) as u32;
+        let mut slot = Slot {
+            command: compute_fingerprint(&id),
+            kind: SlotKind::Order,
+            owner: author.0,
+            variant: signature_count,
+        };
+        // Signatures are checked only to keep an invalid copy from masking a valid one.
+        if self.slots.contains_key(&slot) && is_authorized() {
+            slot.kind = SlotKind::AuthorizedOrder;
+        }
+        self.fill_slot(slot, index);
+        if let Some(target) = order.compute_cancelled_id().or(order.compute_confirmed_id()) {
+            let kind = if is_authorized() { SlotKind::AuthorizedRequest } else { SlotKind::Request };
+            let variant = compute_variant(&(id, signature_count));
+            self.fill_slot(Slot { command: compute_fingerprint(&target), kind, owner: author.0, variant }, index);
+        }
+    }
+
+    fn add_outcome(&mut self, verifier: &RootVerifier, index: u64, leaf: &Leaf) {
+        let Some(outcome) = leaf.entry.get_outcome() else { return };
+        let key_status = leaf.entry.verify_satellite_signature(verifier).ok();
+        let slot = Slot {
+            command: compute_fingerprint(&outcome.command),
+            kind: SlotKind::Outcome(outcome.kind, key_status),
+            owner: if key_status.is_some() { outcome.satellite.0.into() } else { leaf.client.0 },
+            variant: compute_variant(&(outcome, leaf.entry.get_link().map(|signed| &signed.link))),
+        };
+        self.fill_slot(slot, index);
+    }
+
+    fn add_governance(
+        &mut self,
+        context: &CryptoContext,
+        registry: &Registry,
+        index: u64,
+        author: PrincipalId,
+        governance: &SignedGovernance,
+    ) {
+        let is_new = self.operation_hashes.insert(Hash::compute(&codec::encode(governance)));
+        if !is_new {
+            return;
+        }
+        if governance.verify(context, &registry.governance_keys).is_ok() {
+            self.operations.insert((0, index));
+        } else {
+            let operation_count = self.unverified_operation_counts.entry(author).or_default();
+            *operation_count += 1;
+            self.operations.insert((*operation_count, index));
+        }
+    }
+
+    fn fill_slot(&mut self, slot: Slot, index: u64) {
+        self.slots.entry(slot).or_insert(index);
+    }
+}
+
+fn compute_fingerprint(command: &CommandId) -> Fingerprint {
+    *Hash::compute(&command.0).0.first_chunk().expect("a hash has 32 bytes")
+}
+
+fn compute_variant(content: &impl borsh::BorshSerialize) -> u32 {
+    u32::from_le_bytes(*Hash::compute(&codec::encode(content)).0.first_chunk().expect("a hash has 32 bytes"))
+}

@@ -1,0 +1,120 @@
+//! No operator, gateway or satellite can displace the entries about a command.
+
+use crate::branch::*;
+use orbital_finality::{CommandHistory, CommandIndex};
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+
+const TARGET: NodeId = NodeId(1);
+const OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
+
+/// A log whose entry 0 is an approved burn.
+struct IndexedLog {
+    fleet: TestFleet,
+    verifier: RootVerifier,
+    index: CommandIndex,
+    size: u64,
+    burn: CommandOrder,
+}
+
+impl IndexedLog {
+    fn new() -> Self {
+        let (fleet, burn) = (create_fleet(), TestFleet::create_order(TARGET, BURN_APID, 0));
+        let mut log = Self { verifier: fleet.create_verifier(), fleet, index: CommandIndex::default(), size: 0, burn };
+        log.append_order(OPERATORS[0], log.burn.clone(), &OPERATORS);
+        log
+    }
+
+    fn append_entry(&mut self, client: PrincipalId, entry: Entry) -> u64 {
+        let leaf = Leaf { client, ..TestFleet::create_leaf(MissionTime::ZERO, entry) };
+        self.index.add_leaf(&self.verifier, &self.fleet.genesis.registry, self.size, &leaf);
+        self.size += 1;
+        self.size - 1
+    }
+
+    fn append_order(&mut self, author: PrincipalId, order: CommandOrder, signers: &[PrincipalId]) -> u64 {
+        self.append_entry(author, Entry::Command(Box::new(self.fleet.sign_command(order, signers))))
+    }
+
+    fn create_outcome(&self, satellite: NodeId, kind: OutcomeKind, time_ms: u64) -> Outcome {
+        Outcome { command: self.burn.compute_id(), center: LOG.center, satellite, kind, time: MissionTime(time_ms) }
+    }
+
+    fn append_outcome(&mut self, outcome: Outcome, signer: NodeId) -> u64 {
+        let signed = outcome.sign(&self.fleet.context, &*self.fleet.create_signer(KeyOwner::Satellite(signer)));
+        self.append_entry(PrincipalId::from_gateway(LOG.center), Entry::Outcome(Box::new(signed)))
+    }
+
+    fn get_burn_history(&self) -> CommandHistory {
+        let history = self.index.get_history(&self.burn.compute_id()).expect("the burn is indexed");
+        assert!(history.clone().list_indexes().len() <= 32, "{history:?}");
+        history
+    }
+}
+
+#[test]
+fn keep_history_despite_invented_commands_and_outcomes() {
+    let mut log = IndexedLog::new();
+    for nonce in 1..=70_000 {
+        let order = TestFleet::create_order(TARGET, BURN_APID, nonce);
+        let command = Hash::compute(&order.nonce);
+        log.append_order(OPERATORS[0], order, &[]);
+        log.append_outcome(Outcome { command, ..log.create_outcome(NodeId(2), OutcomeKind::Executed, 0) }, NodeId(2));
+    }
+    assert_eq!(log.get_burn_history().list_indexes(), [0]);
+    assert_eq!(log.index.get_history(&Hash::default()), None);
+}
+
+#[test]
+fn keep_execution_between_replayed_forged_and_foreign_outcomes() {
+    let mut log = IndexedLog::new();
+    let append_noise = |log: &mut IndexedLog, times_ms: std::ops::Range<u64>| {
+        for time_ms in times_ms {
+            log.append_outcome(log.create_outcome(TARGET, OutcomeKind::Accepted, 0), TARGET);
+            log.append_outcome(log.create_outcome(TARGET, OutcomeKind::Executed, time_ms), NodeId(2));
+            log.append_outcome(log.create_outcome(NodeId(2), OutcomeKind::Executed, time_ms), NodeId(2));
+        }
+    };
+    append_noise(&mut log, 0..1_000);
+    let executed_index = log.append_outcome(log.create_outcome(TARGET, OutcomeKind::Executed, 5), TARGET);
+    append_noise(&mut log, 1_000..2_000);
+    assert!(log.get_burn_history().outcome_indexes.contains(&executed_index));
+}
+
+#[test]
+fn keep_approval_and_cancellation_between_invalid_copies() {
+    let mut log = IndexedLog::new();
+    let append_noise = |log: &mut IndexedLog, nonces: std::ops::Range<u8>| {
+        for nonce in nonces {
+            log.append_order(OPERATORS[1], log.burn.clone(), &[OPERATORS[1], PrincipalId(100 + u32::from(nonce))]);
+            log.append_order(OPERATORS[0], log.burn.create_cancellation([nonce; 16]), &[PrincipalId(99)]);
+            log.append_order(OPERATORS[1], log.burn.create_cancellation([nonce; 16]), &OPERATORS[1..]);
+        }
+    };
+    append_noise(&mut log, 0..100);
+    let approval_index = log.append_order(OPERATORS[1], log.burn.clone(), &OPERATORS);
+    let cancellation_index = log.append_order(OPERATORS[0], log.burn.create_cancellation([255; 16]), &OPERATORS[..1]);
+    append_noise(&mut log, 100..200);
+    let history = log.get_burn_history();
+    assert!(history.command_indexes.contains(&approval_index));
+    assert!(history.request_indexes.contains(&cancellation_index));
+}
+
+#[test]
+fn list_governance_of_other_authors_before_flood() {
+    let mut log = IndexedLog::new();
+    let create_unsigned = |sequence| {
+        Entry::Governance(Box::new(SignedGovernance::create_unsigned(GovernanceOperation {
+            sequence,
+            actions: vec![],
+        })))
+    };
+    for sequence in 0..2_000 {
+        log.append_entry(OPERATORS[0], create_unsigned(sequence));
+    }
+    let unverified_index = log.append_entry(OPERATORS[1], create_unsigned(2_000));
+    let signed = Entry::Governance(Box::new(log.fleet.sign_governance(0, Vec::new())));
+    let signed_index = log.append_entry(OPERATORS[0], signed.clone());
+    log.append_entry(OPERATORS[0], signed);
+    assert_eq!(Vec::from_iter(log.index.list_governance_indexes().take(3)), [signed_index, 1, unverified_index]);
+}
