@@ -5,7 +5,5 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 cargo test --locked --workspace --no-fail-fast
-cargo build --locked
-python3 -m venv target/python
-target/python/bin/pip install --quiet --editable 'python[test]'
+tools/set_up_python.sh
 target/python/bin/pytest -q python/tests

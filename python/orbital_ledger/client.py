@@ -11,9 +11,8 @@ from typing import Any, Self
 
 import httpx
 
-from . import schemas
-from .borsh import U32, U64
-from .entries import Entry, Position, VerifiedEntry, compute_command_id, hash_order
+from . import _native
+from .entries import Entry, Position, VerifiedEntry, compute_command_id
 from .errors import require
 from .genesis import Genesis
 from .keys import SecretKey
@@ -78,7 +77,8 @@ class Client:
         self.principal: int = principal
         self.center = center
         self.verifier = Verifier(genesis)
-        self._key = key
+        self._key = key._native
+        self._genesis = genesis._native
         self._timeout_s = timeout_s
         self._http = httpx.Client(base_url=url, timeout=timeout_s + LONG_POLL_S, verify=tls or True)
         self._path = f"v1/centers/{center}"
@@ -91,8 +91,8 @@ class Client:
         self._http.close()
 
     def create_token(self, lifetime_s: int = TOKEN_LIFETIME_S) -> str:
-        claims = U32.encode(self.principal) + U64.encode(int(time.time()) + lifetime_s)
-        return "orbital1_" + (claims + self._sign_statement("access-token", claims)).hex()
+        expiry_unix_s = int(time.time()) + lifetime_s
+        return self._key.create_token(self._genesis, self.principal, expiry_unix_s)
 
     def get_overview(self) -> Json:
         """Return the server's unproven view of the fleet."""
@@ -173,12 +173,7 @@ class Client:
     def cancel_command(self, command_id: str) -> str:
         """Log a cancellation and return its identifier. It holds only once the outcome is "cancelled"."""
         target = self.get_command(command_id).command.entry["order"]
-        order = target | {
-            "nonce": secrets.token_hex(16),
-            "execute_at": None,
-            "predecessor": None,
-            "action": {"kind": "cancel", "order_hash": hash_order(target).hex()},
-        }
+        order = json.loads(_native.create_cancellation(json.dumps(target), secrets.token_bytes(16)))
         self._submit_command(f"commands/{command_id}/cancellations", order, [])
         return compute_command_id(order)
 
@@ -193,10 +188,8 @@ class Client:
     def _find_outcome(self, command_id: str, command: VerifiedEntry, kind: str) -> str | None:
         expected = {"command": command_id, "satellite": command.entry["order"]["satellite"], "kind": kind}
         for item in self._list_items({"kind": "outcome", "satellite": expected["satellite"]}):
-            if expected.items() <= item["leaf"]["entry"]["outcome"].items():
-                entry = self.get_entry(Position.parse_text(item["position"]))
-                require(expected.items() <= entry.entry.get("outcome", {}).items(), "entry is another outcome")
-                self.verifier.verify_outcome(entry)
+            entry = self.get_entry(Position.parse_text(item["position"]))
+            if expected.items() <= self.verifier.verify_outcome(entry).items():
                 return kind
         return None
 
@@ -226,20 +219,22 @@ class Client:
         return compute_command_id(order)
 
     def _submit_command(self, path: str, order: Json, signatures: list[list[Any]]) -> VerifiedEntry:
-        signature = self._sign_statement("command", schemas.COMMAND_ORDER.encode(order)).hex()
-        signatures = [*(item for item in signatures if item[0] != self.principal), [self.principal, signature]]
-        return self._submit_entries(path, [{"kind": "command", "order": order, "signatures": signatures}])
+        command_json = json.dumps({"order": order, "signatures": signatures})
+        return self._submit_entries(
+            path, [json.loads(self._key.sign_command(self._genesis, self.principal, command_json))]
+        )
 
     def _submit_entries(self, path: str, entries: list[Entry]) -> VerifiedEntry:
         start = self._send_request("GET", f"{self._path}/sequence")
-        log = {"center": self.center, "epoch": start["epoch"]}
-        submission = {"log": log, "client": self.principal, "sequence": start["sequence"], "entries": entries}
-        encoded = schemas.SUBMISSION.encode(submission)
-        body = {"submission_hex": (encoded + self._sign_statement("submission", encoded)).hex()}
+        entries_json = _native.normalize_entries(json.dumps(entries))
+        signed = self._key.sign_submission(
+            self._genesis, self.center, start["epoch"], self.principal, start["sequence"], entries_json
+        )
+        body = {"submission_hex": signed.hex()}
         last = self._verify_answer(self._send_request("POST", f"{self._path}/{path}", json=body))
         require(
             (last.position.epoch, last.client, last.sequence) == (start["epoch"], self.principal, start["sequence"])
-            and schemas.ENTRY.encode(last.entry) == schemas.ENTRY.encode(entries[-1]),
+            and last.entry == json.loads(entries_json)[-1],
             "proof is for another submission",
         )
         return last
@@ -253,9 +248,6 @@ class Client:
         )
         self._newest_head = max(self._newest_head, entry.head)
         return entry
-
-    def _sign_statement(self, name: str, statement: bytes) -> bytes:
-        return self._key.sign_message(self.verifier.genesis.compute_message(name, statement))
 
     def _list_items(self, parameters: Json) -> Iterator[Json]:
         while True:

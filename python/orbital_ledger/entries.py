@@ -1,11 +1,11 @@
 """Entries and their positions."""
 
 import hashlib
+import json
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple, Self
 
-from .borsh import U16, U32, U64
-from .schemas import COMMAND_ORDER, hash_value
+from . import _native
 
 # An entry in its JSON form: "kind" and that kind's fields, with bytes in hexadecimal.
 Entry = dict[str, Any]
@@ -57,10 +57,5 @@ def create_operator_action(text: str) -> Entry:
     return {"kind": "operator-action", "bytes": text.encode().hex()}
 
 
-def hash_order(order: dict[str, Any]) -> bytes:
-    return hash_value("command", COMMAND_ORDER.encode(order))
-
-
 def compute_command_id(order: dict[str, Any]) -> str:
-    target = U16.encode(order["satellite"]) + U32.encode(order["incarnation"]) + U64.encode(order["not_after"])
-    return hash_value("command-id", target + hash_order(order)).hex()
+    return _native.compute_command_id(json.dumps(order))

@@ -1,39 +1,58 @@
-"""The verifier's primitives accept what the Rust verifier accepts. These tests need no cluster."""
+"""Python and `orbital verify` give one verdict: a proof is valid only while it holds the same values."""
+
+import copy
+import json
 
 import pytest
 
-from orbital_ledger import merkle
-from orbital_ledger.errors import ProofError
-from orbital_ledger.signatures import verify_ed25519
-from orbital_ledger.zip215 import GROUP_ORDER
-
-MESSAGE = b"orbital"
-# A = 5B and R = 7B + T, where T has order 8. Only the cofactored equation holds.
-KEY = "edc876d6831fd2105d0b4389ca2e283166469289146e2ce06faefe98b22548df"
-SIGNATURE = (
-    "e9b2fe981587efae6478f48ba1fa60cec6126d0e26dde72a0a24f640dcd783e5"
-    "47d926656db132cf44b3ac9e51658e9fe90db853de6d9ab14b9123fed69a5006"
-)
+from orbital_ledger import ProofError, Verifier, create_operator_action
 
 
-def test_accept_signature_with_torsion_component():
-    verify_ed25519(KEY, MESSAGE, SIGNATURE)
+def list_mutations(value):
+    """Yield changed copies of a JSON value, each with whether it only spells the same value differently."""
+    if isinstance(value, dict):
+        yield value | ({"note": 1} if "status" in value else {"status": "root-final"}), False
+        yield list(value.values()), False
+        yield dict(reversed(value.items())), True
+        for key in value:
+            yield {name: item for name, item in value.items() if name != key}, False
+    elif isinstance(value, list) and value:
+        yield from ((value[:-1], False), (value + value[-1:], False), (value[::-1], value[::-1] == value))
+    elif isinstance(value, str):
+        yield value.upper(), set(value) <= set("0123456789abcdef")
+        yield from ((value[:2] + " " + value[2:], False), ({value: None}, False))
+    elif isinstance(value, int) and not isinstance(value, bool):
+        yield from ((item, False) for item in (float(value), bool(value), str(value), value + 2**64))
+    keys = value if isinstance(value, dict) else range(len(value[:1])) if isinstance(value, list) else ()
+    for key in keys:
+        for child, is_equivalent in list_mutations(value[key]):
+            mutated = copy.copy(value)
+            mutated[key] = child
+            yield mutated, is_equivalent
 
 
-def test_reject_changed_message_and_changed_signature():
+def test_give_verdict_of_command_line_for_each_mutation(deployment, operator):
+    ground_final = operator.submit_entries([create_operator_action("first"), create_operator_action("second")])
+    verifier = Verifier(deployment.read_genesis())
+    for entry in (ground_final, operator.wait_until_ruled(ground_final)):
+        mutations = list(list_mutations(entry.proof))
+        assert len(mutations) > 150
+        for mutation, is_expected_valid in mutations:
+            try:
+                is_valid = verifier.verify_proof(mutation).status == entry.status
+            except ProofError:
+                is_valid = False
+            (deployment.directory / "mutation.json").write_text(json.dumps(mutation))
+            result = deployment.run_orbital("verify", "mutation.json", "--genesis", "cluster/genesis.json", check=False)
+            assert (is_valid, result.returncode == 0) == (is_expected_valid, is_expected_valid), mutation
+
+
+@pytest.mark.parametrize("proof", [None, [], {}, "text", {"format_version": 1, "index": b"0"}])
+def test_raise_proof_error_for_value_that_is_no_proof(deployment, proof):
     with pytest.raises(ProofError):
-        verify_ed25519(KEY, MESSAGE + b"!", SIGNATURE)
-    signature = int.from_bytes(bytes.fromhex(SIGNATURE), "little")
-    for changed in [signature + (GROUP_ORDER << 256), *(signature ^ 1 << bit for bit in range(0, 512, 15))]:
-        with pytest.raises(ProofError):
-            verify_ed25519(KEY, MESSAGE, changed.to_bytes(64, "little").hex())
-    with pytest.raises(ProofError):
-        verify_ed25519(KEY, MESSAGE, SIGNATURE + "00")
+        Verifier(deployment.read_genesis()).verify_proof(proof)
 
 
-@pytest.mark.parametrize("index", [0.5, False])
-def test_reject_index_that_is_not_an_integer(index):
-    leaf_hash = merkle.hash_leaf(b"")
-    merkle.verify_inclusion(leaf_hash, 0, 1, [], leaf_hash.hex())
-    with pytest.raises(ProofError):
-        merkle.verify_inclusion(leaf_hash, index, 1, [], leaf_hash.hex())
+def test_refuse_entry_with_unknown_field(operator):
+    with pytest.raises(ValueError, match="unknown field `note`"):
+        operator.submit_entries([create_operator_action("text") | {"note": "would not be logged"}])

@@ -1,7 +1,7 @@
 //! `orbital token`: a bearer token for the HTTP API.
 
 use super::client_session::ClientArguments;
-use orbital_api::AccessToken;
+use orbital_protocol::AccessToken;
 use std::time::Duration;
 
 /// Print a token with which this principal reads through the HTTP API or signs in to the console.
@@ -18,7 +18,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.client.run_session(async |session| {
         let keys = orbital_config::read_secret_keys(&session.profile.key)?;
         let context = session.client.get_session().get_context();
-        let token = AccessToken::create(context, &keys, session.client.get_principal()?, arguments.valid_for);
+        let expiry_unix_s = orbital_config::get_unix_time().saturating_add(arguments.valid_for).as_secs();
+        let token = AccessToken::create(context, &keys, session.client.get_principal()?, expiry_unix_s);
         session.print_result(&serde_json::json!({"token": token.to_string()}), token)
     })
 }

@@ -1,7 +1,7 @@
 //! Server-sent events of the HTTP API while the root orphans entries.
 
 use crate::{center::*, epochs::TestGateway};
-use orbital_api::{AccessToken, Server, ServerOptions};
+use orbital_api::{Server, ServerOptions};
 use orbital_config::{ClientProfile, ConfigFile};
 use orbital_protocol::*;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
@@ -14,7 +14,7 @@ async fn open_event_stream(center: &TestCenter) -> Lines<BufReader<TcpStream>> {
     let mut stream = TcpStream::connect(server.get_url().trim_start_matches("http://")).await.unwrap();
     tokio::spawn(server.serve_requests());
     let keys = center.get_secret_keys(KeyOwner::Principal(CLIENTS[1]));
-    let token = AccessToken::create(&center.fleet.context, &keys, CLIENTS[1], 10 * TIMEOUT);
+    let token = orbital_protocol::AccessToken::create(&center.fleet.context, &keys, CLIENTS[1], u64::MAX);
     // The response to HTTP/1.0 has no chunked encoding.
     let request = format!("GET /v1/centers/{CENTER}/events HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
     stream.write_all(request.as_bytes()).await.unwrap();

@@ -13,7 +13,5 @@ mod position;
 mod routes;
 mod server;
 mod state;
-mod token;
 
 pub use server::{Server, ServerError, ServerOptions, TlsFiles};
-pub use token::{AccessToken, TokenError};

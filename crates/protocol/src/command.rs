@@ -28,7 +28,7 @@ impl BlobId {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SignedCommand {
     pub order: CommandOrder,
     pub signatures: Vec<(PrincipalId, Ed25519Signature)>,
@@ -214,14 +214,14 @@ impl CommandBundle {
 }
 
 /// A gateway's own account of a command. Only an [`Outcome`] shows what the satellite did.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Delivery {
     pub command: CommandId,
     pub event: DeliveryEvent,
     pub time: MissionTime,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "kebab-case")]
 pub enum DeliveryEvent {
     /// The gateway sent the bundle to `satellite`: the target, or one that carries it there.
@@ -287,7 +287,7 @@ impl Statement for Outcome {
     const DOMAIN: &'static str = "orbital/1/outcome";
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SignedOutcome {
     pub outcome: Outcome,
     pub signature: Ed25519Signature,

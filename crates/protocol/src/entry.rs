@@ -12,8 +12,8 @@ pub const MAX_SUBMISSION_BYTES: usize = 256 * 1024;
 /// Keeps every leaf under the 65,536 bytes that a C2SP entry bundle allows.
 pub const MAX_ENTRY_BYTES: usize = 65_000;
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-#[serde(tag = "kind", rename_all = "kebab-case")]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
 pub enum Entry {
     /// The SHA-256 digest of a telemetry packet.
     Telemetry {

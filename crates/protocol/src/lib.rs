@@ -33,6 +33,7 @@ mod snapshot;
 mod standard_scheme;
 mod state;
 mod time;
+mod token;
 mod vote;
 
 pub use anchor::*;
@@ -64,6 +65,7 @@ pub use snapshot::*;
 pub use standard_scheme::*;
 pub use state::*;
 pub use time::*;
+pub use token::*;
 pub use vote::*;
 
 /// The derive macros that the types of this crate share.

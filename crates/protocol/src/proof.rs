@@ -157,8 +157,11 @@ pub struct VerifiedEntry {
 }
 
 impl EntryProof {
+    /// Accepts only the layout of [`Self::to_json`], so that a reader of the file sees the values that are verified.
     pub fn from_json(text: &str) -> Result<Self, DecodeError> {
-        codec::parse_versioned_json(PROOF_FORMAT_VERSION, text)
+        let proof = codec::parse_versioned_json(PROOF_FORMAT_VERSION, text)?;
+        codec::check_json_layout(&proof, text)?;
+        Ok(proof)
     }
 
     pub fn to_json(&self) -> String {

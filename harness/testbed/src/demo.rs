@@ -4,7 +4,7 @@ use crate::run::format_clock;
 use crate::{RunOptions, Testbed};
 use anyhow::{Context, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
-use orbital_api::{AccessToken, Server, ServerOptions};
+use orbital_api::{Server, ServerOptions};
 use orbital_config::{ClientProfile, ConfigFile, read_genesis, read_text, write_text};
 use orbital_protocol::{
     CommandId, Entry, EntryProof, EntryStatus, FleetSpec, KeyOwner, MissionTime, NodeId, OutcomeKind, RootVerifier,
@@ -167,7 +167,8 @@ fn start_console(testbed: &Testbed, listen: SocketAddr) -> anyhow::Result<String
     let server = testbed.runtime.block_on(Server::bind(ServerOptions { profile, listen, tls: None }))?;
     let signer = testbed.context.fleet.create_signer(KeyOwner::Principal(FleetSpec::AUDITOR));
     let context = testbed.get_client(BURN.center).get_session().get_context();
-    let token = AccessToken::create(context, &*signer, FleetSpec::AUDITOR, TOKEN_LIFETIME);
+    let expiry_unix_s = (orbital_config::get_unix_time() + TOKEN_LIFETIME).as_secs();
+    let token = orbital_protocol::AccessToken::create(context, &*signer, FleetSpec::AUDITOR, expiry_unix_s);
     let url = format!("{}/#token={token}", server.get_url());
     testbed.runtime.spawn(async move {
         if let Err(error) = server.serve_requests().await {

@@ -2,7 +2,6 @@
 
 use super::{Path, Query, SharedState, verify_token};
 use crate::{
-    AccessToken,
     error::{ApiError, ApiResult},
     position::Position,
     state::ServerState,

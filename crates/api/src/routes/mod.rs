@@ -6,7 +6,6 @@ mod fleet;
 mod submissions;
 
 use crate::{
-    AccessToken, TokenError,
     connections::ConnectionHandle,
     error::{ApiError, ApiResult},
     state::ServerState,
@@ -19,7 +18,8 @@ use axum::{
     response::Response,
     routing::{MethodRouter, get, post},
 };
-use orbital_protocol::{MAX_BLOB_BYTES, MAX_SUBMISSION_BYTES, PrincipalId};
+use orbital_config::get_unix_time;
+use orbital_protocol::{AccessToken, MAX_BLOB_BYTES, MAX_SUBMISSION_BYTES, PrincipalId, TokenError};
 use std::sync::Arc;
 
 /// The console loads only its own files, and talks only to this server.
@@ -110,7 +110,10 @@ fn parse_token(request: &Request) -> Result<AccessToken, TokenError> {
 
 fn verify_token(state: &ServerState, token: &AccessToken) -> ApiResult<Caller> {
     let session = state.client.get_session();
-    token.verify(session.get_context(), &session.get_head().state.registry).map(Caller).map_err(convert_token_error)
+    token
+        .verify(session.get_context(), &session.get_head().state.registry, get_unix_time().as_secs())
+        .map(Caller)
+        .map_err(convert_token_error)
 }
 
 fn convert_token_error(error: TokenError) -> ApiError {

@@ -1,0 +1,63 @@
+//! Encodes and signs tokens, commands and submissions.
+
+use crate::{create_value_error, format_json, parse_json, verifier::Genesis};
+use orbital_protocol::{
+    AccessToken, CommandOrder, Entry, LogId, NodeId, PrincipalId, SecretKeys, SignedCommand, Signer, Submission, codec,
+};
+use pyo3::prelude::*;
+
+#[pyclass(frozen)]
+pub struct SigningKey(SecretKeys);
+
+#[pymethods]
+impl SigningKey {
+    #[new]
+    fn new(seed: &[u8]) -> PyResult<Self> {
+        let create_error = |_| create_value_error(format!("seed has {} bytes, expected 32", seed.len()));
+        Ok(Self(SecretKeys::from_seed(seed.try_into().map_err(create_error)?)))
+    }
+
+    fn get_public_key(&self) -> String {
+        self.0.get_ed25519_key().to_string()
+    }
+
+    fn create_token(&self, genesis: &Genesis, principal: u32, expiry_unix_s: u64) -> String {
+        AccessToken::create(&genesis.context, &self.0, PrincipalId(principal), expiry_unix_s).to_string()
+    }
+
+    fn sign_command(&self, genesis: &Genesis, principal: u32, command_json: &str) -> PyResult<String> {
+        let mut command: SignedCommand = parse_json("command", command_json)?;
+        command.add_signature(&genesis.context, PrincipalId(principal), &self.0);
+        Ok(format_json(&Entry::Command(Box::new(command))))
+    }
+
+    fn sign_submission(
+        &self,
+        genesis: &Genesis,
+        center: u16,
+        epoch: u32,
+        principal: u32,
+        sequence: u64,
+        entries_json: &str,
+    ) -> PyResult<Vec<u8>> {
+        let (log, entries) = (LogId { center: NodeId(center), epoch }, parse_json("entries", entries_json)?);
+        let submission = Submission { log, client: PrincipalId(principal), sequence, entries };
+        Ok(codec::encode(&submission.sign(&genesis.context, &self.0)))
+    }
+}
+
+/// Returns the entries as the verifier reports them once they are logged.
+#[pyfunction]
+pub fn normalize_entries(entries_json: &str) -> PyResult<String> {
+    Ok(format_json(&parse_json::<Vec<Entry>>("entries", entries_json)?))
+}
+
+#[pyfunction]
+pub fn compute_command_id(order_json: &str) -> PyResult<String> {
+    Ok(parse_json::<CommandOrder>("order", order_json)?.compute_id().to_string())
+}
+
+#[pyfunction]
+pub fn create_cancellation(order_json: &str, nonce: [u8; 16]) -> PyResult<String> {
+    Ok(format_json(&parse_json::<CommandOrder>("order", order_json)?.create_cancellation(nonce)))
+}

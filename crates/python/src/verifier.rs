@@ -1,0 +1,61 @@
+//! Verifies proofs from genesis.
+
+use crate::{create_value_error, format_json};
+use orbital_protocol::{CryptoContext, Entry, EntryProof, RootVerifier, StandardScheme};
+use pyo3::prelude::*;
+use std::sync::Arc;
+
+pyo3::import_exception!(orbital_ledger.errors, ProofError);
+
+pub(crate) fn create_proof_error(error: impl ToString) -> PyErr {
+    ProofError::new_err(error.to_string())
+}
+
+#[pyclass(frozen)]
+pub struct Genesis {
+    genesis: orbital_protocol::Genesis,
+    pub(crate) context: CryptoContext,
+}
+
+#[pymethods]
+impl Genesis {
+    #[new]
+    fn new(genesis_json: &str) -> PyResult<Self> {
+        let scheme = Arc::new(StandardScheme::default());
+        let genesis = orbital_protocol::Genesis::from_json(genesis_json, &*scheme).map_err(create_value_error)?;
+        Ok(Self { context: genesis.create_context(scheme), genesis })
+    }
+
+    fn get_hash(&self) -> &[u8] {
+        &self.context.genesis_hash.0
+    }
+
+    fn format_registry(&self) -> String {
+        format_json(&self.genesis.registry)
+    }
+}
+
+#[pyclass(frozen)]
+pub struct Verifier(RootVerifier);
+
+#[pymethods]
+impl Verifier {
+    #[new]
+    fn new(genesis: &Genesis) -> Self {
+        Self(RootVerifier::new(&genesis.genesis, Arc::clone(&genesis.context.scheme)))
+    }
+
+    /// Returns the entry as `orbital verify --json` prints it, and its leaf hash.
+    fn verify_proof(&self, python: Python<'_>, proof_json: &str) -> PyResult<(String, String)> {
+        let entry = python.detach(|| EntryProof::from_json(proof_json)?.verify(&self.0)).map_err(create_proof_error)?;
+        Ok((format_json(&entry), entry.leaf.compute_hash().to_string()))
+    }
+
+    /// Returns the outcome that the entry holds. Accepts any key that the satellite has in a verified committee.
+    fn verify_outcome(&self, entry_json: &str) -> PyResult<String> {
+        let entry: Entry = serde_json::from_str(entry_json).map_err(create_proof_error)?;
+        let outcome = entry.get_outcome().ok_or_else(|| create_proof_error("entry is not an outcome"))?;
+        entry.verify_satellite_signature(&self.0).map_err(create_proof_error)?;
+        Ok(format_json(outcome))
+    }
+}
