@@ -193,3 +193,19 @@ async fn load_two_largest_images_within_64_mib() {
     println!("peak resident size: {peak_kib} KiB");
     assert!(peak_kib < 64 * 1024, "peak resident size is {peak_kib} KiB");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn anchor_next_epoch_after_validators_are_replaced_with_same_keys() {
+    let mut fixture = Fixture::new();
+    fixture.start_processes(|id| !is_validator(id) || id.get_center() == Some(CENTERS[0]));
+    let (operator, keys) = (fixture.create_client("operator-1"), fixture.create_test_fleet());
+    let submitter = operator.open_submitter(CENTERS[0]);
+    let validators = ValidatorSet::clone(keys.genesis.registry.get_validators(TestFleet::LOG).unwrap());
+    let action = GovernanceAction::ReplaceValidators { center: CENTERS[0], validators };
+    submitter.submit_entries(vec![Entry::Governance(Box::new(keys.sign_governance(0, vec![action])))]).await.unwrap();
+    let next_log = LogId { center: CENTERS[0], epoch: 1 };
+    let get_final_size = || operator.get_session().get_head().state.chain.logs.get(&next_log).map(LogState::get_size);
+    wait_until("the next epoch is open", async || get_final_size().is_some()).await;
+    submitter.submit_entries(vec![Entry::OperatorAction { bytes: b"next epoch".into() }]).await.unwrap();
+    wait_until("the next epoch has a final anchor", async || get_final_size() > Some(0)).await;
+}

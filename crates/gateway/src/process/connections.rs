@@ -33,12 +33,13 @@ pub struct Link {
 }
 
 impl Link {
-    /// The receiver completes when the link is dropped.
-    fn new(writer: FrameWriter) -> (Self, oneshot::Receiver<()>) {
+    /// The task that reads the connection holds the guard. The receiver completes when the link is dropped.
+    fn new(network: &Network, writer: FrameWriter) -> (Self, LinkGuard<'_>, oneshot::Receiver<()>) {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (alive, dropped) = oneshot::channel();
         let sender = FrameSender::spawn_writer(writer, MAX_QUEUED_BYTES);
-        (Self { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), sender, _alive: alive }, dropped)
+        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+        (Self { id, sender, _alive: alive }, LinkGuard { network, link_id: id }, dropped)
     }
 
     /// Returns `false` if the connection is down or its queue is full.
@@ -47,25 +48,24 @@ impl Link {
     }
 }
 
-/// Reports the end of a WAN connection even if its task is cancelled.
-struct WanGuard<'a> {
+/// Makes the node's thread drop a link when its reading task ends or is cancelled. Otherwise the writing half would keep
+/// the connection open, and the peer would never redial.
+struct LinkGuard<'a> {
     network: &'a Network,
-    peer: NodeId,
     link_id: u64,
 }
 
-impl Drop for WanGuard<'_> {
+impl Drop for LinkGuard<'_> {
     fn drop(&mut self) {
-        self.network.send_input(Input::WanClosed { peer: self.peer, link_id: self.link_id });
+        self.network.send_input(Input::LinkClosed { link_id: self.link_id });
     }
 }
 
 pub async fn serve_gateway(network: &Network, connection: Connection, peer: NodeId) -> anyhow::Result<()> {
     let Connection { mut reader, writer, .. } = connection;
-    let (link, dropped) = Link::new(writer);
+    let (link, _guard, dropped) = Link::new(network, writer);
     let (link_id, sender) = (link.id, link.sender.clone());
     network.send_input(Input::WanOpened { peer, link });
-    let _guard = WanGuard { network, peer, link_id };
     let send_heartbeats = async {
         while sender.send_frame(Frame::encode_message(&WanFrame::Heartbeat)).await.is_ok() {
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
@@ -93,7 +93,7 @@ pub async fn serve_validator(
 ) -> anyhow::Result<()> {
     let Connection { mut reader, writer, .. } = connection;
     reader.set_max_frame_bytes(MAX_VALIDATOR_FRAME_BYTES);
-    let (link, dropped) = Link::new(writer);
+    let (link, _guard, dropped) = Link::new(network, writer);
     network.send_input(Input::ValidatorConnected { log, validator, link });
     let read_messages = async {
         loop {

@@ -33,8 +33,8 @@ enum Input {
         link_id: u64,
         message: WanMessage,
     },
-    WanClosed {
-        peer: NodeId,
+    /// Nothing reads the connection of a gateway or validator any more.
+    LinkClosed {
         link_id: u64,
     },
     /// Replaces any earlier connection of the validator.
@@ -145,8 +145,8 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             Input::WanMessage { peer, link_id, message } if self.is_current_link(peer, link_id) => {
                 self.node.handle_wan_message(now, peer, message);
             }
-            Input::WanClosed { peer, link_id } if self.is_current_link(peer, link_id) => self.close_wan_session(peer),
-            Input::WanMessage { .. } | Input::WanClosed { .. } => {}
+            Input::WanMessage { .. } => {}
+            Input::LinkClosed { link_id } => self.close_link(link_id),
             Input::ValidatorConnected { log, validator, link } => {
                 let messages = self.node.list_validator_messages(log.center);
                 // The head may not be durable yet, which is harmless: it is final.
@@ -219,6 +219,13 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
 
     fn is_current_link(&self, peer: NodeId, link_id: u64) -> bool {
         self.gateways.get(&peer).is_some_and(|link| link.id == link_id)
+    }
+
+    fn close_link(&mut self, link_id: u64) {
+        self.validators.retain(|_, link| link.id != link_id);
+        if let Some((&peer, _)) = self.gateways.iter().find(|(_, link)| link.id == link_id) {
+            self.close_wan_session(peer);
+        }
     }
 
     fn close_wan_session(&mut self, peer: NodeId) {
