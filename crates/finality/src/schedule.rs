@@ -3,6 +3,9 @@
 //! The choice is a function of the committed log, so validators sign the same sizes without a leader. Every anchor has
 //! a *cut*, a mission time on a grid. It covers all entries older than `cut - anchor_delay_ms` and none from `cut` on.
 //! Between those bounds it takes the size with the most trailing zero bits, which needs the fewest proof hashes.
+//!
+//! Entry times never decrease, so they stand still after clocks that were ahead are corrected. Each cut therefore has a
+//! counterpart on the local clock, at which a validator signs if the log has not reached the cut.
 
 use orbital_merkle::SourceError;
 use orbital_protocol::{LogView, MissionTime, Parameters};
@@ -42,7 +45,7 @@ fn find_first_index_at(view: &dyn LogView, mut indexes: Range<u64>, time: Missio
 }
 
 /// Returns the number in `minimum..=maximum` with the most trailing zero bits.
-fn select_aligned_size(minimum: u64, maximum: u64) -> u64 {
+pub(crate) fn select_aligned_size(minimum: u64, maximum: u64) -> u64 {
     let Some(below_minimum) = minimum.checked_sub(1) else { return 0 };
     let shift = (below_minimum ^ maximum).ilog2();
     maximum >> shift << shift

@@ -9,6 +9,10 @@ use std::sync::Arc;
 /// The anchor that this validator works on.
 pub(super) struct Round {
     cut: MissionTime,
+    /// When to sign by the local clock if neither it nor the log has reached `cut`, because entry times are ahead.
+    local_cut: MissionTime,
+    /// The least size to sign before `cut`. It stays fixed while the log grows, so that retries converge on one size.
+    local_size: Option<u64>,
     /// `None` before the first share.
     retry_time: Option<MissionTime>,
     retry_delay_ms: u64,
@@ -18,36 +22,60 @@ impl Finality {
     /// Returns when to call [`Self::handle_timeout`]. An idle, fully anchored log has no deadline.
     pub fn get_deadline(&self) -> Option<MissionTime> {
         let round = self.round.as_ref()?;
-        Some(round.retry_time.unwrap_or(round.cut.max(self.get_idle_time())))
+        Some(round.retry_time.unwrap_or(round.cut.max(self.get_idle_time()).min(round.local_cut)))
     }
 
     /// Signs the next anchor if it is due, or signs again if no quorum has formed.
     pub fn handle_timeout(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
+        self.follow_clock(now);
         if self.round.is_none() {
             self.plan_round(view)?;
         }
         // A busy log is complete up to its last entry's time. An idle one is taken to be complete up to now.
-        let horizon = if now >= self.get_idle_time() { now.max(self.last_entry_time) } else { self.last_entry_time };
+        let is_idle = now >= self.get_idle_time();
+        let horizon = if is_idle { now.max(self.last_entry_time) } else { self.last_entry_time };
         let prover = Arc::clone(&self.prover);
         let parameters = &prover.knowledge.snapshot.state.registry.parameters;
         let (Some(round), Some(validator)) = (&mut self.round, self.validator) else { return Ok(()) };
-        if round.retry_time.map_or(horizon < round.cut, |retry_time| now < retry_time) {
+        let has_reached_cut = horizon >= round.cut;
+        if has_reached_cut && round.local_size.is_some() {
+            // Only this validator's clock was behind, and the others sign now.
+            (round.local_size, round.retry_time, round.retry_delay_ms) = (None, None, parameters.anchor_delay_ms);
+        }
+        if !round.retry_time.map_or(has_reached_cut || now >= round.local_cut, |retry_time| now >= retry_time) {
             return Ok(());
         }
         round.retry_time = Some(now.add_ms(round.retry_delay_ms));
         round.retry_delay_ms = round.retry_delay_ms.saturating_mul(2).min(parameters.anchor_interval_ms);
-        // Skipping to the latest periodic cut brings validators with different histories to the same size.
-        let cut = round.cut.max(schedule::round_down(horizon, parameters.anchor_interval_ms));
+        let anchored_size = self.anchors.get_anchored_size();
         let size = match self.closing_size {
             Some(size) => size,
-            None => schedule::select_size(view, self.anchors.get_anchored_size()..self.size, cut, parameters)
-                .map_err(MerkleError::from)?,
+            None if has_reached_cut => {
+                // Skipping to the latest periodic cut brings validators with different histories to the same size.
+                let cut = round.cut.max(schedule::round_down(horizon, parameters.anchor_interval_ms));
+                schedule::select_size(view, anchored_size..self.size, cut, parameters).map_err(MerkleError::from)?
+            }
+            None => {
+                let command_size = self.commands.find_hazardous_index(anchored_size).map(|index| index + 1);
+                let local_size = *round.local_size.get_or_insert(self.size);
+                let minimum = if is_idle { self.size } else { command_size.unwrap_or(local_size) };
+                schedule::select_aligned_size(minimum.min(self.size), self.size)
+            }
         };
         let checkpoint = Checkpoint::read(view, self.log, size)?;
         let statement = AnchorStatement { checkpoint, is_closing: self.closing_size.is_some() };
         let signature = self.verifier.get_context().sign_bls(&*self.signer, &statement);
         self.effects.push(Effect::Broadcast(PeerMessage::Share { statement, signature }));
         self.add_share(view, validator, statement, signature)
+    }
+
+    /// Discards the timers after the clock has stepped back, since they would be late by the size of the step.
+    fn follow_clock(&mut self, now: MissionTime) {
+        if now.add_ms(self.get_parameters().anchor_delay_ms) < self.last_input_time {
+            self.last_commit_time = self.last_commit_time.min(now);
+            self.round = None;
+        }
+        self.last_input_time = now;
     }
 
     fn get_idle_time(&self) -> MissionTime {
@@ -62,15 +90,25 @@ impl Finality {
         }
         let parameters = self.get_parameters();
         let mut cut = schedule::compute_cut(view.read_time(first_index)?, parameters.anchor_interval_ms, parameters);
+        let mut period_ms = parameters.anchor_interval_ms;
         if let Some(index) = self.commands.find_hazardous_index(first_index) {
-            cut = cut.min(schedule::compute_cut(view.read_time(index)?, parameters.anchor_delay_ms, parameters));
+            period_ms = parameters.anchor_delay_ms;
+            cut = cut.min(schedule::compute_cut(view.read_time(index)?, period_ms, parameters));
         }
         if self.closing_size.is_some() {
             cut = MissionTime::ZERO;
         }
-        if self.round.as_ref().is_none_or(|round| cut < round.cut) {
-            self.round = Some(Round { cut, retry_time: None, retry_delay_ms: parameters.anchor_delay_ms });
+        // With correct clocks the log reaches `cut`, or is idle, within one `anchor_delay_ms` after it.
+        let mut local_cut = schedule::compute_cut(self.last_commit_time, period_ms, parameters)
+            .add_ms(parameters.anchor_delay_ms.saturating_mul(2));
+        if let Some(round) = &self.round {
+            if round.cut <= cut && round.local_cut <= local_cut {
+                return Ok(());
+            }
+            (cut, local_cut) = (cut.min(round.cut), local_cut.min(round.local_cut));
         }
+        let retry_delay_ms = parameters.anchor_delay_ms;
+        self.round = Some(Round { cut, local_cut, local_size: None, retry_time: None, retry_delay_ms });
         Ok(())
     }
 

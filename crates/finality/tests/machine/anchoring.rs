@@ -122,3 +122,33 @@ fn send_anchors_again_when_wiped_gateway_has_caught_up() {
         assert_eq!(branch.list_anchors().len(), expected_count);
     }
 }
+
+/// Runs the timers that are due up to `time_s`.
+fn run_timers(branch: &mut Branch, time_s: u64) {
+    let get_deadline = |branch: &Branch| branch.nodes.iter().filter_map(|node| node.machine.get_deadline()).min();
+    while let Some(deadline) = get_deadline(branch).filter(|&deadline| deadline <= MissionTime::from_seconds(time_s)) {
+        branch.now = branch.now.max(deadline);
+        branch.apply_input(|machine, log, now| machine.handle_timeout(log, now));
+    }
+}
+
+#[test]
+fn anchor_on_time_after_clocks_were_one_day_ahead() {
+    let fleet = create_fleet();
+    let cases = [(create_command(&fleet, BURN_APID, 2), 60), (Entry::OperatorAction { bytes: vec![1] }, 1200)];
+    for ((entry, timeout_s), is_busy) in cases.iter().flat_map(|case| [(case, false), (case, true)]) {
+        let mut branch = Branch::new(&fleet, &[1, 3, 4, 6, 7]);
+        branch.commit_action(86_405, "ordered under the wrong clock");
+        for start_s in [100, 5_000] {
+            let index = branch.commit_entry(start_s, entry.clone());
+            for time_s in (start_s..=start_s + timeout_s).step_by(3) {
+                run_timers(&mut branch, time_s);
+                if is_busy {
+                    branch.commit_action(time_s, "load");
+                }
+            }
+            let anchored_size = branch.nodes[0].machine.get_anchored_size();
+            assert!(anchored_size > index, "no anchor within {timeout_s} s of {start_s} s; is_busy is {is_busy}");
+        }
+    }
+}

@@ -49,14 +49,16 @@ impl Branch {
     pub fn commit_entry(&mut self, time_s: u64, entry: Entry) -> u64 {
         self.now = MissionTime::from_seconds(time_s);
         self.log.fill_to_size(self.now.0 * ENTRIES_PER_MS);
-        let leaf = TestFleet::create_leaf(self.now, entry);
+        // Entry times never decrease.
+        let time = self.log.list_leaves(0).last().map_or(self.now, |(_, last)| last.time.max(self.now));
+        let leaf = TestFleet::create_leaf(time, entry);
         let index = self.log.append_leaf(leaf.clone());
         let control_leaves: Vec<_> = leaf.entry.is_control().then_some((index, leaf)).into_iter().collect();
         let checkpoint = Checkpoint::read(&self.log, LOG, index + 1).unwrap();
         let receipt = self.fleet.sign_receipt(checkpoint, self.nodes.iter().map(|node| node.id.0));
         self.receipt = Some(receipt.clone());
         self.apply_input(|machine, log, now| {
-            machine.handle_commit(log, now, index + 1, now, &control_leaves)?;
+            machine.handle_commit(log, now, index + 1, time, &control_leaves)?;
             machine.handle_receipt(log, now, receipt.clone())
         });
         index
