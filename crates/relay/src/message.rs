@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_command::courier;
 use orbital_protocol::codec::{self, DecodeError};
 
-pub const MESSAGE_FORMAT_VERSION: u8 = 1;
+pub const MESSAGE_FORMAT_VERSION: u8 = 2;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {

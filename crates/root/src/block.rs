@@ -6,6 +6,7 @@ use orbital_protocol::{
     codec::{self, Statement},
     *,
 };
+use std::collections::BTreeSet;
 
 /// Holds one governance operation of the greatest size beside an anchor of every center.
 pub(crate) const MAX_BODY_BYTES: usize = 192 * 1024;
@@ -74,6 +75,10 @@ pub enum BlockError {
     TooLarge(usize),
     #[error("an item follows a change of the committee")]
     ItemsAfterCommitteeChange,
+    #[error("block has no item and is not the first of its view")]
+    Empty,
+    #[error("block has more than one anchor of {0}")]
+    RepeatedLog(LogId),
     #[error("content_hash does not match the items and the state")]
     WrongContentHash,
     #[error("the first block of view {0} has no justified base")]
@@ -222,6 +227,23 @@ impl Block {
             return Err(BlockError::WrongContentHash);
         }
         Ok((header, state))
+    }
+
+    /// Checks that the block wastes neither a slot of the window nor bytes. Stored blocks are exempt, so this is not
+    /// part of [`Self::execute`].
+    pub(crate) fn check_items(&self, parent: Parent<'_>) -> Result<(), BlockError> {
+        // After a committee change no item needs the window.
+        if self.items.is_empty() && self.view == parent.id.view && !parent.changes_committee() {
+            return Err(BlockError::Empty);
+        }
+        let mut logs = BTreeSet::new();
+        for anchor in self.items.iter().filter_map(Item::as_anchor) {
+            let log = anchor.get_checkpoint().log;
+            if !logs.insert(log) {
+                return Err(BlockError::RepeatedLog(log));
+            }
+        }
+        Ok(())
     }
 
     /// Checks that a view's first block has a justified base, if `lock_rule` requires one.

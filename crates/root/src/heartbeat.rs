@@ -43,6 +43,10 @@ impl HeartbeatTable {
         self.0.get(&source).map(|entry| entry.1)
     }
 
+    pub fn is_reporting_silence(&self, source: Proposer) -> bool {
+        self.0.get(&source).is_some_and(|entry| !entry.0.heartbeat.silent_proposers.is_empty())
+    }
+
     pub fn is_new(&self, now: MissionTime, heartbeat: &Heartbeat) -> bool {
         self.0.get(&heartbeat.source).is_none_or(|(known, arrival)| {
             heartbeat.time > known.heartbeat.time && now.get_ms_since(*arrival) >= MIN_ACCEPT_INTERVAL_MS

@@ -21,6 +21,15 @@ pub(crate) enum ItemKey {
 }
 
 impl Item {
+    pub fn as_anchor(&self) -> Option<&Anchor> {
+        if let Self::Anchor(anchor) = self { Some(anchor) } else { None }
+    }
+
+    /// Returns the center whose quota the item counts toward. Only anchors have one.
+    pub fn get_center(&self) -> Option<NodeId> {
+        self.as_anchor().map(|anchor| anchor.get_checkpoint().log.center)
+    }
+
     pub(crate) fn compute_key(&self) -> Option<ItemKey> {
         match self {
             Self::Anchor(_) => None,

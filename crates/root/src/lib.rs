@@ -14,6 +14,8 @@
 //!
 //! The same inputs always give the same outputs.
 
+mod anchor_graph;
+mod anchor_transfer;
 mod block;
 mod config;
 mod deadline;
@@ -23,6 +25,7 @@ mod item;
 mod message;
 mod pool;
 mod proposer;
+mod quota;
 mod replica;
 mod safety;
 mod session;
@@ -38,7 +41,7 @@ pub use heartbeat::{Heartbeat, SignedHeartbeat};
 pub use item::Item;
 pub use message::Message;
 pub use proposer::{Authorization, Proposer, compute_sequencer_quorum, get_first_view, order_proposers};
-pub use replica::{Proposal, Replica, Standing, Status};
+pub use replica::{Proposal, ProposalError, Replica, Standing, Status};
 pub use session::SessionKind;
 pub use summary::Summary;
 pub use view_change::{Complaint, Complaints, Justification, Report, SignedReport, ViewCertificate};

@@ -1,38 +1,18 @@
 //! The verified items that are not final yet.
 
-use crate::{Item, Parent, item::ItemKey, replica::Verdict, tree::BlockTree};
-use orbital_merkle::CompactRange;
+use crate::{
+    Item, Parent,
+    anchor_graph::{AnchorGraph, Boundary, PendingAnchor, get_boundary, merge_path},
+    anchor_transfer::{AnchorRanges, MAX_LISTED_RANGE_COUNT},
+    item::ItemKey,
+    replica::Verdict,
+    tree::BlockTree,
+};
 use orbital_protocol::*;
 use std::{collections::BTreeMap, sync::Arc};
 
-/// Beyond this many anchors of one log, the newest ones are merged.
-const MAX_ANCHORS_PER_LOG: usize = 256;
 /// Operations with later sequence numbers, or competing ones beyond this count, wait on the ground.
 const MAX_GOVERNANCE_COUNT: usize = 16;
-
-/// A tree state that an anchor starts from or ends at. After a fork, the size alone is ambiguous.
-type Boundary = (u64, Hash);
-
-pub(crate) struct PendingAnchor {
-    pub anchor: Arc<Anchor>,
-    start: Boundary,
-    /// At the anchor's end, to verify the next one.
-    frontier: CompactRange,
-    arrival: MissionTime,
-}
-
-/// The pending anchors of one log.
-///
-/// Relays keep them apart instead of merging them, since a merged anchor is useless to a proposer whose last block
-/// ends inside it.
-#[derive(Clone, Default)]
-struct AnchorGraph {
-    anchors: BTreeMap<(Boundary, Boundary), Arc<PendingAnchor>>,
-    /// The tip's state of this log.
-    base: Boundary,
-    /// The consecutive anchors that lead furthest from `base`.
-    path: Vec<Arc<PendingAnchor>>,
-}
 
 #[derive(Clone, Default)]
 pub(crate) struct Pool {
@@ -40,63 +20,6 @@ pub(crate) struct Pool {
     items: BTreeMap<ItemKey, (Item, MissionTime)>,
     /// The keys of the `items` that apply in a child of the tip, in the order in which they apply.
     applicable_keys: Vec<ItemKey>,
-}
-
-fn get_boundary(checkpoint: &Checkpoint) -> Boundary {
-    (checkpoint.size, checkpoint.root)
-}
-
-impl PendingAnchor {
-    fn get_key(&self) -> (Boundary, Boundary) {
-        (self.start, get_boundary(self.anchor.get_checkpoint()))
-    }
-}
-
-impl AnchorGraph {
-    fn update_path(&mut self) {
-        // Of several anchors with one end the shortest wins, so that peers find their own size among the boundaries.
-        let mut last_steps: BTreeMap<Boundary, &Arc<PendingAnchor>> = BTreeMap::new();
-        for ((start, end), pending) in self.anchors.range((self.base, Boundary::default())..) {
-            if *start == self.base || last_steps.contains_key(start) {
-                last_steps.insert(*end, pending);
-            }
-        }
-        let steps = std::iter::successors(last_steps.values().next_back(), |pending| last_steps.get(&pending.start));
-        self.path = steps.map(|&pending| Arc::clone(pending)).collect();
-        self.path.reverse();
-    }
-
-    fn insert_anchor(&mut self, pending: PendingAnchor) {
-        let pending = Arc::new(pending);
-        let extends_path = pending.start == self.path.last().map_or(self.base, |last| last.get_key().1)
-            && self.anchors.last_key_value().is_none_or(|(key, _)| key.0 < pending.get_key().1);
-        self.anchors.insert(pending.get_key(), Arc::clone(&pending));
-        if extends_path {
-            self.path.push(pending)
-        } else {
-            self.update_path()
-        }
-        if self.anchors.len() > MAX_ANCHORS_PER_LOG {
-            self.evict_anchor();
-        }
-    }
-
-    /// Drops the oldest anchor outside the path, or else merges the last two.
-    fn evict_anchor(&mut self) {
-        let is_on_path = |key| self.path.binary_search_by_key(key, |pending| pending.get_key()).is_ok();
-        if let Some(key) = self.anchors.keys().find(|key| !is_on_path(key)).copied() {
-            self.anchors.remove(&key);
-        } else if let (Some(second), Some(first)) = (self.path.pop(), self.path.pop()) {
-            self.anchors.remove(&first.get_key());
-            self.anchors.remove(&second.get_key());
-            let anchor = Arc::new(first.anchor.merge(&second.anchor).expect("anchors of a path are adjacent"));
-            self.insert_anchor(PendingAnchor { anchor, frontier: second.frontier.clone(), ..*first });
-        }
-    }
-
-    fn list_certificates(&self) -> impl DoubleEndedIterator<Item = &AnchorCertificate> {
-        self.anchors.values().map(|pending| &pending.anchor.certificate)
-    }
 }
 
 impl Pool {
@@ -120,21 +43,17 @@ impl Pool {
     pub fn prune_items(&mut self, context: &CryptoContext, state: &RootState) {
         self.logs.retain(|log, graph| {
             let Some(anchored) = state.chain.logs.get(log).filter(|log| log.status.is_active()) else { return false };
-            graph.anchors.retain(|(start, _), _| start.0 >= anchored.get_size());
-            !graph.anchors.is_empty()
+            graph.prune_anchors(anchored.get_size());
+            graph.list_anchors().len() > 0
         });
         // A rotation of keys invalidates pending signatures.
         self.items.retain(|key, (item, _)| !key.is_superseded(state) && is_item_valid(context, state, item));
     }
 
     /// Recomputes which items extend `tip`.
-    pub fn update_tip(&mut self, context: &CryptoContext, tip: Parent<'_>) {
+    pub fn update_tip(&mut self, context: &CryptoContext, now: MissionTime, tip: Parent<'_>) {
         for (log, graph) in &mut self.logs {
-            let base = get_base(tip.state, *log);
-            if base != graph.base {
-                graph.base = base;
-                graph.update_path();
-            }
+            graph.set_base(now, get_base(tip.state, *log));
         }
         self.applicable_keys.clear();
         let mut state = None;
@@ -145,21 +64,28 @@ impl Pool {
         }
     }
 
-    /// Returns the arrival of the oldest item that the tip lacks and could apply.
+    /// Lists since when each item has waited that the tip lacks and could apply, with the center of an anchor.
+    pub fn list_waits(&self) -> impl Iterator<Item = (Option<NodeId>, MissionTime)> {
+        let anchors = self.logs.iter().filter_map(|(log, graph)| Some((Some(log.center), graph.get_wait_start()?)));
+        anchors.chain(self.applicable_keys.iter().map(|key| (None, self.items[key].1)))
+    }
+
+    /// Returns the start of the longest wait in [`Self::list_waits`].
     pub fn find_oldest_arrival(&self) -> Option<MissionTime> {
-        let anchors = self.logs.values().filter_map(|graph| graph.path.first()).map(|pending| pending.arrival);
-        anchors.chain(self.applicable_keys.iter().map(|key| self.items[key].1)).min()
+        self.list_waits().map(|(_, start)| start).min()
+    }
+
+    /// Moves every wait that starts after a clock that stepped back.
+    pub fn clamp_times(&mut self, now: MissionTime) {
+        self.logs.values_mut().for_each(|graph| graph.clamp_times(now));
+        self.items.values_mut().for_each(|(_, arrival)| *arrival = now.min(*arrival));
     }
 
     /// Lists the items for a child of the tip, with one merged anchor per log. The anchors go first, since evidence and
     /// governance may close their epoch.
     pub fn list_candidates(&self) -> Vec<Item> {
-        let merge_path = |(_, path): (LogId, &[Arc<PendingAnchor>])| {
-            let anchors = path.iter().map(|pending| Arc::clone(&pending.anchor));
-            anchors.reduce(|merged, next| Arc::new(merged.merge(&next).expect("anchors of a path are adjacent")))
-        };
         let keyed_items = self.applicable_keys.iter().map(|key| self.items[key].0.clone());
-        self.list_paths().filter_map(merge_path).map(Item::Anchor).chain(keyed_items).collect()
+        self.list_paths().filter_map(|(_, path)| merge_path(path)).map(Item::Anchor).chain(keyed_items).collect()
     }
 
     /// Lists the items other than anchors, whether or not the tip holds them.
@@ -170,20 +96,24 @@ impl Pool {
     /// Lists the anchors beyond the tip, per log. Those of a forked log end before the known conflict.
     pub fn list_paths(&self) -> impl Iterator<Item = (LogId, &[Arc<PendingAnchor>])> {
         self.logs.iter().map(|(&log, graph)| {
+            let path = graph.get_path();
             let Some((Item::Evidence(evidence), _)) = self.items.get(&ItemKey::Evidence(log)) else {
-                return (log, &graph.path[..]);
+                return (log, path);
             };
             let conflict_size = evidence.smaller.get_checkpoint().size;
-            (
-                log,
-                &graph.path
-                    [..graph.path.partition_point(|pending| pending.anchor.get_checkpoint().size < conflict_size)],
-            )
+            (log, &path[..path.partition_point(|pending| pending.get_end().0 < conflict_size)])
         })
     }
 
+    /// Lists the anchors beyond the tip for a summary.
+    pub fn list_anchor_ranges(&self) -> Vec<(LogId, AnchorRanges)> {
+        let max_count = MAX_LISTED_RANGE_COUNT / self.logs.len().max(1);
+        let list_ranges = |graph: &AnchorGraph| AnchorRanges::from_anchors(graph.list_reachable_anchors(), max_count);
+        self.logs.iter().filter_map(|(&log, graph)| Some((log, list_ranges(graph)?))).collect()
+    }
+
     pub fn list_certificates(&self, log: LogId) -> impl DoubleEndedIterator<Item = &AnchorCertificate> {
-        self.logs.get(&log).into_iter().flat_map(AnchorGraph::list_certificates)
+        self.logs.get(&log).into_iter().flat_map(AnchorGraph::list_anchors).map(|pending| &pending.anchor.certificate)
     }
 
     pub fn is_verified(&self, certificate: &AnchorCertificate) -> bool {
@@ -191,7 +121,7 @@ impl Pool {
     }
 
     pub fn count_items(&self) -> usize {
-        self.items.len() + self.logs.values().map(|graph| graph.anchors.len()).sum::<usize>()
+        self.items.len() + self.logs.values().map(|graph| graph.list_anchors().len()).sum::<usize>()
     }
 
     fn insert_anchor(
@@ -211,11 +141,11 @@ impl Pool {
         if anchor.certificate.statement.is_closing && anchored.status == EpochStatus::Open {
             return Verdict::Deferred;
         }
-        let known_anchors = || self.logs.get(&log).into_iter().flat_map(|graph| graph.anchors.values().rev());
+        let known_anchors = || self.logs.get(&log).into_iter().flat_map(|graph| graph.list_anchors().rev());
         if !anchored.status.is_active()
             || start_size < anchored.get_size()
             || start_size >= checkpoint.size
-            || known_anchors().any(|known| known.start.0 == start_size && known.get_key().1 == end)
+            || known_anchors().any(|known| known.start.0 == start_size && known.get_end() == end)
         {
             return Verdict::Ignored;
         }
@@ -244,14 +174,11 @@ impl Pool {
         let tip_certificate = tip.chain.logs.get(&log).and_then(|state| state.certificate.as_ref());
         let evidence =
             self.list_certificates(log).chain(tip_certificate).find_map(|other| find_conflict(other, anchor));
-        let graph =
-            self.logs.entry(log).or_insert_with(|| AnchorGraph { base: get_base(tip, log), ..Default::default() });
-        graph.insert_anchor(PendingAnchor {
-            anchor: Arc::clone(anchor),
-            start: (start_size, start_root),
-            frontier,
-            arrival: now,
-        });
+        let graph = self.logs.entry(log).or_insert_with(|| AnchorGraph::new(get_base(tip, log)));
+        graph.insert_anchor(
+            now,
+            PendingAnchor { anchor: Arc::clone(anchor), start: (start_size, start_root), frontier },
+        );
         if let Some(evidence) = evidence {
             self.insert_item(context, tree, now, &Item::Evidence(Arc::new(evidence)), false);
         }
@@ -288,7 +215,7 @@ impl Pool {
         if let Some(evicted_key) = &evicted_key {
             self.items.remove(evicted_key);
         }
-        self.update_tip(context, tree.get_tip());
+        self.update_tip(context, now, tree.get_tip());
         if evicted_key == Some(key) { Verdict::Ignored } else { Verdict::Accepted }
     }
 }

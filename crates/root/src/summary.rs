@@ -2,6 +2,7 @@
 
 use crate::{
     Complaint, Item, Message, Position, Proposer, SignedReport,
+    anchor_transfer::{AnchorRanges, LogKnowledge},
     block::{BlockKey, get_block_key},
     item::ItemKey,
     votes::get_vote_position,
@@ -10,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// An honest summary of 1,000 satellites with a full window has about 40 kB.
+/// An honest summary of 1,000 satellites with a full window has about 40 kB, and 16 kB of anchor ranges.
 pub(crate) const MAX_SUMMARY_BYTES: usize = 64 * 1024;
 /// Bounds the memory that the bitmaps of one summary expand to.
 const MAX_SIGNER_ENTRY_COUNT: usize = 32 * 1024;
@@ -27,8 +28,9 @@ pub struct Summary {
     pub(crate) complaints: Vec<(Complaint, Bitmap)>,
     pub(crate) reporters: Option<Bitmap>,
     pub(crate) heartbeats: Vec<(Proposer, MissionTime)>,
-    /// The greatest size of each log that the sender's tip and pending anchors reach.
+    /// The size of each active log in the sender's tip.
     pub(crate) log_sizes: Vec<(LogId, u64)>,
+    pub(crate) anchor_ranges: Vec<(LogId, AnchorRanges)>,
     pub(crate) items: Vec<ItemKey>,
     /// The receiver's newest signatures that the sender knows. They reveal a rolled-back disk.
     pub(crate) receiver_votes: Vec<Vote>,
@@ -79,7 +81,7 @@ pub(crate) struct Knowledge {
     pub complaints: BTreeSet<(Complaint, NodeId)>,
     pub reporters: BTreeSet<NodeId>,
     pub heartbeats: BTreeMap<Proposer, MissionTime>,
-    pub log_sizes: BTreeMap<LogId, u64>,
+    pub logs: BTreeMap<LogId, LogKnowledge>,
     pub items: BTreeSet<ItemKey>,
 }
 
@@ -101,10 +103,16 @@ impl From<&Summary> for Knowledge {
             complaints: complaints.take(MAX_SIGNER_ENTRY_COUNT).collect(),
             reporters: summary.reporters.iter().flat_map(list_signers).take(MAX_SIGNER_ENTRY_COUNT).collect(),
             heartbeats: summary.heartbeats.iter().copied().collect(),
-            log_sizes: summary.log_sizes.iter().copied().collect(),
+            logs: BTreeMap::new(),
             items: summary.items.iter().copied().collect(),
         };
         votes.for_each(|(phase, voter, position)| knowledge.record_vote(phase, voter, position));
+        for (log, size) in &summary.log_sizes {
+            knowledge.logs.entry(*log).or_default().record_tip_size(*size);
+        }
+        for (log, ranges) in &summary.anchor_ranges {
+            knowledge.logs.entry(*log).or_default().record_ranges(ranges);
+        }
         knowledge
     }
 }
@@ -156,7 +164,10 @@ impl Knowledge {
             Message::Block(signed) => {
                 self.drained_vote_count = None;
                 self.blocks.insert(get_block_key(&signed.block.compute_id().hash));
-                signed.block.items.iter().for_each(|item| self.record_item(item));
+                self.items.extend(signed.block.items.iter().filter_map(Item::compute_key));
+                for checkpoint in signed.block.items.iter().filter_map(Item::as_anchor).map(Anchor::get_checkpoint) {
+                    self.logs.entry(checkpoint.log).or_default().record_tip_size(checkpoint.size);
+                }
             }
             Message::Votes(votes) => {
                 votes
@@ -187,8 +198,7 @@ impl Knowledge {
 
     fn record_item(&mut self, item: &Item) {
         if let Item::Anchor(anchor) = item {
-            let known = self.log_sizes.entry(anchor.get_checkpoint().log).or_default();
-            *known = anchor.get_checkpoint().size.max(*known);
+            self.logs.entry(anchor.get_checkpoint().log).or_default().record_anchor(anchor);
         }
         self.items.extend(item.compute_key());
     }

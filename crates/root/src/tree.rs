@@ -3,9 +3,11 @@
 use crate::{
     Parent, Position, SignedBlock,
     block::{BlockKey, get_block_key},
+    quota::WindowUsage,
 };
 use orbital_protocol::*;
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -37,11 +39,19 @@ pub(crate) struct BlockTree {
     nodes: BTreeMap<BlockKey, Arc<Node>>,
     /// From the root's child to the tip.
     tip_chain: Vec<Arc<Node>>,
+    /// The usage of `tip_chain`.
+    tip_usage: WindowUsage,
 }
 
 impl BlockTree {
     pub fn new(snapshot: Arc<RootSnapshot>) -> Self {
-        Self { root: Parent::from_snapshot(&snapshot).id, snapshot, nodes: BTreeMap::new(), tip_chain: Vec::new() }
+        Self {
+            root: Parent::from_snapshot(&snapshot).id,
+            snapshot,
+            nodes: BTreeMap::new(),
+            tip_chain: Vec::new(),
+            tip_usage: WindowUsage::default(),
+        }
     }
 
     pub fn get_snapshot(&self) -> &Arc<RootSnapshot> {
@@ -59,6 +69,18 @@ impl BlockTree {
 
     pub fn get_tip_chain(&self) -> &[Arc<Node>] {
         &self.tip_chain
+    }
+
+    pub fn get_tip_usage(&self) -> &WindowUsage {
+        &self.tip_usage
+    }
+
+    /// Returns the usage of the chain that ends in the block with `hash`.
+    pub fn compute_usage(&self, hash: &Hash) -> Cow<'_, WindowUsage> {
+        if *hash == self.get_tip().id.hash {
+            return Cow::Borrowed(&self.tip_usage);
+        }
+        Cow::Owned(sum_usage(self.list_ancestry(hash).collect::<Vec<_>>().into_iter().rev()))
     }
 
     pub fn get_node(&self, hash: &Hash) -> Option<&Arc<Node>> {
@@ -93,6 +115,7 @@ impl BlockTree {
         let extends_tip = node.header.parent_hash == self.get_tip().id.hash;
         if extends_tip {
             self.tip_chain.push(Arc::clone(&node));
+            self.tip_usage.add_block(&node.signed.block, node.arrival);
         }
         self.nodes.entry(node.get_key()).or_insert(node);
         extends_tip
@@ -113,6 +136,7 @@ impl BlockTree {
         }
         let mut chain: Vec<_> = self.list_ancestry(&tip.hash).cloned().collect();
         chain.reverse();
+        self.tip_usage = sum_usage(&chain);
         let previous_chain = std::mem::replace(&mut self.tip_chain, chain);
         previous_chain.into_iter().filter(|node| !self.is_on_tip_chain(&node.id)).collect()
     }
@@ -129,9 +153,10 @@ impl BlockTree {
         if keeps_tip {
             chain.retain(|node| node.id.height > head.height);
         }
-        *self = Self { snapshot, root, nodes, tip_chain: Vec::new() };
+        *self = Self { snapshot, root, nodes, tip_chain: Vec::new(), tip_usage: WindowUsage::default() };
         if keeps_tip && root == head {
             std::mem::swap(&mut self.tip_chain, &mut chain);
+            self.tip_usage = sum_usage(&self.tip_chain);
         }
         chain
     }
@@ -158,4 +183,13 @@ impl BlockTree {
         nodes.retain(|node| hashes.contains(&node.header.parent_hash) && hashes.insert(node.id.hash));
         nodes
     }
+}
+
+/// `chain` lists parents first.
+fn sum_usage<'a>(chain: impl IntoIterator<Item = &'a Arc<Node>>) -> WindowUsage {
+    let mut usage = WindowUsage::default();
+    for node in chain {
+        usage.add_block(&node.signed.block, node.arrival);
+    }
+    usage
 }

@@ -10,7 +10,7 @@ use orbital_root::{Authorization, Proposal, Replica as RootReplica};
 
 use crate::ordering::{SequencedProposal, advance_position};
 use crate::release::{CommittedProposal, ShareCollector};
-use crate::{Clock, Content, DurableState, Message, Status};
+use crate::{Clock, Content, DurableState, Message, ProposalBuilder, Status};
 
 /// A gateway that is further behind than this many bytes jumps to the newest commit certificate.
 const RETAINED_BYTE_COUNT: usize = 64 << 10;
@@ -115,7 +115,8 @@ impl Instance {
             .expect("a registry has at most as many centers as the core has members");
         (0..config.member_count).for_each(|member| core.set_peer_connected(clock.elapsed, member, false));
         let mut shares = ShareCollector::default();
-        if let Some(committed) = latest_proposal {
+        // A stored height that no commit certificate supports would keep this gateway from signing up to that height.
+        if let Some(committed) = latest_proposal.filter(|latest| latest.height <= core.get_status().committed.height) {
             shares.sign_proposal(&membership, committed);
         }
         Self {
@@ -163,13 +164,18 @@ impl Instance {
         }
     }
 
-    pub fn poll_messages(&mut self, clock: Clock, root: &mut RootReplica) -> Vec<(NodeId, Message)> {
+    pub fn poll_messages(
+        &mut self,
+        clock: Clock,
+        root: &mut RootReplica,
+        build_proposal: ProposalBuilder<'_>,
+    ) -> Vec<(NodeId, Message)> {
         if self.core.get_deadline().is_some_and(|deadline| deadline <= clock.elapsed) {
             self.core.handle_timeout(clock.elapsed);
         }
         self.process_effects(clock, root);
         self.check_proposal(clock, root);
-        self.propose_next(clock, root);
+        self.propose_next(clock, root, build_proposal);
         self.process_effects(clock, root);
         self.report_pending_work(clock, root);
         self.process_effects(clock, root);
@@ -230,7 +236,8 @@ impl Instance {
                 Effect::CatchUp { certificate, .. } => self.core.handle_caught_up(clock.elapsed, certificate),
             }
         }
-        if let Some(committed) = self.shares.find_attested_proposal(self.config.get_fault_count()) {
+        let committed_height = self.core.get_status().committed.height;
+        if let Some(committed) = self.shares.find_attested_proposal(committed_height, self.config.get_fault_count()) {
             self.sign_proposal(committed);
         }
         self.release_proposal(clock, root);
@@ -260,7 +267,7 @@ impl Instance {
         let is_new = root.handle_sequenced_proposal(clock.now, proposal, authorization);
         if is_new && block_hash == Some(root.get_tip().id.hash) {
             let status = self.core.get_status();
-            let oldest_age = root.get_oldest_pending_arrival().map(|arrival| clock.now.get_ms_since(arrival));
+            let oldest_age = root.get_oldest_due_time().map(|due_time| clock.now.get_ms_since(due_time));
             let is_censored = oldest_age.is_some_and(|age_ms| Duration::from_millis(age_ms) > 2 * status.timeout);
             self.censored_view = is_censored.then_some((status.view, clock.elapsed));
         }
@@ -271,7 +278,10 @@ impl Instance {
     fn check_proposal(&mut self, clock: Clock, root: &RootReplica) {
         let Some(mut check) = self.pending_check.take_if(|check| check.due_at <= clock.elapsed) else { return };
         let bft::Block { parent, position, payload } = &*check.block;
+        // Each commit restarts the core's wait, so a leader that has censored an item gets no further vote.
+        let is_censoring = self.censored_view.is_some_and(|(view, _)| view == self.core.get_status().view);
         let is_valid = !self.shares.is_collecting()
+            && !is_censoring
             && advance_position(parent.position, root.get_tip().id, &payload.0) == Some(*position)
             && root.check_sequencer_proposal(clock.now, &payload.0);
         check.check_count += 1;
@@ -283,10 +293,10 @@ impl Instance {
         }
     }
 
-    fn propose_next(&mut self, clock: Clock, root: &RootReplica) {
+    fn propose_next(&mut self, clock: Clock, root: &RootReplica, build_proposal: ProposalBuilder<'_>) {
         if !self.shares.is_collecting()
             && let Some(slot) = self.core.get_proposal_slot()
-            && let Some(proposal) = root.build_sequencer_proposal(clock.now)
+            && let Some(proposal) = build_proposal(root)
             && let Some(position) = advance_position(slot.parent.position, root.get_tip().id, &proposal)
             && let Err(error) = self.core.propose(clock.elapsed, SequencedProposal(Arc::new(proposal)), position)
         {

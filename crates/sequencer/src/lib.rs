@@ -17,7 +17,7 @@ mod instance;
 mod ordering;
 mod release;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,8 +27,8 @@ use crate::instance::{Instance, Membership};
 use crate::ordering::SequencedProposal;
 use crate::release::{CommittedProposal, Share};
 
-/// Messages between two polls. The core retransmits what is dropped beyond this count.
-const MAX_INBOX_MESSAGE_COUNT: usize = 4096;
+/// One peer's messages between two polls. The core retransmits what is dropped beyond this count.
+const MAX_INBOX_MESSAGE_COUNT: usize = 1024;
 
 /// A commit takes three WAN delays and two syncs; the core needs a timeout of at least four times that.
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -75,6 +75,9 @@ pub struct DurableState {
     latest_proposal: Option<CommittedProposal>,
 }
 
+/// Returns what the leader proposes next, if anything. It is called only while this gateway leads.
+pub type ProposalBuilder<'a> = &'a mut dyn FnMut(&orbital_root::Replica) -> Option<orbital_root::Proposal>;
+
 /// A summary for operators and tests.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Status {
@@ -88,6 +91,8 @@ pub struct Sequencer {
     stored_state: Option<DurableState>,
     connected_peers: BTreeSet<NodeId>,
     inputs: VecDeque<(NodeId, Input)>,
+    /// How many messages of each peer `inputs` holds.
+    message_counts: BTreeMap<NodeId, usize>,
     /// The hash of the registry that `instance` was last compared with.
     registry_hash: Option<Hash>,
     instance: Option<Instance>,
@@ -126,6 +131,7 @@ impl Sequencer {
             stored_state,
             connected_peers: BTreeSet::new(),
             inputs: VecDeque::new(),
+            message_counts: BTreeMap::new(),
             registry_hash: None,
             instance: None,
             clock: Clock::default(),
@@ -139,7 +145,9 @@ impl Sequencer {
 
     /// Queues a message from the authenticated `peer` for the next poll.
     pub fn handle_message(&mut self, peer: NodeId, message: Message) {
-        if self.inputs.len() < MAX_INBOX_MESSAGE_COUNT {
+        let message_count = self.message_counts.entry(peer).or_default();
+        if *message_count < MAX_INBOX_MESSAGE_COUNT {
+            *message_count += 1;
             self.inputs.push_back((peer, Input::Message(message)));
         }
     }
@@ -147,8 +155,20 @@ impl Sequencer {
     /// Handles the queued input and the timers, releases committed proposals to `root`, and returns what to send.
     #[must_use]
     pub fn poll_messages(&mut self, now: MissionTime, root: &mut orbital_root::Replica) -> Vec<(NodeId, Message)> {
+        self.poll_with_builder(now, root, &mut |root| root.build_sequencer_proposal(now))
+    }
+
+    /// Like [`Self::poll_messages`], with `build_proposal` in place of the root replica's own choice of proposals.
+    #[must_use]
+    pub fn poll_with_builder(
+        &mut self,
+        now: MissionTime,
+        root: &mut orbital_root::Replica,
+        build_proposal: ProposalBuilder<'_>,
+    ) -> Vec<(NodeId, Message)> {
         self.clock.set_time(now);
         self.follow_registry(root);
+        self.message_counts.clear();
         for (peer, input) in self.inputs.drain(..) {
             match input {
                 Input::Connection(true) => drop(self.connected_peers.insert(peer)),
@@ -164,7 +184,7 @@ impl Sequencer {
             }
         }
         let Some(instance) = &mut self.instance else { return Vec::new() };
-        let mut messages = instance.poll_messages(self.clock, root);
+        let mut messages = instance.poll_messages(self.clock, root, build_proposal);
         messages.retain(|(peer, _)| self.connected_peers.contains(peer));
         messages
     }

@@ -75,10 +75,12 @@ impl ShareCollector {
 
     /// Returns a newer proposal that more than `fault_count` peers have signed, so that an honest one has committed it.
     /// A gateway that missed the block itself can thus still complete the quorum.
-    pub fn find_attested_proposal(&self, fault_count: usize) -> Option<CommittedProposal> {
+    ///
+    /// No signature covers a share's height, so it must equal `committed_height`, for which the core has a certificate.
+    pub fn find_attested_proposal(&self, committed_height: u64, fault_count: usize) -> Option<CommittedProposal> {
         let proposals = self.peer_shares.values().map(|share| &share.committed);
         proposals
-            .filter(|committed| committed.height > self.get_height())
+            .filter(|committed| committed.height > self.get_height() && committed.height == committed_height)
             .find(|committed| self.list_signatures(committed).count() > fault_count)
             .cloned()
     }

@@ -15,7 +15,7 @@ impl Replica {
         let node = Arc::new(Node { id: header.compute_id(), header, state, signed, arrival: self.now });
         self.detect_equivocation(&node);
         if self.tree.insert_node(Arc::clone(&node)) {
-            self.pool.update_tip(&self.context, self.tree.get_tip());
+            self.pool.update_tip(&self.context, self.now, self.tree.get_tip());
         } else {
             self.select_tip(Vec::new());
         }
@@ -138,7 +138,7 @@ impl Replica {
     /// Chooses the tip again, and returns the items of abandoned blocks to the pool.
     pub(super) fn select_tip(&mut self, mut dropped_blocks: Vec<Arc<Node>>) {
         dropped_blocks.extend(self.tree.select_tip(&self.get_certified(Phase::Prepare), self.view));
-        self.pool.update_tip(&self.context, self.tree.get_tip());
+        self.pool.update_tip(&self.context, self.now, self.tree.get_tip());
         for item in dropped_blocks.iter().flat_map(|node| &node.signed.block.items) {
             self.pool.insert_item(&self.context, &self.tree, self.now, item, true);
         }

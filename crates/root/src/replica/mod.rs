@@ -2,17 +2,18 @@
 
 mod chain;
 mod monitor;
+mod pacing;
 mod propose;
 mod receive;
 mod recover;
 mod send;
 mod vote;
 
-pub use propose::Proposal;
+pub use propose::{Proposal, ProposalError};
 
 use crate::{
     BlockError, Complaint, DurableState, Equivocation, Item, Parent, Proposer, ReplicaConfig, SessionKind,
-    SignedReport, StoredState, ViewCertificate, get_first_view, heartbeat::HeartbeatTable, pool::Pool,
+    SignedReport, StoredState, Tuning, ViewCertificate, get_first_view, heartbeat::HeartbeatTable, pool::Pool,
     safety::VoteState, session::Session, summary::Progress, tree::BlockTree, votes::VoteTable,
 };
 use monitor::Monitor;
@@ -59,7 +60,7 @@ pub struct Status {
     pub view: View,
     pub proposer: Proposer,
     pub final_height: u64,
-    /// Of the highest block with a prepare certificate.
+    /// The height of the highest block with a prepare certificate.
     pub certified_height: u64,
     pub tip_height: u64,
     /// The blocks in memory, on all branches.
@@ -99,7 +100,7 @@ pub struct Replica {
     /// How many votes have ever entered `votes`.
     vote_count: u64,
     complaints: BTreeMap<Complaint, BTreeMap<NodeId, BlsSignature>>,
-    /// Of the current view.
+    /// The reports of the current view.
     reports: BTreeMap<NodeId, SignedReport>,
     equivocation: Option<Arc<Equivocation>>,
     heartbeats: HeartbeatTable,
@@ -236,6 +237,12 @@ impl Replica {
         self.apply_registry();
     }
 
+    /// Replaces the local timing, from the next input on.
+    pub fn set_tuning(&mut self, tuning: Tuning) {
+        self.config.tuning = tuning;
+        self.apply_registry();
+    }
+
     pub fn get_context(&self) -> &CryptoContext {
         &self.context
     }
@@ -276,11 +283,6 @@ impl Replica {
     /// Returns the block that this replica votes for, forwards and extends.
     pub fn get_tip(&self) -> Parent<'_> {
         self.tree.get_tip()
-    }
-
-    /// Returns the arrival of the oldest pending item that the tip lacks and could apply.
-    pub fn get_oldest_pending_arrival(&self) -> Option<MissionTime> {
-        self.pool.find_oldest_arrival()
     }
 
     /// Lists each satellite's newest known vote in `phase`.
@@ -337,6 +339,7 @@ impl Replica {
             self.sessions.values_mut().for_each(|session| session.clamp_times(now));
             self.heartbeats.clamp_arrivals(now);
             self.schedule.clamp_times(now);
+            self.pool.clamp_times(now);
             self.monitor.iter_mut().for_each(|monitor| monitor.clamp_times(now));
             self.vote_deadline = self.vote_deadline.min(Some(now));
         }

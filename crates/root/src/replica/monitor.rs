@@ -185,12 +185,15 @@ impl Replica {
             return true;
         }
         let tip = self.tree.get_tip();
-        let allowance_ms = self.get_block_interval_ms().min(MAX_SLOWDOWN_ALLOWANCE_MS);
-        let oldest_item = self.pool.find_oldest_arrival().filter(|_| !tip.changes_committee());
+        let add_allowance = |(center, start): (Option<NodeId>, MissionTime)| {
+            let center_interval_ms = center.map_or(0, |center| self.get_center_interval_ms(center));
+            start.add_ms(self.get_block_interval_ms().max(center_interval_ms).min(MAX_SLOWDOWN_ALLOWANCE_MS))
+        };
+        let oldest_item = self.pool.list_waits().map(add_allowance).min().filter(|_| !tip.changes_committee());
         let block_wait = match oldest_item {
             _ if self.needs_reports() => Some((Expectation::JustifiedBlock, monitor.view_start)),
             _ if self.is_view_empty() => Some((Expectation::Inclusion, monitor.view_start)),
-            oldest_item => oldest_item.map(|arrival| (Expectation::Inclusion, arrival.add_ms(allowance_ms))),
+            oldest_item => oldest_item.map(|start| (Expectation::Inclusion, start)),
         };
         // If the proposer missed the highest certificate, the satellites that are locked on it refuse the view's chain.
         let has_hidden_lock = !self.tree.is_on_tip_chain(&self.get_certified(Phase::Prepare));

@@ -1,19 +1,18 @@
 //! Builds blocks and heartbeats, alone or for the sequencer.
 
-use super::{Replica, Verdict};
+use super::{Replica, Verdict, pacing::TOLERANCE_DIVISOR};
 use crate::{
-    Authorization, Block, HOUR_MS, Heartbeat, Justification, Parent, Proposer, SignedBlock, SignedHeartbeat,
-    SignedReport, heartbeat::HEARTBEAT_INTERVAL_MS, proposer::has_sequencer,
+    Authorization, Block, BlockError, HOUR_MS, Heartbeat, Justification, Parent, Proposer, SignedBlock,
+    SignedHeartbeat, SignedReport, heartbeat::HEARTBEAT_INTERVAL_MS, proposer::has_sequencer,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::sync::Arc;
 
-/// The block interval doubles this many times while the last three quarters of the window fill.
-const SLOWDOWN_STEP_COUNT: u64 = 12;
 const CATCH_UP_TIMEOUT_MS: u64 = 6 * HOUR_MS;
-/// How far ahead of a gateway's clock a heartbeat of the sequencer may be.
-const MAX_HEARTBEAT_LEAD_MS: u64 = 24 * HOUR_MS;
+/// How far ahead of a gateway's clock a heartbeat of the sequencer may be. Reports of its silence count only if
+/// they are later than its last heartbeat.
+const MAX_HEARTBEAT_LEAD_MS: u64 = HEARTBEAT_INTERVAL_MS;
 
 /// What the gateways of the sequencer agree on and then sign.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,6 +29,23 @@ impl Proposal {
             Self::Heartbeat(heartbeat) => context.compute_message(heartbeat),
         }
     }
+}
+
+/// Why a replica would not vote for a proposal.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProposalError {
+    #[error("block is of view {0}, which is not the sequencer's current view")]
+    WrongView(View),
+    #[error("block is known or obsolete, lacks its parent, or exceeds the window or a quota")]
+    NotAdmitted,
+    #[error("less than half of the interval since the previous proposal has passed")]
+    Early,
+    #[error("heartbeat is not the sequencer's, or lists silent proposers")]
+    MalformedHeartbeat,
+    #[error("heartbeat has time {time}, expected at most {latest_time}")]
+    FutureHeartbeat { time: MissionTime, latest_time: MissionTime },
+    #[error(transparent)]
+    Block(#[from] BlockError),
 }
 
 /// When this node next proposes.
@@ -87,7 +103,7 @@ impl Replica {
     /// Returns the proposal that is due at `now`. It extends the last one that this replica was given.
     pub fn build_sequencer_proposal(&self, now: MissionTime) -> Option<Proposal> {
         if self.get_proposer() == Proposer::Sequencer && self.get_block_time().is_some_and(|time| time <= now) {
-            return self.build_block().map(Proposal::Block);
+            return self.build_block(now).map(Proposal::Block);
         }
         (has_sequencer(&self.get_final_state().registry) && self.get_sequencer_heartbeat_time() <= now)
             .then(|| Proposal::Heartbeat(self.create_heartbeat(now, Proposer::Sequencer, Vec::new())))
@@ -96,22 +112,21 @@ impl Replica {
     /// Returns whether a gateway may vote for `proposal`. It does not check that a block extends the last committed
     /// one; the sequencer must, or it could equivocate.
     pub fn check_sequencer_proposal(&self, now: MissionTime, proposal: &Proposal) -> bool {
-        match proposal {
-            Proposal::Block(block) => {
-                block.view == self.view
-                    && block.view.rank == 0
-                    && self.admit_block(block).is_ok_and(|parent| self.validate_block(block, parent).is_ok())
-            }
-            // A heartbeat from the far future would hide all later ones.
-            Proposal::Heartbeat(heartbeat) => {
-                let latest_time = now
-                    .add_ms(MAX_HEARTBEAT_LEAD_MS)
-                    .max(self.create_heartbeat(now, Proposer::Sequencer, Vec::new()).time);
-                heartbeat.source == Proposer::Sequencer
-                    && heartbeat.silent_proposers.is_empty()
-                    && heartbeat.time <= latest_time
-            }
+        let result = match proposal {
+            Proposal::Block(block) => self.check_sequencer_block(now, block),
+            Proposal::Heartbeat(heartbeat) => self.check_sequencer_heartbeat(now, heartbeat),
+        };
+        if let Err(error) = &result {
+            tracing::debug!(node = %self.config.node, %error, "refused a proposal of the sequencer's leader");
         }
+        result.is_ok()
+    }
+
+    /// Checks whether this replica would accept `block` with its proposer's signature.
+    pub fn check_block(&self, block: &Block) -> Result<(), ProposalError> {
+        let parent = self.admit_block(block).map_err(|_| ProposalError::NotAdmitted)?;
+        self.validate_block(block, parent)?;
+        Ok(())
     }
 
     /// Verifies and releases a committed proposal. Returns whether it was valid and new.
@@ -125,6 +140,33 @@ impl Replica {
         let is_accepted = self.receive_proposal(proposal, authorization);
         self.advance_state();
         is_accepted
+    }
+
+    fn check_sequencer_block(&self, now: MissionTime, block: &Block) -> Result<(), ProposalError> {
+        if block.view != self.view || block.view.rank != 0 {
+            return Err(ProposalError::WrongView(block.view));
+        }
+        if self.is_block_early(now, block) {
+            return Err(ProposalError::Early);
+        }
+        self.check_block(block)
+    }
+
+    fn check_sequencer_heartbeat(&self, now: MissionTime, heartbeat: &Heartbeat) -> Result<(), ProposalError> {
+        if heartbeat.source != Proposer::Sequencer || !heartbeat.silent_proposers.is_empty() {
+            return Err(ProposalError::MalformedHeartbeat);
+        }
+        let latest_time =
+            now.add_ms(MAX_HEARTBEAT_LEAD_MS).max(self.create_heartbeat(now, Proposer::Sequencer, Vec::new()).time);
+        if heartbeat.time > latest_time {
+            return Err(ProposalError::FutureHeartbeat { time: heartbeat.time, latest_time });
+        }
+        // Each commit costs every gateway a signature and a sync, and restarts the core's wait for its leader.
+        let arrival = self.heartbeats.get_arrival(Proposer::Sequencer);
+        if self.compute_interval_end(now, arrival, HEARTBEAT_INTERVAL_MS / TOLERANCE_DIVISOR) > now {
+            return Err(ProposalError::Early);
+        }
+        Ok(())
     }
 
     fn get_sequencer_heartbeat_time(&self) -> MissionTime {
@@ -149,22 +191,13 @@ impl Replica {
             Some(time) if time > self.now => self.schedule.block_deadline = Some(time),
             Some(_) => {
                 self.schedule.pending_since = None;
-                if let Some(block) = self.build_block() {
+                if let Some(block) = self.build_block(self.now) {
                     self.sign_proposal(Proposal::Block(block));
                     self.needs_sync = true;
                 }
             }
             None => {}
         }
-    }
-
-    /// Returns the least time between two blocks at the current fill of the window. The slowdown keeps a long outage
-    /// from filling the window, the passes and the memory of relays.
-    pub(super) fn get_block_interval_ms(&self) -> u64 {
-        let window = self.get_block_window();
-        let excess = (self.tree.get_tip_chain().len() as u64).saturating_sub(window / 4);
-        let step_count = (excess * SLOWDOWN_STEP_COUNT / (window - window / 4)).min(SLOWDOWN_STEP_COUNT);
-        self.config.tuning.block_interval_ms << step_count
     }
 
     /// Returns whether the view has no block yet.
@@ -190,10 +223,7 @@ impl Replica {
     }
 
     fn get_block_time(&self) -> Option<MissionTime> {
-        let gathered = self.schedule.pending_since?.add_ms(self.config.tuning.gather_delay_ms);
-        let previous =
-            self.tree.get_tip_chain().last().filter(|node| node.id.view == self.view && node.arrival <= self.now);
-        Some(previous.map_or(gathered, |node| node.arrival.add_ms(self.get_block_interval_ms()).max(gathered)))
+        self.compute_block_time(self.schedule.pending_since?)
     }
 
     /// Returns the highest certified block, which is at least as high as every reported lock.
@@ -208,9 +238,9 @@ impl Replica {
             .filter(move |signed| signed.report.incarnation == base.state.get_incarnation(signed.signer))
     }
 
-    fn build_block(&self) -> Option<Block> {
+    fn build_block(&self, now: MissionTime) -> Option<Block> {
         if !self.needs_reports() {
-            return Some(Block::build(&self.context, self.tree.get_tip(), self.view, self.pool.list_candidates()));
+            return Some(Block::build(&self.context, self.tree.get_tip(), self.view, self.list_due_items(now)));
         }
         let base = self.get_justified_base();
         let base_certificate = match &self.prepare_certificate {
@@ -238,7 +268,9 @@ impl Replica {
             silent_proposers.retain(|&proposer| proposer != source);
         }
         let is_candidate = Proposer::list_candidates(registry, self.view).any(|candidate| candidate == source);
-        if (is_candidate || !silent_proposers.is_empty()) && !self.vote_state.is_rejoining {
+        // A report of silence stands until a later heartbeat withdraws it.
+        let is_reporting = !silent_proposers.is_empty() || self.heartbeats.is_reporting_silence(source);
+        if (is_candidate || is_reporting) && !self.vote_state.is_rejoining {
             self.sign_proposal(Proposal::Heartbeat(self.create_heartbeat(self.now, source, silent_proposers)));
         }
     }

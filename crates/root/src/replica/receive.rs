@@ -10,7 +10,7 @@ use crate::{
     summary::{Knowledge, MAX_SUMMARY_BYTES, Progress},
 };
 use orbital_protocol::{codec::Statement, *};
-use std::{cmp::Ordering, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 
 /// The sequencer and each candidate.
 const MAX_SILENT_PROPOSER_COUNT: usize = MAX_RANK_STEP as usize + 2;
@@ -55,9 +55,21 @@ impl Replica {
     pub(super) fn defer_item(&mut self, item: Item) {
         if matches!(item, Item::Anchor(_)) && !self.early_items.contains(&item) {
             if self.early_items.len() == MAX_EARLY_ITEM_COUNT {
-                self.early_items.pop_front();
+                self.evict_early_item();
             }
             self.early_items.push_back(item);
+        }
+    }
+
+    /// Drops the oldest anchor of the center that has the most, so that no center can evict another's.
+    fn evict_early_item(&mut self) {
+        let mut item_counts: BTreeMap<Option<NodeId>, usize> = BTreeMap::new();
+        for item in &self.early_items {
+            *item_counts.entry(item.get_center()).or_default() += 1;
+        }
+        let Some((center, _)) = item_counts.into_iter().max_by_key(|(_, item_count)| *item_count) else { return };
+        if let Some(index) = self.early_items.iter().position(|item| item.get_center() == center) {
+            self.early_items.remove(index);
         }
     }
 
@@ -96,6 +108,7 @@ impl Replica {
         // A view's first block is exempt from the window, or a full window could never be finalized in a later view.
         if block.view > self.view
             || (block.view == parent.id.view && block.height - head.height > self.get_block_window())
+            || !self.is_within_quotas(block, parent)
         {
             return Err(Verdict::Deferred);
         }
@@ -107,6 +120,7 @@ impl Replica {
         block: &Block,
         parent: Parent<'_>,
     ) -> Result<(BlockHeader, RootState), BlockError> {
+        block.check_items(parent)?;
         block.verify_base(&self.context, self.get_committee(), parent, self.get_lock_rule())?;
         block.execute(&self.context, parent, |certificate| self.pool.is_verified(certificate))
     }

@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::{
-    Complaints, Item, Message, Position, Summary,
+    Complaints, Item, Message, Position, SessionKind, Summary,
     item::ItemKey,
     message::MAX_BATCH_SIZE,
     session::Session,
@@ -29,8 +29,8 @@ impl Replica {
             return None;
         }
         let mut knowledge = session.knowledge.take()?;
-        let block_streak = session.block_streak;
-        let message = self.select_message(&mut knowledge, block_streak);
+        let (block_streak, kind) = (session.block_streak, session.kind?);
+        let message = self.select_message(&mut knowledge, kind, block_streak);
         let (revision, has_new_registry) = (self.revision, self.get_final_state().registry.governance_sequence > 0);
         let session = self.sessions.get_mut(&peer)?;
         session.block_streak = if matches!(message, Some(Message::Block(_))) { block_streak + 1 } else { 0 };
@@ -67,6 +67,9 @@ impl Replica {
             self.tree.list_nodes().map(|node| node.get_key()).filter(|key| knowledge.blocks.contains(key)).collect();
         knowledge.complaints.retain(|(complaint, _)| self.complaints.contains_key(complaint));
         knowledge.items.retain(|key| !key.is_superseded(&self.tree.get_snapshot().state));
+        for (log, known) in &mut knowledge.logs {
+            known.prune_boundaries(self.tree.get_root().state.chain.logs.get(log).map_or(0, LogState::get_size));
+        }
     }
 
     fn create_summary(&self, peer: NodeId, needs_reply: bool) -> Summary {
@@ -81,10 +84,6 @@ impl Replica {
             vote.statement.block.height.saturating_sub(progress.head.height).try_into().unwrap_or(u16::MAX)
         };
         let tip_logs = self.tree.get_tip().state.chain.logs.iter().filter(|(_, state)| state.status.is_active());
-        let mut log_sizes: BTreeMap<_, _> = tip_logs.map(|(log, state)| (*log, state.get_size())).collect();
-        log_sizes.extend(
-            self.pool.list_paths().filter_map(|(log, path)| Some((log, path.last()?.anchor.get_checkpoint().size))),
-        );
         Summary {
             needs_reply,
             progress,
@@ -107,7 +106,8 @@ impl Replica {
                 .list_heartbeats()
                 .map(|signed| (signed.heartbeat.source, signed.heartbeat.time))
                 .collect(),
-            log_sizes: log_sizes.into_iter().collect(),
+            log_sizes: tip_logs.map(|(log, state)| (*log, state.get_size())).collect(),
+            anchor_ranges: self.pool.list_anchor_ranges(),
             items: self.pool.list_keyed_items().map(|(key, _)| *key).collect(),
             receiver_votes: self.votes.iter().filter_map(|table| table.get_vote(peer)).copied().collect(),
             receiver_report: self.reports.get(&peer).copied(),
@@ -115,7 +115,7 @@ impl Replica {
     }
 
     /// Every message follows what it depends on, so any prefix of a session is useful.
-    fn select_message(&self, peer: &mut Knowledge, block_streak: usize) -> Option<Message> {
+    fn select_message(&self, peer: &mut Knowledge, kind: SessionKind, block_streak: usize) -> Option<Message> {
         let own = self.get_progress();
         if peer.progress.committee_epoch > own.committee_epoch {
             return None;
@@ -143,7 +143,7 @@ impl Replica {
         (self.select_block(peer))
             .or_else(|| self.select_votes(peer))
             .or_else(|| self.select_reports(peer))
-            .or_else(|| self.select_item(peer))
+            .or_else(|| self.select_item(peer, kind))
             .or_else(|| self.select_complaints(peer, 1))
     }
 
@@ -228,22 +228,26 @@ impl Replica {
 
     /// The log of which the peer lacks the fewest anchors goes first, so that a flood of one center delays no other.
     /// Evidence follows the anchors of its log, or it would orphan the entries that both branches share.
-    fn select_item(&self, peer: &Knowledge) -> Option<Message> {
-        let list_missing_paths = || {
-            let paths = self.pool.list_paths().map(|(log, path)| {
-                let peer_size = peer.log_sizes.get(&log).copied().unwrap_or(0);
-                (log, &path[path.partition_point(|pending| pending.anchor.get_checkpoint().size <= peer_size)..])
-            });
-            paths.filter(|(_, path)| !path.is_empty())
-        };
+    fn select_item(&self, peer: &mut Knowledge, kind: SessionKind) -> Option<Message> {
+        let mut missing_paths = Vec::new();
+        for (log, path) in self.pool.list_paths() {
+            let missing_path = peer.logs.entry(log).or_default().find_missing_path(path);
+            if !missing_path.is_empty() {
+                missing_paths.push((log, missing_path));
+            }
+        }
         let is_due = |key: &ItemKey| {
-            !peer.items.contains(key) && list_missing_paths().all(|(log, _)| *key != ItemKey::Evidence(log))
+            !peer.items.contains(key) && missing_paths.iter().all(|(log, _)| *key != ItemKey::Evidence(*log))
         };
         if let Some((_, item)) = self.pool.list_keyed_items().find(|(key, _)| is_due(key)) {
             return Some(Message::Item(item.clone()));
         }
-        let (_, path) = list_missing_paths().min_by_key(|(_, path)| path.len())?;
-        Some(Message::Item(Item::Anchor(Arc::clone(&path[0].anchor))))
+        let (log, path) = missing_paths.into_iter().min_by_key(|(_, path)| path.len())?;
+        let anchor = match kind {
+            SessionKind::Pass => peer.logs.entry(log).or_default().take_pass_anchor(path)?,
+            SessionKind::Wan => Arc::clone(&path[0].anchor),
+        };
+        Some(Message::Item(Item::Anchor(anchor)))
     }
 }
 

@@ -23,7 +23,11 @@ fn bound_blocks_items_and_disk_over_a_month_without_a_quorum() {
 fn refuse_blocks_beyond_the_window() {
     let forge = Forge::create_small(LockRule::Unlock);
     let mut replica = forge.start_voter(StoredState::Provisioned);
-    let chain = forge.build_chain(&forge.get_genesis_block(), 1, 260);
+    let chain = {
+        // Each center stays below its quota.
+        let build_next = |parent: &TestBlock| Some(forge.build_child(parent, 1, parent.header.height as u16 % 8));
+        std::iter::successors(Some(forge.get_genesis_block()), build_next).skip(1).take(260).collect::<Vec<_>>()
+    };
     chain.iter().for_each(|block| deliver(&mut replica, forge.sign_block(block, None)));
     assert_eq!(replica.get_status().tip_height, 256);
     deliver(&mut replica, forge.certify_view(2, &[2, 3, 4]));

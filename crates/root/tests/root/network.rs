@@ -361,12 +361,15 @@ impl Network {
 
     /// Stands in for the ground consensus: the running gateways commit the first one's proposal if they are a quorum.
     fn run_sequencer(&mut self) {
+        let leader = self.replicas.iter().find(|(node, _)| node.is_center());
+        if let Some(proposal) = leader.and_then(|(_, leader)| leader.build_sequencer_proposal(self.now)) {
+            self.sequence_proposal(proposal);
+        }
+    }
+
+    /// Releases `proposal` if a quorum of the running gateways accepts it.
+    pub fn sequence_proposal(&mut self, proposal: Proposal) {
         let gateways: Vec<_> = self.replicas.keys().copied().filter(|node| node.is_center()).collect();
-        let Some(proposal) =
-            gateways.first().and_then(|leader| self.replicas[leader].build_sequencer_proposal(self.now))
-        else {
-            return;
-        };
         let (context, registry) = (&self.forge.fleet.context, &self.forge.genesis.registry);
         let voters =
             gateways.iter().filter(|gateway| self.replicas[gateway].check_sequencer_proposal(self.now, &proposal));

@@ -1,0 +1,143 @@
+//! The pending anchors of one log, and how long each has been waiting.
+
+use orbital_merkle::CompactRange;
+use orbital_protocol::*;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Beyond this many anchors of one log, the least useful one is dropped or the newest two are merged.
+const MAX_ANCHORS_PER_LOG: usize = 256;
+
+/// A tree state that an anchor starts from or ends at. After a fork, the size alone is ambiguous.
+pub(crate) type Boundary = (u64, Hash);
+
+pub(crate) struct PendingAnchor {
+    pub anchor: Arc<Anchor>,
+    pub start: Boundary,
+    /// The frontier at the anchor's end, which verifies the next anchor.
+    pub frontier: CompactRange,
+}
+
+/// A graph whose vertices are boundaries and whose edges are anchors.
+///
+/// Relays keep anchors apart instead of merging them, since a merged anchor is useless to a proposer whose last block
+/// ends inside it.
+#[derive(Clone, Default)]
+pub(crate) struct AnchorGraph {
+    anchors: BTreeMap<(Boundary, Boundary), Arc<PendingAnchor>>,
+    /// The tip's state of this log.
+    base: Boundary,
+    /// The consecutive anchors that lead furthest from `base`.
+    path: Vec<Arc<PendingAnchor>>,
+    /// Since when each boundary has been reachable from `base` and has had an anchor that starts at it.
+    ///
+    /// Anyone can merge public anchors into a new one, so a wait that belonged to an anchor could be restarted.
+    wait_starts: BTreeMap<Boundary, MissionTime>,
+}
+
+pub(crate) fn get_boundary(checkpoint: &Checkpoint) -> Boundary {
+    (checkpoint.size, checkpoint.root)
+}
+
+/// Returns one anchor that covers the consecutive anchors of `path`, or `None` if `path` is empty.
+pub(crate) fn merge_path(path: &[Arc<PendingAnchor>]) -> Option<Arc<Anchor>> {
+    let anchors = path.iter().map(|pending| Arc::clone(&pending.anchor));
+    anchors.reduce(|merged, next| Arc::new(merged.merge(&next).expect("anchors of a path are adjacent")))
+}
+
+impl PendingAnchor {
+    pub fn get_end(&self) -> Boundary {
+        get_boundary(self.anchor.get_checkpoint())
+    }
+
+    fn get_key(&self) -> (Boundary, Boundary) {
+        (self.start, self.get_end())
+    }
+}
+
+impl AnchorGraph {
+    pub fn new(base: Boundary) -> Self {
+        Self { base, ..Self::default() }
+    }
+
+    pub fn get_path(&self) -> &[Arc<PendingAnchor>] {
+        &self.path
+    }
+
+    /// Lists the anchors of every branch, in ascending order of start.
+    pub fn list_anchors(&self) -> impl DoubleEndedIterator<Item = &Arc<PendingAnchor>> + ExactSizeIterator {
+        self.anchors.values()
+    }
+
+    /// Lists the anchors that the tip leads to, in ascending order of start.
+    pub fn list_reachable_anchors(&self) -> impl Iterator<Item = &Arc<PendingAnchor>> {
+        self.list_anchors().filter(|pending| self.wait_starts.contains_key(&pending.start))
+    }
+
+    /// Returns since when an anchor has extended the tip's state of the log.
+    pub fn get_wait_start(&self) -> Option<MissionTime> {
+        self.wait_starts.get(&self.base).copied()
+    }
+
+    pub fn set_base(&mut self, now: MissionTime, base: Boundary) {
+        if base != self.base {
+            self.base = base;
+            self.update_path(now);
+        }
+    }
+
+    pub fn insert_anchor(&mut self, now: MissionTime, pending: PendingAnchor) {
+        self.anchors.insert(pending.get_key(), Arc::new(pending));
+        self.update_path(now);
+        if self.anchors.len() > MAX_ANCHORS_PER_LOG {
+            self.evict_anchor();
+            self.update_path(now);
+        }
+    }
+
+    /// Drops the anchors that start below `final_size`.
+    pub fn prune_anchors(&mut self, final_size: u64) {
+        self.anchors.retain(|(start, _), _| start.0 >= final_size);
+    }
+
+    pub fn clamp_times(&mut self, now: MissionTime) {
+        self.wait_starts.values_mut().for_each(|start| *start = now.min(*start));
+    }
+
+    fn update_path(&mut self, now: MissionTime) {
+        // Of several anchors with one end the shortest wins, so that peers find their own size among the boundaries.
+        let mut last_steps: BTreeMap<Boundary, &Arc<PendingAnchor>> = BTreeMap::new();
+        let previous_starts = std::mem::take(&mut self.wait_starts);
+        for ((start, end), pending) in self.anchors.range((self.base, Boundary::default())..) {
+            if *start == self.base || last_steps.contains_key(start) {
+                last_steps.insert(*end, pending);
+                self.wait_starts.insert(*start, previous_starts.get(start).copied().unwrap_or(now));
+            }
+        }
+        let steps = std::iter::successors(last_steps.values().next_back(), |pending| last_steps.get(&pending.start));
+        self.path = steps.map(|&pending| Arc::clone(pending)).collect();
+        self.path.reverse();
+    }
+
+    fn evict_anchor(&mut self) {
+        if let Some(key) = self.select_victim() {
+            self.anchors.remove(&key);
+        } else if let Some(pair @ [first, second]) = self.path.last_chunk()
+            && let Some(anchor) = merge_path(pair)
+        {
+            self.anchors.remove(&first.get_key());
+            self.anchors.remove(&second.get_key());
+            let merged = PendingAnchor { anchor, start: first.start, frontier: second.frontier.clone() };
+            self.anchors.insert(merged.get_key(), Arc::new(merged));
+        }
+    }
+
+    /// Returns the anchor outside the path whose loss ends the shortest wait: one that the tip does not lead to, or one
+    /// beside a shorter anchor with the same start, or else the one with the highest start.
+    fn select_victim(&self) -> Option<(Boundary, Boundary)> {
+        let is_off_path = |key: &&_| self.path.binary_search_by_key(*key, |pending| pending.get_key()).is_err();
+        let keys = || self.anchors.keys();
+        let longer_siblings = keys().zip(keys().skip(1)).filter(|(left, right)| left.0 == right.0).map(|pair| pair.1);
+        let unreachable_keys = keys().filter(|(start, _)| !self.wait_starts.contains_key(start));
+        unreachable_keys.chain(longer_siblings).chain(keys().rev()).find(is_off_path).copied()
+    }
+}

@@ -1,0 +1,80 @@
+//! Each center's quota of the block window, and the intervals that keep an honest proposer below it.
+//!
+//! The window has one *slot* per block. The anchors of a block pay for its slot in equal parts, and a large anchor pays
+//! further slots, so one quota bounds both the blocks and the bytes that a center has in flight. Usage is counted from
+//! the final head and needs no clock. It only falls as the head advances, so a block that its proposer could admit is
+//! admitted by every node that has the proposer's head.
+
+use crate::{Block, Item};
+use orbital_protocol::*;
+use std::collections::BTreeMap;
+
+/// Usage is counted in fractions of a slot.
+const UNITS_PER_SLOT: u64 = 1 << 16;
+/// An anchor pays one further slot for each full multiple of this size. An aligned anchor has about 400 bytes.
+const BYTES_PER_SLOT: usize = 768;
+/// A center's quota is an equal part of the window, and at least the window divided by this number.
+const MAX_QUOTA_DIVISOR: u64 = 3;
+/// An interval doubles this many times while the last three quarters of a capacity fill.
+const SLOWDOWN_STEP_COUNT: u64 = 12;
+
+/// What each center has in a chain of blocks above the final head.
+#[derive(Clone, Default)]
+pub(crate) struct WindowUsage(BTreeMap<NodeId, CenterUsage>);
+
+#[derive(Clone, Copy, Default)]
+struct CenterUsage {
+    unit_count: u64,
+    last_arrival: MissionTime,
+}
+
+/// The usage at which a center gets no further anchor into a block.
+#[derive(Clone, Copy)]
+pub(crate) struct Quota {
+    unit_count: u64,
+}
+
+impl Quota {
+    pub fn new(block_window: u64, registry: &Registry) -> Self {
+        let divisor = (registry.centers.len() as u64).clamp(1, MAX_QUOTA_DIVISOR);
+        Self { unit_count: block_window * UNITS_PER_SLOT / divisor }
+    }
+}
+
+impl WindowUsage {
+    pub fn add_block(&mut self, block: &Block, arrival: MissionTime) {
+        let anchors = || block.items.iter().filter_map(Item::as_anchor);
+        let anchor_count = anchors().count() as u64;
+        for anchor in anchors() {
+            let size_slot_count = (codec::get_encoded_size(anchor) / BYTES_PER_SLOT) as u64;
+            let usage = self.0.entry(anchor.get_checkpoint().log.center).or_default();
+            usage.unit_count += UNITS_PER_SLOT / anchor_count + size_slot_count * UNITS_PER_SLOT;
+            usage.last_arrival = arrival;
+        }
+    }
+
+    pub fn has_room(&self, center: NodeId, quota: Quota) -> bool {
+        self.get_unit_count(center) < quota.unit_count
+    }
+
+    /// Returns the arrival of the last added block with an anchor of `center`.
+    pub fn get_last_arrival(&self, center: NodeId) -> Option<MissionTime> {
+        self.0.get(&center).map(|usage| usage.last_arrival)
+    }
+
+    /// Returns the least time between two blocks with anchors of `center`.
+    pub fn compute_interval_ms(&self, center: NodeId, quota: Quota, base_interval_ms: u64) -> u64 {
+        scale_interval_ms(base_interval_ms, self.get_unit_count(center), quota.unit_count)
+    }
+
+    fn get_unit_count(&self, center: NodeId) -> u64 {
+        self.0.get(&center).map_or(0, |usage| usage.unit_count)
+    }
+}
+
+/// Doubles `base_interval_ms` for each sixteenth of `capacity` that is `used` beyond the first quarter.
+pub(crate) fn scale_interval_ms(base_interval_ms: u64, used: u64, capacity: u64) -> u64 {
+    let excess = used.saturating_sub(capacity / 4);
+    let step_count = (excess * SLOWDOWN_STEP_COUNT / (capacity - capacity / 4)).min(SLOWDOWN_STEP_COUNT);
+    base_interval_ms.saturating_mul(1 << step_count)
+}

@@ -1,0 +1,118 @@
+//! When a block is due, and which centers' anchors it may hold. Proposers follow these times, and the gateways of the
+//! sequencer hold their leader to them.
+
+use super::Replica;
+use crate::{
+    Block, Item, Parent,
+    quota::{Quota, scale_interval_ms},
+};
+use orbital_protocol::*;
+
+/// The gateways accept a proposal after this fraction of an interval, since their arrival times and heads differ.
+pub(super) const TOLERANCE_DIVISOR: u64 = 2;
+
+impl Replica {
+    /// Lists the pending items that apply in a child of the tip, whether or not they are due.
+    pub fn list_pending_items(&self) -> Vec<Item> {
+        self.pool.list_candidates()
+    }
+
+    /// Returns since when the oldest pending item has been due: since its arrival, or since the end of its center's
+    /// interval if that is later.
+    pub fn get_oldest_due_time(&self) -> Option<MissionTime> {
+        self.list_due_times(|arrival| arrival).min()
+    }
+
+    /// Returns the least time between two blocks at the current fill of the window. The slowdown keeps a long outage
+    /// from filling the window, the passes and the memory of relays.
+    pub(super) fn get_block_interval_ms(&self) -> u64 {
+        let block_count = self.tree.get_tip_chain().len() as u64;
+        scale_interval_ms(self.config.tuning.block_interval_ms, block_count, self.get_block_window())
+    }
+
+    /// Returns the least time between two blocks with anchors of `center`, at the current fill of its quota.
+    pub(super) fn get_center_interval_ms(&self, center: NodeId) -> u64 {
+        let quota = self.get_quota(self.tree.get_tip());
+        self.tree.get_tip_usage().compute_interval_ms(center, quota, self.config.tuning.block_interval_ms)
+    }
+
+    /// Returns when the block is due that has been needed since `pending_since`.
+    pub(super) fn compute_block_time(&self, pending_since: MissionTime) -> Option<MissionTime> {
+        let add_gather_delay = |time: MissionTime| time.max(pending_since).add_ms(self.config.tuning.gather_delay_ms);
+        if self.is_view_empty() {
+            return Some(add_gather_delay(pending_since));
+        }
+        let interval_end = self.compute_interval_end(self.now, self.get_tip_arrival(), self.get_block_interval_ms());
+        Some(self.list_due_times(add_gather_delay).min()?.max(interval_end))
+    }
+
+    /// Lists the items of a child of the tip that is built at `now`.
+    pub(super) fn list_due_items(&self, now: MissionTime) -> Vec<Item> {
+        let mut items = self.pool.list_candidates();
+        let is_exempt = may_close_epoch(&items);
+        let is_due = |center| self.get_release_time(now, center).is_some_and(|time| is_exempt || time <= now);
+        items.retain(|item| item.get_center().is_none_or(is_due));
+        items
+    }
+
+    /// Returns whether `block` comes much sooner than an honest proposer would have built it.
+    pub(super) fn is_block_early(&self, now: MissionTime, block: &Block) -> bool {
+        let is_running =
+            |start, interval_ms| self.compute_interval_end(now, start, interval_ms / TOLERANCE_DIVISOR) > now;
+        let is_center_early = |center| {
+            is_running(self.tree.get_tip_usage().get_last_arrival(center), self.get_center_interval_ms(center))
+        };
+        is_running(self.get_tip_arrival(), self.get_block_interval_ms())
+            || (!may_close_epoch(&block.items) && block.items.iter().filter_map(Item::get_center).any(is_center_early))
+    }
+
+    /// Returns whether every center and every rejoining satellite in `block` has room in the chain up to `parent`.
+    pub(super) fn is_within_quotas(&self, block: &Block, parent: Parent<'_>) -> bool {
+        let (usage, quota) = (self.tree.compute_usage(&parent.id.hash), self.get_quota(parent));
+        block.items.iter().all(|item| match item {
+            Item::Rejoin(signed) => {
+                signed.request.previous_incarnation <= self.get_final_state().get_incarnation(signed.request.satellite)
+            }
+            _ => item.get_center().is_none_or(|center| usage.has_room(center, quota)),
+        })
+    }
+
+    fn list_due_times(&self, add_delay: impl Fn(MissionTime) -> MissionTime) -> impl Iterator<Item = MissionTime> {
+        self.pool.list_waits().filter_map(move |(center, start)| match center {
+            Some(center) => Some(add_delay(start).max(self.get_release_time(self.now, center)?)),
+            None => Some(add_delay(start)),
+        })
+    }
+
+    /// Returns when a block may next hold an anchor of `center`, or `None` while its quota is used up.
+    fn get_release_time(&self, now: MissionTime, center: NodeId) -> Option<MissionTime> {
+        let usage = self.tree.get_tip_usage();
+        (usage.has_room(center, self.get_quota(self.tree.get_tip()))).then(|| {
+            self.compute_interval_end(now, usage.get_last_arrival(center), self.get_center_interval_ms(center))
+        })
+    }
+
+    /// An interval that has no `start`, or whose `start` the clock has stepped back over, has ended.
+    pub(super) fn compute_interval_end(
+        &self,
+        now: MissionTime,
+        start: Option<MissionTime>,
+        interval_ms: u64,
+    ) -> MissionTime {
+        start.filter(|&start| start <= now.max(self.now)).map_or(MissionTime::ZERO, |start| start.add_ms(interval_ms))
+    }
+
+    /// Returns the arrival of the tip if it is a block of the current view that is not final.
+    fn get_tip_arrival(&self) -> Option<MissionTime> {
+        self.tree.get_tip_chain().last().filter(|node| node.id.view == self.view).map(|node| node.arrival)
+    }
+
+    fn get_quota(&self, parent: Parent<'_>) -> Quota {
+        Quota::new(self.get_block_window(), &parent.state.registry)
+    }
+}
+
+/// Pending anchors must precede an item that can close their epoch, so no interval applies in its block.
+fn may_close_epoch(items: &[Item]) -> bool {
+    items.iter().any(|item| matches!(item, Item::Evidence(_) | Item::Governance(_)))
+}

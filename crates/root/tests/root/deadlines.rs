@@ -1,0 +1,149 @@
+//! Nobody can restart the deadline of another's item, or make an honest proposer miss one.
+
+use crate::{HOUR_MS, forge::*, network::*};
+use orbital_protocol::*;
+use orbital_root::*;
+use std::{collections::BTreeMap, sync::Arc};
+
+const PROPOSER: NodeId = NodeId(4);
+
+fn create_anchor_message(forge: &Forge, start: u64, end: u64) -> Message {
+    Message::Item(forge.create_anchor(get_log(0), start, end))
+}
+
+/// Returns the hours until `replica` complains. Each hour it gets a heartbeat and the result of `list_inputs`.
+fn measure_complaint_hours(
+    forge: &Forge,
+    mut replica: Replica,
+    list_inputs: impl Fn(u64) -> Vec<Message>,
+) -> Option<u64> {
+    for hour in 1..=200 {
+        let now = MissionTime(hour * HOUR_MS);
+        let heartbeat = Heartbeat { source: Proposer::Node(PROPOSER), time: now, silent_proposers: Vec::new() };
+        let authorization =
+            Authorization::Node(forge.fleet.context.sign_bls(&*forge.create_signer(PROPOSER), &heartbeat));
+        replica.handle_message(
+            now,
+            PROPOSER,
+            Message::Heartbeat(Arc::new(SignedHeartbeat { heartbeat, authorization })),
+        );
+        list_inputs(hour).into_iter().for_each(|message| replica.handle_message(now, PROPOSER, message));
+        if replica.get_status().is_complaining {
+            return Some(hour);
+        }
+    }
+    None
+}
+
+/// Returns the hour at which a satellite complains about an anchor that arrives at `arrival_hour`.
+fn measure_control_hours(forge: &Forge, arrival_hour: u64) -> u64 {
+    let list_inputs = |hour| Vec::from_iter((hour == arrival_hour).then(|| create_anchor_message(forge, 0, 8)));
+    measure_complaint_hours(forge, forge.start_voter(StoredState::Provisioned), list_inputs).unwrap()
+}
+
+#[test]
+fn complain_on_time_despite_every_possible_merged_anchor() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    for start_count in [1, usize::MAX] {
+        let list_inputs = |hour| {
+            (0..hour).take(start_count).map(|start| create_anchor_message(&forge, 8 * start, 8 * hour)).collect()
+        };
+        let hours = measure_complaint_hours(&forge, forge.start_voter(StoredState::Provisioned), list_inputs);
+        assert_eq!(hours, Some(measure_control_hours(&forge, 1)), "start_count {start_count}");
+    }
+}
+
+#[test]
+fn complain_on_time_about_the_anchors_that_a_block_leaves_out() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let list_inputs = |hour| match hour {
+        1 => vec![create_anchor_message(&forge, 0, 8), create_anchor_message(&forge, 8, 16)],
+        // These exceed the capacity of the pool.
+        2 => (100..500).map(|size| create_anchor_message(&forge, 0, size)).collect(),
+        10 => vec![forge.sign_block(&forge.build_child(&forge.get_genesis_block(), 1, 0), None)],
+        _ => Vec::new(),
+    };
+    let hours = measure_complaint_hours(&forge, forge.start_voter(StoredState::Provisioned), list_inputs);
+    assert_eq!(hours, Some(measure_control_hours(&forge, 1)));
+}
+
+#[test]
+fn send_a_peer_the_anchors_inside_its_merged_one_once() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let [mut sender, mut receiver] = [(); 2].map(|()| forge.start_voter(StoredState::Provisioned));
+    let anchors = [0, 8, 16].map(|start| create_anchor_message(&forge, start, start + 8));
+    anchors.iter().for_each(|anchor| deliver(&mut sender, anchor.clone()));
+    deliver(&mut receiver, create_anchor_message(&forge, 0, 24));
+    for expected_messages in [&anchors[..], &[]] {
+        let (now, peer) = (MissionTime::ZERO, NodeId(2));
+        sender.open_session(now, peer, SessionKind::Pass);
+        sender.handle_message(now, peer, list_messages(&receiver).remove(0));
+        let messages: Vec<_> = std::iter::from_fn(|| sender.poll_message(now, peer)).skip(1).collect();
+        assert_eq!(messages, expected_messages);
+        messages.into_iter().for_each(|message| deliver(&mut receiver, message));
+    }
+}
+
+#[test]
+fn count_no_time_in_which_an_anchor_could_not_apply() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let chain = forge.build_chain(&forge.get_genesis_block(), 1, 2);
+    let list_inputs = |hour| match hour {
+        1 => vec![create_anchor_message(&forge, 0, 16), create_anchor_message(&forge, 16, 24)],
+        2 => vec![forge.sign_block(&chain[0], None)],
+        100 => vec![forge.sign_block(&chain[1], None)],
+        _ => Vec::new(),
+    };
+    let hours = measure_complaint_hours(&forge, forge.start_voter(StoredState::Provisioned), list_inputs);
+    assert_eq!(hours, Some(measure_control_hours(&forge, 100)));
+}
+
+#[test]
+fn complain_on_time_about_an_anchor_that_arrived_under_a_wrong_clock() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    replica.handle_message(MissionTime(1000 * HOUR_MS), PEER, create_anchor_message(&forge, 0, 8));
+    replica.handle_timeout(MissionTime::ZERO);
+    assert_eq!(measure_complaint_hours(&forge, replica, |_| Vec::new()), Some(measure_control_hours(&forge, 1) - 1));
+}
+
+/// Returns the hours until center 1002 is anchored by a proposer that omits it, and the highest view.
+/// The `byzantine_count` highest satellites vote, and never complain. Satellite 31 is the proposer.
+fn measure_censorship(byzantine_count: u16, has_merged_anchors: bool) -> (Option<u64>, View) {
+    const DURATION_HOURS: u64 = 336;
+    let mut spec = create_spec(31, 6, LockRule::Unlock);
+    spec.proposers.rotate_right(1);
+    let is_byzantine = move |node: NodeId| (32 - byzantine_count..=31).contains(&node.0);
+    let (plan, log) = (generate_plan(&spec, DURATION_HOURS, 1), get_log(1));
+    let mut network = Network::start(&spec, DURATION_HOURS, 1);
+    network.filter = Box::new(move |_, _, receiver, message| match message {
+        Message::Item(Item::Anchor(anchor)) => !is_byzantine(receiver) || anchor.get_checkpoint().log != log,
+        _ => true,
+    });
+    // The size that each node has learned over the contacts, so that the attack uses no other channel.
+    let mut known_sizes: BTreeMap<NodeId, u64> = BTreeMap::new();
+    for contact in plan.get_contacts() {
+        network.run_until(contact.start.max(network.now));
+        if network.get_replica(1002).get_final_state().chain.logs[&log].get_size() > 0 {
+            return (Some(network.now.0 / HOUR_MS), network.get_highest_view());
+        }
+        let size = match contact.sender.is_center() {
+            true => network.log_sizes[&log],
+            false => known_sizes.get(&contact.sender).copied().unwrap_or(0),
+        };
+        let known_size = known_sizes.entry(contact.receiver).or_default();
+        *known_size = size.max(*known_size);
+        if has_merged_anchors && size > 0 && is_byzantine(contact.sender) && !is_byzantine(contact.receiver) {
+            let message = Message::Item(network.forge.create_anchor(log, 0, size));
+            network.replicas.get_mut(&contact.receiver).unwrap().handle_message(network.now, contact.sender, message);
+        }
+    }
+    (None, network.get_highest_view())
+}
+
+#[test]
+fn replace_a_censoring_proposer_as_soon_with_merged_anchors_as_without() {
+    let (control_hours, view) = measure_censorship(10, false);
+    assert!(control_hours.is_some_and(|hours| hours <= 72), "control_hours is {control_hours:?}");
+    assert_eq!(measure_censorship(10, true), (control_hours, view));
+}
