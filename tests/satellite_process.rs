@@ -12,9 +12,10 @@ use orbital_relay::driver::RecordDirectory;
 use orbital_relay::{NodeSetup, RadioNode, Records};
 use orbital_satellite::*;
 use orbital_storage::{Directory, DirectoryLock, StorageError};
+use std::cell::RefCell;
 use std::net::UdpSocket;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 const SATELLITE: NodeId = NodeId(1);
@@ -25,14 +26,43 @@ struct Fixture {
     directory: tempfile::TempDir,
     cluster: Cluster,
     keys: TestFleet,
-    bundle: CommandBundle,
+    order: CommandOrder,
+    log: RefCell<FillerLog>,
     disk: FaultyDisk,
+    counter: Option<Arc<AtomicU64>>,
+}
+
+/// The default flight software, with an optional monotonic counter.
+struct TestSoftware {
+    log: ExecutionLog,
+    counter: Option<Arc<AtomicU64>>,
+}
+
+impl FlightSoftware for TestSoftware {
+    fn execute_command(&mut self, execution: &Execution) -> ExecutionResult {
+        self.log.execute_command(execution)
+    }
+
+    fn recover_result(&mut self, command: CommandId) -> ExecutionResult {
+        self.log.recover_result(command)
+    }
+
+    fn read_counter(&mut self) -> std::io::Result<Option<u64>> {
+        Ok(self.counter.as_ref().map(|counter| counter.load(Ordering::Relaxed)))
+    }
+
+    fn increment_counter(&mut self) -> std::io::Result<()> {
+        self.counter.as_ref().unwrap().fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
 }
 
 /// What the gateway saw of one run of the satellite's process.
 #[derive(Debug, Default)]
 struct Run {
+    /// The terminal outcome.
     outcome: Option<OutcomeKind>,
+    was_held: bool,
     error: Option<String>,
     datagram_count: usize,
 }
@@ -45,12 +75,15 @@ impl Fixture {
         let keys = TestFleet::from_genesis(options.create_fleet(), cluster.read_genesis().unwrap());
 
         let order = TestFleet::create_order(SATELLITE, HOUSEKEEPING_APID, 1);
-        let entry = Entry::Command(Box::new(keys.sign_command(order, &[FleetSpec::FIRST_OPERATOR])));
-        let mut log = FillerLog::default();
-        log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, entry));
-        let receipt = keys.sign_receipt(Checkpoint::read(&log, TestFleet::LOG, 1).unwrap(), 1..=5);
-        let bundle = TestFleet::create_bundle(&log, 0, CommandFinality::GroundFinal(receipt));
-        let mut fixture = Self { directory, cluster, keys, bundle, disk: FaultyDisk::new(seed) };
+        let mut fixture = Self {
+            directory,
+            cluster,
+            keys,
+            order,
+            log: RefCell::default(),
+            disk: FaultyDisk::new(seed),
+            counter: None,
+        };
         fixture.reset_satellite(seed);
         fixture
     }
@@ -76,7 +109,7 @@ impl Fixture {
     }
 
     /// Runs the satellite in a pass with a new gateway that uplinks the command, until the gateway has an outcome,
-    /// the process fails, or `should_stop` holds.
+    /// the process fails, or `should_stop` holds. An operator confirms the command if it is held.
     fn run_pass(&self, mut should_stop: impl FnMut(&Run) -> bool) -> Run {
         let modem = UdpSocket::bind("127.0.0.1:0").unwrap();
         modem.set_read_timeout(Some(Duration::from_millis(2))).unwrap();
@@ -85,11 +118,16 @@ impl Fixture {
         let clock = config.node.read_clock().unwrap();
         let mut gateway = self.create_gateway(clock.get_time());
         let (directory, is_stopped) = (self.open_directory(), Arc::new(AtomicBool::new(false)));
+        let boot = Arc::new(OnceLock::new());
         let process = std::thread::spawn({
-            let is_stopped = is_stopped.clone();
+            let (is_stopped, boot, counter) = (is_stopped.clone(), boot.clone(), self.counter.clone());
             move || {
-                let flight_software = ExecutionLog::open(&config.node.log_directory)?;
-                let mut process = SatelliteProcess::open(&config, directory?, SatelliteNode::new, flight_software)?;
+                let flight_software = TestSoftware { log: ExecutionLog::open(&config.node.log_directory)?, counter };
+                let create_node = |now, setup: NodeSetup, records| {
+                    boot.set(BootId::derive(&setup.entropy)).unwrap();
+                    SatelliteNode::new(now, setup, records)
+                };
+                let mut process = SatelliteProcess::open(&config, directory?, create_node, flight_software)?;
                 while !is_stopped.load(Ordering::Relaxed) {
                     process.run_iteration()?;
                 }
@@ -116,8 +154,15 @@ impl Fixture {
                 let _ = modem.send(&FromModem::Datagram { peer: GATEWAY, datagram: transmit.datagram }.encode_packet());
             }
             for request in effects.log_requests {
-                if let Entry::Outcome(signed) = request.entry {
-                    run.outcome = Some(signed.outcome.kind);
+                let outcome = request.entry.get_outcome().filter(|outcome| outcome.command == self.order.compute_id());
+                match outcome.map(|outcome| outcome.kind) {
+                    Some(OutcomeKind::Held) => {
+                        run.was_held = true;
+                        let order = self.order.create_confirmation([0; 16], *boot.wait(), CommandClass::Routine);
+                        self.submit_order(&mut gateway, clock.get_time(), order);
+                    }
+                    Some(kind) if kind.is_terminal() => run.outcome = Some(kind),
+                    _ => {}
                 }
             }
         }
@@ -130,9 +175,17 @@ impl Fixture {
         let entropy = Hash::compute(&now.0.to_le_bytes()).0;
         let setup = NodeSetup::new(GATEWAY, genesis, scheme, signer, Arc::default(), entropy);
         let mut gateway = GatewayNode::new(now, setup, Records::default());
-        let message = ToGateway::Command(Box::new(self.bundle.clone()));
-        gateway.handle_validator_message(now, TestFleet::LOG, ValidatorId(1), message);
+        self.submit_order(&mut gateway, now, self.order.clone());
         gateway
+    }
+
+    fn submit_order(&self, gateway: &mut GatewayNode, now: MissionTime, order: CommandOrder) {
+        let entry = Entry::Command(Box::new(self.keys.sign_command(order, &[FleetSpec::FIRST_OPERATOR])));
+        let mut log = self.log.borrow_mut();
+        let index = log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, entry));
+        let receipt = self.keys.sign_receipt(Checkpoint::read(&*log, TestFleet::LOG, index + 1).unwrap(), 1..=5);
+        let bundle = TestFleet::create_bundle(&*log, index, CommandFinality::GroundFinal(receipt));
+        gateway.handle_validator_message(now, TestFleet::LOG, ValidatorId(1), ToGateway::Command(Box::new(bundle)));
     }
 
     /// Injects a fault at each successive step until a pass completes. After each, the satellite loses power.
@@ -179,6 +232,35 @@ fn execute_nothing_while_disk_is_full_and_resume_afterwards() {
     });
     assert_eq!((is_full, run.error, run.outcome), (false, None, Some(OutcomeKind::Executed)));
     assert_eq!(fixture.count_executions(), 1);
+}
+
+#[test]
+fn execute_nothing_that_full_disk_has_delayed_past_its_tolerance() {
+    let mut fixture = Fixture::new(0);
+    let clock = fixture.read_config().node.read_clock().unwrap();
+    let execute_at = clock.get_time().add_ms(200_000);
+    (fixture.order.execute_at, fixture.order.extensions.tolerance_ms) = (Some(execute_at), Some(20_000));
+    let run = fixture.run_pass(|_| {
+        let is_full = clock.get_time().0.abs_diff(execute_at.0 + 20_000) < 30_000;
+        fixture.disk.set_free_bytes(is_full.then_some(0));
+        false
+    });
+    assert_eq!((run.error, run.outcome, fixture.count_executions()), (None, Some(OutcomeKind::Missed), 0));
+}
+
+#[test]
+fn hold_command_after_restart_only_without_counter() {
+    for counter in [None, Some(Arc::new(AtomicU64::new(5)))] {
+        let mut fixture = Fixture { counter, ..Fixture::new(0) };
+        fixture.run_pass(|_| false);
+        fixture.order.extensions.issued_at =
+            Some(read_executions(&fixture.read_config().node.log_directory).unwrap()[0].time);
+        let clock = fixture.read_config().node.read_clock().unwrap();
+        std::thread::sleep(clock.get_wall_delay(clock.get_time().add_ms(1000)));
+        let run = fixture.run_pass(|_| false);
+        assert_eq!((run.outcome, run.was_held), (Some(OutcomeKind::Executed), fixture.counter.is_none()));
+        assert!(fixture.counter.is_none_or(|counter| counter.load(Ordering::Relaxed) > 5));
+    }
 }
 
 #[test]

@@ -6,11 +6,14 @@ use orbital_protocol::{CommandId, CommandOrder, MissionTime, Outcome};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Execution {
     pub command: CommandId,
-    /// Never a cancellation: the gate applies those itself.
+    /// Never a cancellation or confirmation: the gate applies those itself.
     pub order: CommandOrder,
     /// For a software load, the image. It matches the digest in `order`.
     pub image: Option<Vec<u8>>,
+    /// When the gate released the command.
     pub time: MissionTime,
+    /// How long after `time` the command may still start.
+    pub max_delay_ms: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -18,6 +21,8 @@ pub enum ExecutionResult {
     Succeeded,
     /// The command failed, or its effect is unknown. It is not repeated.
     Failed,
+    /// The command was not started, because [`Execution::max_delay_ms`] had passed.
+    Missed,
 }
 
 /// What the gate asks of the flight software. It asks nothing more until it has the [`ExecutionResult`].
@@ -41,6 +46,19 @@ pub trait FlightSoftware {
 
     /// Reports each decision of the gate, once it is on disk.
     fn observe_outcome(&mut self, _outcome: &Outcome) {}
+
+    /// Returns the value of a counter that survives power loss and never decreases, even if the disk is restored.
+    ///
+    /// With one, the gate knows whether its disk is current, and holds no command after an ordinary restart. A counter
+    /// that is stored beside the data directory is worse than none. It is read once per start.
+    fn read_counter(&mut self) -> std::io::Result<Option<u64>> {
+        Ok(None)
+    }
+
+    /// Durably adds 1 to the counter. It is called about three times per command. After an error the node exits.
+    fn increment_counter(&mut self) -> std::io::Result<()> {
+        Err(std::io::Error::other("read_counter returned a value, but increment_counter is not implemented"))
+    }
 }
 
 impl ExecutionRequest {

@@ -4,7 +4,7 @@ use crate::{ConfigFile, FormatVersion};
 use orbital_protocol::MissionTime;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 /// `clock.toml`, which all processes of a cluster share.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +87,33 @@ impl MissionClock {
     fn get_elapsed_ms(&self, unix_time: Duration) -> f64 {
         let wall_ns = unix_time.as_nanos() as i128 - i128::from(self.config.origin_unix_ms) * 1_000_000;
         wall_ns as f64 / 1e6 * self.config.speed + self.offset_ms as f64
+    }
+}
+
+/// Measures mission time with the monotonic clock, which no step of the system clock affects.
+#[derive(Clone, Copy, Debug)]
+pub struct UptimeClock {
+    clock: MissionClock,
+    start_unix_time: Duration,
+    start_instant: Instant,
+}
+
+impl UptimeClock {
+    pub fn start(clock: MissionClock) -> Self {
+        Self { clock, start_unix_time: get_unix_time(), start_instant: Instant::now() }
+    }
+
+    pub fn get_start_time(&self) -> MissionTime {
+        self.get_time_after(Duration::ZERO)
+    }
+
+    /// Like mission time, it does not advance before the mission starts.
+    pub fn get_uptime_ms(&self) -> u64 {
+        self.get_time_after(self.start_instant.elapsed()).get_ms_since(self.get_start_time())
+    }
+
+    fn get_time_after(&self, wall_duration: Duration) -> MissionTime {
+        MissionTime(self.clock.get_elapsed_ms(self.start_unix_time + wall_duration).max(0.0) as u64)
     }
 }
 

@@ -22,7 +22,7 @@ mod keys;
 mod logging;
 mod nodes;
 
-pub use clock::{ClockConfig, MissionClock, get_unix_time};
+pub use clock::{ClockConfig, MissionClock, UptimeClock, get_unix_time};
 pub use error::ConfigError;
 pub use files::{ConfigFile, FormatVersion, read_contact_plan, read_genesis, read_text, read_toml, write_text};
 pub use keys::{KeySeed, read_key_file, read_public_keys, read_secret_keys, write_key_file};

@@ -260,6 +260,7 @@ impl GatewayMachine for GatewayNode {
             connected_gateways,
             blocks_in_flight: list_blocks_in_flight(replica),
             satellite_last_vote_heights: list_last_vote_heights(replica),
+            satellite_clock_offsets_ms: self.relay.get_briefings().list_clock_offsets_ms(),
             sequencer_leader: self.sequencer.get_status().and_then(|status| status.leader),
         }
     }

@@ -58,6 +58,8 @@ pub struct GatewayStatus {
     pub blocks_in_flight: Vec<BlockVotes>,
     /// The greatest height that each satellite has voted for, as far as the gateway has heard since its start.
     pub satellite_last_vote_heights: Vec<(NodeId, u64)>,
+    /// How far each satellite's clock was ahead of the gateway's in their last two-way pass since the gateway's start.
+    pub satellite_clock_offsets_ms: Vec<(NodeId, i64)>,
     /// Absent in a fleet without a sequencer.
     pub sequencer_leader: Option<NodeId>,
 }

@@ -85,29 +85,38 @@ impl SignedCommand {
     /// Invalid signatures and those of revoked principals do not count.
     pub fn authorize(&self, context: &CryptoContext, registry: &Registry) -> Result<CommandClass, CommandError> {
         self.check_limits(registry)?;
-        let signers: Vec<_> = self.list_valid_signers(context, registry).map(|(_, principal)| principal).collect();
-        let list_signers = |role: Role| signers.iter().filter(move |principal| principal.roles.contains(&role));
-        if list_signers(Role::Operator).next().is_none() {
+        let signers = self.collect_valid_signers(context, registry);
+        if !signers.iter().any(|signer| signer.roles.contains(&Role::Operator)) {
             return Err(CommandError::MissingOperator);
         }
-        let class = registry.hazard_table.classify_action(&self.order.action);
-        let has_two_signers = list_signers(Role::Operator)
-            .any(|operator| list_signers(Role::Approver).any(|approver| approver.key != operator.key));
-        if (class == CommandClass::Hazardous || self.order.extensions.needs_approver) && !has_two_signers {
+        if self.order.needs_two_signers(registry) && !has_operator_and_approver(&signers) {
             return Err(CommandError::MissingApprover);
         }
-        Ok(class)
+        Ok(registry.hazard_table.classify_action(&self.order.action))
+    }
+
+    /// Returns whether an operator and a different approver have signed.
+    pub fn has_two_signers(&self, context: &CryptoContext, registry: &Registry) -> bool {
+        has_operator_and_approver(&self.collect_valid_signers(context, registry))
     }
 
     /// Returns whether the signers of this authorized cancellation may cancel `target`. Any operator may cancel a routine
-    /// command. A hazardous one needs one of its own signers, or two people.
+    /// command. A hazardous one needs its owner, one of its own signers, or two people.
     pub fn may_cancel(&self, target: &SignedCommand, context: &CryptoContext, registry: &Registry) -> bool {
         let is_target_signer = |id| target.list_valid_signers(context, registry).any(|(signer, _)| signer == id);
-        let is_protected = target.order.extensions.needs_approver
-            || registry.hazard_table.classify_action(&target.order.action) == CommandClass::Hazardous;
-        !is_protected
-            || self.order.extensions.needs_approver
+        !target.order.needs_two_signers(registry)
+            || self.may_cancel_unseen(context, registry)
             || self.list_valid_signers(context, registry).any(|(id, _)| is_target_signer(id))
+    }
+
+    /// Returns whether [`Self::may_cancel`] holds whatever the class and the signers of the target.
+    pub fn may_cancel_unseen(&self, context: &CryptoContext, registry: &Registry) -> bool {
+        self.list_valid_signers(context, registry).any(|(id, _)| Some(id) == self.order.extensions.owner)
+            || self.has_two_signers(context, registry)
+    }
+
+    fn collect_valid_signers<'a>(&'a self, context: &'a CryptoContext, registry: &'a Registry) -> Vec<&'a Principal> {
+        self.list_valid_signers(context, registry).map(|(_, principal)| principal).collect()
     }
 
     /// Returns the first operator with a valid signature. Quotas are charged to it, since nobody can forge it.
@@ -131,7 +140,9 @@ impl SignedCommand {
     fn check_limits(&self, registry: &Registry) -> Result<(), CommandError> {
         let CommandOrder { satellite, not_before, not_after, execute_at, ref action, .. } = self.order;
         let max_validity_ms = registry.parameters.max_command_validity_ms;
-        if registry.committee.get_index(satellite).is_none() {
+        // A retired satellite may hold commands until it learns of its retirement.
+        let is_cancellation = satellite.is_satellite() && matches!(action, CommandAction::Cancel { .. });
+        if registry.committee.get_index(satellite).is_none() && !is_cancellation {
             return Err(CommandError::UnknownSatellite(satellite));
         }
         if not_after <= not_before || not_after.get_ms_since(not_before) > max_validity_ms {
@@ -158,6 +169,12 @@ impl SignedCommand {
         }
         Ok(())
     }
+}
+
+fn has_operator_and_approver(signers: &[&Principal]) -> bool {
+    let list_signers = |role: Role| signers.iter().filter(move |principal| principal.roles.contains(&role));
+    list_signers(Role::Operator)
+        .any(|operator| list_signers(Role::Approver).any(|approver| approver.key != operator.key))
 }
 
 /// Certifies the checkpoint that holds a command.

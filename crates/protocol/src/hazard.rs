@@ -34,24 +34,35 @@ impl HazardTable {
     pub fn classify_action(&self, action: &CommandAction) -> CommandClass {
         match action {
             CommandAction::Cancel { .. } | CommandAction::Confirm { .. } => CommandClass::Routine,
-            CommandAction::Packet { bytes } if self.is_routine_packet(bytes) => CommandClass::Routine,
+            CommandAction::Packet { bytes } if matches_any_rule(&self.routine, bytes) => CommandClass::Routine,
             CommandAction::Packet { .. } | CommandAction::SoftwareLoad { .. } => CommandClass::Hazardous,
         }
     }
+}
 
-    fn is_routine_packet(&self, bytes: &[u8]) -> bool {
-        let Some((header, data)) = bytes.split_first_chunk::<PRIMARY_HEADER_BYTES>() else { return false };
-        // CCSDS 133.0-B-2 section 4.1.3: version 0, type 1, unsegmented, and a length field of data bytes minus 1.
-        // Trailing bytes or further segments could hide a second command.
-        let is_whole_telecommand = header[0] >> 4 == 0b0001
-            && header[2] >> 6 == 0b11
-            && usize::from(u16::from_be_bytes([header[4], header[5]])) + 1 == data.len();
-        let apid = u16::from_be_bytes([header[0], header[1]]) & 0x07ff;
-        is_whole_telecommand
-            && self.routine.iter().any(|rule| {
-                rule.apid == apid && data.get(rule.offset.into()..).is_some_and(|rest| rest.starts_with(&rule.pattern))
-            })
+impl Registry {
+    /// Returns whether `order` is an untimed routine packet that governance has declared idempotent. It runs whatever
+    /// the target's clock and incarnation, and is never held.
+    pub fn is_recovery_order(&self, order: &CommandOrder) -> bool {
+        let CommandAction::Packet { bytes } = &order.action else { return false };
+        order.execute_at.is_none()
+            && matches_any_rule(&self.extensions.recovery_rules, bytes)
+            && matches_any_rule(&self.hazard_table.routine, bytes)
     }
+}
+
+fn matches_any_rule(rules: &[RoutineRule], bytes: &[u8]) -> bool {
+    let Some((header, data)) = bytes.split_first_chunk::<PRIMARY_HEADER_BYTES>() else { return false };
+    // CCSDS 133.0-B-2 section 4.1.3: version 0, type 1, unsegmented, and a length field of data bytes minus 1.
+    // Trailing bytes or further segments could hide a second command.
+    let is_whole_telecommand = header[0] >> 4 == 0b0001
+        && header[2] >> 6 == 0b11
+        && usize::from(u16::from_be_bytes([header[4], header[5]])) + 1 == data.len();
+    let apid = u16::from_be_bytes([header[0], header[1]]) & 0x07ff;
+    is_whole_telecommand
+        && rules.iter().any(|rule| {
+            rule.apid == apid && data.get(rule.offset.into()..).is_some_and(|rest| rest.starts_with(&rule.pattern))
+        })
 }
 
 /// Returns an unsegmented CCSDS telecommand packet, or `None` unless `apid` has 11 bits and `data` 1 to 65,536 bytes.

@@ -52,6 +52,13 @@ pub enum CommandAction {
     },
 }
 
+impl CommandAction {
+    /// Returns whether the gate applies the action itself, instead of passing it to the flight software.
+    pub fn is_control(&self) -> bool {
+        matches!(self, Self::Cancel { .. } | Self::Confirm { .. })
+    }
+}
+
 /// What operators sign.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommandOrder {
@@ -90,17 +97,22 @@ pub struct OrderExtensions {
     /// The order is valid only with the two signers of a hazardous command, whatever its class.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub needs_approver: bool,
+    /// The operator who may cancel the command alone, even where the command itself is not known. In a cancellation or
+    /// confirmation, it is the owner of the command that the order names.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub owner: Option<PrincipalId>,
 }
 
 const ISSUED_AT_TAG: u8 = 128;
 const TOLERANCE_TAG: u8 = 129;
 const NEEDS_APPROVER_TAG: u8 = 130;
+const OWNER_TAG: u8 = 131;
 
 impl BorshSerialize for CommandOrder {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor, extensions, action } =
             self;
-        let OrderExtensions { issued_at, tolerance_ms, needs_approver } = extensions;
+        let OrderExtensions { issued_at, tolerance_ms, needs_approver, owner } = extensions;
         borsh::to_writer(
             &mut *writer,
             &(nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor),
@@ -113,6 +125,9 @@ impl BorshSerialize for CommandOrder {
         }
         if *needs_approver {
             writer.write_all(&[NEEDS_APPROVER_TAG])?;
+        }
+        if let Some(owner) = owner {
+            borsh::to_writer(&mut *writer, &(OWNER_TAG, owner))?;
         }
         borsh::to_writer(writer, action)
     }
@@ -134,6 +149,10 @@ impl BorshDeserialize for CommandOrder {
         }
         if tag == NEEDS_APPROVER_TAG {
             extensions.needs_approver = true;
+            tag = u8::deserialize_reader(reader)?;
+        }
+        if tag == OWNER_TAG {
+            extensions.owner = Some(PrincipalId::deserialize_reader(reader)?);
             tag = u8::deserialize_reader(reader)?;
         }
         // An unknown, repeated or misordered extension fails here, as an unknown action.
@@ -193,13 +212,24 @@ impl CommandOrder {
         }
     }
 
+    /// Returns whether the order needs an operator and a different approver under `registry`.
+    pub fn needs_two_signers(&self, registry: &Registry) -> bool {
+        self.extensions.needs_approver || registry.hazard_table.classify_action(&self.action) == CommandClass::Hazardous
+    }
+
     fn create_control_order(&self, nonce: [u8; 16], action: CommandAction) -> Self {
-        Self { nonce, execute_at: None, predecessor: None, extensions: OrderExtensions::default(), action, ..*self }
+        let extensions = OrderExtensions { owner: self.extensions.owner, ..Default::default() };
+        Self { nonce, execute_at: None, predecessor: None, extensions, action, ..*self }
     }
 
     /// A cancellation or confirmation can name only a command with its own satellite, incarnation and `not_after`. A
-    /// gate that accepts it therefore still remembers that command, and knows for how long to block it.
+    /// gate that accepts it therefore still remembers that command, and knows for how long to block it. With an owner,
+    /// the same holds for the owner and `not_before`, from which the gate judges a cancellation of an unseen command.
     fn derive_id(&self, order_hash: Hash) -> CommandId {
-        codec::hash_value("orbital/1/command-id", &(self.satellite, self.incarnation, self.not_after, order_hash))
+        let fields = (self.satellite, self.incarnation, self.not_after, order_hash);
+        match self.extensions.owner {
+            None => codec::hash_value("orbital/1/command-id", &fields),
+            Some(owner) => codec::hash_value("orbital/1/owned-command-id", &(fields, self.not_before, owner)),
+        }
     }
 }

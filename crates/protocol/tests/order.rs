@@ -34,8 +34,15 @@ fn create_bytes(extensions_hex: &str) -> Vec<u8> {
 
 #[test]
 fn encode_order_to_known_bytes() {
-    let all = OrderExtensions { issued_at: Some(MissionTime(5)), tolerance_ms: Some(6), needs_approver: true };
-    for (extensions, extensions_hex) in [(Default::default(), ""), (all, "80050000000000000081060000000000000082")] {
+    let all = OrderExtensions {
+        issued_at: Some(MissionTime(5)),
+        tolerance_ms: Some(6),
+        needs_approver: true,
+        owner: Some(PrincipalId(9)),
+    };
+    for (extensions, extensions_hex) in
+        [(Default::default(), ""), (all, "800500000000000000810600000000000000828309000000")]
+    {
         let (order, bytes) = (create_order(extensions), create_bytes(extensions_hex));
         assert_eq!(codec::encode(&order), bytes);
         assert_eq!(codec::decode(&bytes).as_ref(), Ok(&order));
@@ -45,7 +52,7 @@ fn encode_order_to_known_bytes() {
 
 #[test]
 fn reject_unknown_repeated_or_misordered_extension() {
-    for extensions_hex in ["83", "8282", "82800500000000000000"] {
+    for extensions_hex in ["ff", "8282", "82800500000000000000"] {
         assert!(codec::decode::<CommandOrder>(&create_bytes(extensions_hex)).is_err(), "{extensions_hex}");
     }
 }

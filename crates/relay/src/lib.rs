@@ -8,6 +8,7 @@
 //! After any input, and at [`RadioNode::get_deadline`], poll the node's effects. Apply their [`Write`]s in order,
 //! and make every [critical](RecordName::is_critical) one durable before acting on anything else in them.
 
+mod briefings;
 pub mod driver;
 mod message;
 mod node;
@@ -15,6 +16,7 @@ mod radio;
 mod record;
 mod relay;
 
+pub use briefings::Briefings;
 pub use message::{MESSAGE_FORMAT_VERSION, Message};
 pub use node::{NodeEvent, NodeSetup, RadioNode};
 pub use orbital_command::courier::Routing;

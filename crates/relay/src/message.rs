@@ -10,6 +10,7 @@ pub const MESSAGE_FORMAT_VERSION: u8 = 2;
 pub enum Message {
     Root(orbital_root::Message),
     Courier(courier::Message),
+    Briefing(courier::Briefing),
 }
 
 impl Message {

@@ -22,6 +22,8 @@ pub struct NodeSetup {
     pub entropy: [u8; 32],
     /// Mission time per wall time: 1 in flight and in a simulation.
     pub clock_speed: f64,
+    /// The value of a satellite's monotonic counter, if its flight software has one.
+    pub counter: Option<u64>,
     pub tuning: orbital_root::Tuning,
     pub routing: Routing,
 }
@@ -37,7 +39,18 @@ impl NodeSetup {
         entropy: [u8; 32],
     ) -> Self {
         let (tuning, routing) = Default::default();
-        Self { node, genesis, scheme, signers: vec![signer], plan, entropy, clock_speed: 1.0, tuning, routing }
+        Self {
+            node,
+            genesis,
+            scheme,
+            signers: vec![signer],
+            plan,
+            entropy,
+            clock_speed: 1.0,
+            counter: None,
+            tuning,
+            routing,
+        }
     }
 
     pub fn create_replica_config(&self) -> ReplicaConfig {

@@ -36,7 +36,16 @@ pub struct Records(pub BTreeMap<RecordName, Vec<u8>>);
 impl Records {
     /// Removes and decodes a record. One that does not decode counts as lost.
     pub fn take_record<T: BorshDeserialize>(&mut self, name: RecordName) -> Option<T> {
-        let result = codec::decode_versioned(RECORD_FORMAT_VERSION, &self.0.remove(&name)?);
+        self.take_versioned_record(name, RECORD_FORMAT_VERSION)
+    }
+
+    pub fn get_version(&self, name: RecordName) -> Option<u8> {
+        self.0.get(&name)?.first().copied()
+    }
+
+    /// Like [`Self::take_record`], for a record whose format has changed since the first version.
+    pub fn take_versioned_record<T: BorshDeserialize>(&mut self, name: RecordName, version: u8) -> Option<T> {
+        let result = codec::decode_versioned(version, &self.0.remove(&name)?);
         result.inspect_err(|error| tracing::warn!(?name, %error, "discarded a record")).ok()
     }
 }
@@ -76,6 +85,11 @@ pub struct Write {
 impl Write {
     pub fn new(name: RecordName, value: impl BorshSerialize + Send + Sync + 'static) -> Self {
         Self { name, value: Some(RecordValue::new(value)) }
+    }
+
+    /// Like [`Self::new`], for a record whose format has changed since the first version.
+    pub fn with_version(name: RecordName, version: u8, value: impl BorshSerialize + Send + Sync + 'static) -> Self {
+        Self { name, value: Some(RecordValue(Arc::new(move || codec::encode_versioned(version, &value)))) }
     }
 }
 

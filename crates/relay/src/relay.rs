@@ -1,6 +1,8 @@
 //! The composition of radio, root replica and courier.
 
-use crate::{Message, NodeEvent, NodeSetup, Radio, RecordName, RecordValue, Records, StoredState, Transmit, Write};
+use crate::{
+    Briefings, Message, NodeEvent, NodeSetup, Radio, RecordName, RecordValue, Records, StoredState, Transmit, Write,
+};
 use orbital_command::courier::{self, Courier, CourierConfig, Urgency};
 use orbital_contact_plan::ContactPlan;
 use orbital_link::{Event, MAX_MESSAGE_SIZE};
@@ -27,6 +29,7 @@ struct Traffic {
 struct Protocols {
     replica: Replica,
     courier: Courier,
+    briefings: Briefings,
     sessions: BTreeMap<NodeId, Traffic>,
 }
 
@@ -67,7 +70,7 @@ impl Relay {
         Self {
             radio: Radio::new(&setup, root.registry.clone()),
             snapshot: replica.get_snapshot().clone(),
-            protocols: Protocols { replica, courier, sessions: BTreeMap::new() },
+            protocols: Protocols { replica, courier, briefings: Briefings::default(), sessions: BTreeMap::new() },
             setup,
             verifier,
             root,
@@ -113,6 +116,14 @@ impl Relay {
         &mut self.protocols.courier
     }
 
+    pub fn get_briefings(&self) -> &Briefings {
+        &self.protocols.briefings
+    }
+
+    pub fn get_briefings_mut(&mut self) -> &mut Briefings {
+        &mut self.protocols.briefings
+    }
+
     /// Lists the peers of all open passes and WAN sessions.
     pub fn list_peers(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.protocols.sessions.keys().copied()
@@ -127,6 +138,7 @@ impl Relay {
         };
         self.protocols.replica.open_session(now, peer, root_kind);
         self.protocols.courier.open_session(now, peer, kind);
+        self.protocols.briefings.open_session(peer, kind);
         self.protocols.sessions.insert(peer, Traffic::default());
     }
 
@@ -142,6 +154,7 @@ impl Relay {
     pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: Message, is_fresh: bool) {
         match message {
             Message::Root(message) => self.protocols.replica.handle_message(now, peer, message),
+            Message::Briefing(briefing) => self.protocols.briefings.handle_briefing(now, peer, briefing, is_fresh),
             Message::Courier(message) => {
                 self.follow_head(now);
                 self.protocols.courier.handle_message(now, peer, message, is_fresh);
@@ -269,9 +282,14 @@ impl Relay {
 }
 
 impl Protocols {
-    /// The priority order: the courier's inventory and cancellations, root traffic, then the courier's other data.
+    /// The priority order: the briefing, the courier's inventory and cancellations, root traffic, then the courier's other data.
     fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
         let traffic = self.sessions.get_mut(&peer)?;
+        if self.briefings.is_due(now, peer) {
+            self.briefings.record_sent(now, peer);
+            let head_position = self.replica.get_snapshot().head.header.get_position();
+            return Some(Message::Briefing(self.courier.create_briefing(now, peer, head_position)));
+        }
         let is_courier_turn = traffic.root_bytes >= ROOT_HEAD_START_BYTES + ROOT_WEIGHT * traffic.courier_bytes;
         let urgency = if is_courier_turn { Urgency::Normal } else { Urgency::Immediate };
         let message = (self.courier.poll_message(now, peer, urgency).map(Message::Courier))
@@ -279,7 +297,7 @@ impl Protocols {
             .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(Message::Courier))?;
         *match message {
             Message::Root(_) => &mut traffic.root_bytes,
-            Message::Courier(_) => &mut traffic.courier_bytes,
+            Message::Courier(_) | Message::Briefing(_) => &mut traffic.courier_bytes,
         } += codec::get_encoded_size(&message);
         Some(message)
     }

@@ -9,6 +9,6 @@ mod node;
 mod process;
 
 pub use execution_log::{ExecutionLog, ExecutionRecord, read_executions};
-pub use node::{SatelliteEffects, SatelliteMachine, SatelliteNode, create_provisioning_write};
+pub use node::{SatelliteEffects, SatelliteMachine, SatelliteNode, create_provisioning_write, take_vote_record};
 pub use orbital_command::{Execution, ExecutionRequest, ExecutionResult, FlightSoftware};
 pub use process::{SatelliteProcess, provision_directory, run_satellite};

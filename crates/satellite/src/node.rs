@@ -1,16 +1,23 @@
 //! The satellite as a state machine.
 
 use orbital_command::courier::{self, Source};
-use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateState};
+use orbital_command::{
+    ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState, GateStateV1, GateWrite,
+};
 use orbital_protocol::*;
 use orbital_relay::{NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, StoredState, Transmit, Write};
-use std::sync::Arc;
+use orbital_root::Standing;
+
+/// The format version of the record with the votes and the gate's state.
+const VOTE_RECORD_VERSION: u8 = 2;
 
 /// The driver must make `writes` durable before it sends `transmits` or dispatches `request`. Otherwise a restarted
 /// satellite could sign two conflicting votes, or run a command twice.
 #[derive(Debug, Default)]
 #[must_use]
 pub struct SatelliteEffects {
+    /// The driver must increment the monotonic counter before it starts `writes`. Never set without [`NodeSetup::counter`].
+    pub is_counter_increment_due: bool,
     pub writes: Vec<Write>,
     pub transmits: Vec<Transmit>,
     /// Answer it with [`SatelliteMachine::handle_execution_result`].
@@ -20,6 +27,10 @@ pub struct SatelliteEffects {
 
 /// What a driver needs from a satellite.
 pub trait SatelliteMachine: RadioNode {
+    /// Reports the mission time since the start by a monotonic clock. Call it before each poll: without it, the
+    /// satellite takes every step of its clock for elapsed time.
+    fn handle_uptime(&mut self, _uptime_ms: u64) {}
+
     /// Runs the timers that are due and returns the effects of all input so far.
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects;
 
@@ -28,7 +39,20 @@ pub trait SatelliteMachine: RadioNode {
 
 /// Returns the only record of a satellite that has never run. A satellite without it must rejoin before it votes.
 pub fn create_provisioning_write() -> Write {
-    Write::new(RecordName::Votes, (StoredState::Provisioned, GateState::default()))
+    create_vote_write(StoredState::Provisioned, GateState::default())
+}
+
+fn create_vote_write(votes: StoredState, gate_state: GateState) -> Write {
+    Write::with_version(RecordName::Votes, VOTE_RECORD_VERSION, (votes, gate_state))
+}
+
+/// Removes and decodes a satellite's vote record of either format version.
+pub fn take_vote_record(now: MissionTime, records: &mut Records) -> Option<(StoredState, GateState)> {
+    if records.get_version(RecordName::Votes)? == VOTE_RECORD_VERSION {
+        return records.take_versioned_record(RecordName::Votes, VOTE_RECORD_VERSION);
+    }
+    let (votes, gate_state): (StoredState, GateStateV1) = records.take_record(RecordName::Votes)?;
+    Some((votes, gate_state.migrate_state(now)))
 }
 
 pub struct SatelliteNode {
@@ -38,17 +62,34 @@ pub struct SatelliteNode {
     votes: StoredState,
     /// The key with which the courier's copies of the gate's outcomes are signed.
     outcome_key: Option<Ed25519PublicKey>,
-    /// The courier's revision and the root state when the gate last ran.
-    gate_inputs: Option<(u64, Arc<RootState>)>,
-    gate_deadline: MissionTime,
+    /// The inputs with which the gate last ran.
+    gate_revision: Option<InputRevision>,
+    /// The clock's reading at the start.
+    start_time: MissionTime,
+    uptime_ms: Option<u64>,
+}
+
+/// Changes whenever [`GateInputs`] or the courier's bundles do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct InputRevision {
+    courier_revision: u64,
+    head_position: (u32, u64),
+    is_suspended: bool,
+    has_returned_outcomes: bool,
 }
 
 impl SatelliteNode {
     pub fn new(now: MissionTime, setup: NodeSetup, mut records: Records) -> Self {
-        let (votes, gate_state): (StoredState, GateState) = records.take_record(RecordName::Votes).unwrap_or_default();
-        let satellite = setup.node;
+        let (votes, gate_state) = take_vote_record(now, &mut records).unwrap_or_default();
+        let NodeSetup { node: satellite, entropy, clock_speed, counter, .. } = setup;
         let mut relay = Relay::new(now, setup, votes.clone(), &mut records);
-        let mut gate = Gate::new(satellite, relay.get_verifier().clone(), gate_state);
+        let config = GateConfig {
+            satellite,
+            verifier: relay.get_verifier().clone(),
+            boot: BootId::derive(&entropy),
+            clock_speed,
+        };
+        let mut gate = Gate::new(now, config, gate_state, counter);
         for signed in relay.get_courier().list_outcomes() {
             gate.adopt_outcome(relay.get_root_state(), &signed.outcome);
         }
@@ -56,16 +97,18 @@ impl SatelliteNode {
         for bundle in gate.list_pending_bundles() {
             let _ = relay.get_courier_mut().insert_bundle(now, Source::Local, bundle.clone());
         }
-        Self { relay, gate, votes, outcome_key: None, gate_inputs: None, gate_deadline: now }
+        Self { relay, gate, votes, outcome_key: None, gate_revision: None, start_time: now, uptime_ms: None }
     }
 
     pub fn get_relay(&self) -> &Relay {
         &self.relay
     }
 
-    /// The gate is closed until a peer has had the chance to reveal a rolled-back disk, and while the satellite rejoins.
-    pub fn is_gate_open(&self) -> bool {
-        self.relay.get_replica().is_voting() && self.relay.get_courier().has_returned_outcomes()
+    fn update_gate_clock(&mut self, now: MissionTime) {
+        self.gate.handle_time(now, self.uptime_ms.unwrap_or(now.get_ms_since(self.start_time)));
+        for (peer, (briefing, is_fresh)) in self.relay.get_briefings_mut().take_received() {
+            self.gate.handle_briefing(peer, briefing, is_fresh);
+        }
     }
 
     fn adopt_returned_outcomes(&mut self) {
@@ -76,28 +119,32 @@ impl SatelliteNode {
         }
     }
 
-    fn run_gate(&mut self, now: MissionTime) -> Option<ExecutionRequest> {
-        let (courier, root) = (self.relay.get_courier(), self.relay.get_root_state());
-        let has_same_inputs = (self.gate_inputs.as_ref())
-            .is_some_and(|(revision, known_root)| *revision == courier.get_revision() && Arc::ptr_eq(known_root, root));
-        if !self.is_gate_open() {
-            self.gate_inputs = None;
+    fn run_gate(&mut self) -> Option<ExecutionRequest> {
+        let (courier, replica, root) =
+            (self.relay.get_courier(), self.relay.get_replica(), self.relay.get_root_state());
+        let revision = InputRevision {
+            courier_revision: courier.get_revision(),
+            head_position: replica.get_snapshot().head.header.get_position(),
+            is_suspended: matches!(replica.get_standing(), Standing::Rejoining | Standing::Relaying),
+            has_returned_outcomes: courier.has_returned_outcomes(),
+        };
+        if self.gate_revision == Some(revision) && !self.gate.is_poll_due() {
             return None;
         }
-        if has_same_inputs && now < self.gate_deadline {
-            return None;
-        }
-        self.gate_inputs = Some((courier.get_revision(), root.clone()));
+        self.gate_revision = Some(revision);
         let satellite = self.relay.get_setup().node;
         for (command, bundle) in courier.list_bundles() {
-            if bundle.get_command().is_ok_and(|signed| signed.order.satellite == satellite)
-                && !self.gate.has_record(command)
-                && let Err(error) = self.gate.handle_bundle(now, root, bundle)
-            {
+            let is_own = bundle.get_command().is_ok_and(|signed| signed.order.satellite == satellite);
+            if !is_own || self.gate.has_record(command) {
+                continue;
+            }
+            if let Err(error) = self.gate.handle_bundle(root, bundle) {
                 tracing::debug!(%command, %error, "the gate ignored a command");
             }
         }
-        self.gate.poll_request(now, root, |image| courier.read_blob(image))
+        let InputRevision { head_position, is_suspended, has_returned_outcomes, .. } = revision;
+        let read_image = &|image| courier.read_blob(image);
+        self.gate.poll_request(&GateInputs { root, head_position, is_suspended, has_returned_outcomes, read_image })
     }
 
     /// After a start or a key rotation, signs every outcome that the gate remembers.
@@ -118,10 +165,10 @@ impl SatelliteNode {
         }
     }
 
-    fn take_vote_write(&mut self) -> Option<Write> {
-        let has_new_votes = self.relay.take_vote_state().map(|votes| self.votes = votes).is_some();
-        let gate_state = self.gate.take_state(has_new_votes)?;
-        Some(Write::new(RecordName::Votes, (self.votes.clone(), gate_state)))
+    fn take_gate_write(&mut self) -> Option<GateWrite> {
+        let Some(votes) = self.relay.take_vote_state() else { return self.gate.take_write(false) };
+        self.votes = votes;
+        self.gate.take_write(true)
     }
 }
 
@@ -131,29 +178,29 @@ impl RadioNode for SatelliteNode {
     }
 
     fn get_deadline(&self) -> Option<MissionTime> {
-        Some(self.relay.get_deadline().min(self.gate_deadline))
+        Some(self.relay.get_deadline().min(self.gate.get_deadline()))
     }
 }
 
 impl SatelliteMachine for SatelliteNode {
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects {
         self.relay.process_input(now);
-        self.gate.advance_clock(now);
+        self.update_gate_clock(now);
         self.adopt_returned_outcomes();
-        let request = self.run_gate(now);
+        let request = self.run_gate();
         let outcomes = self.gate.take_outcomes();
         self.sign_outcomes(now, &outcomes);
         let transmits = self.relay.poll_transmits(now);
-        let writes = self.take_vote_write().into_iter().chain(self.relay.take_courier_writes(now)).collect();
-        self.gate_deadline = self.gate.get_deadline(now);
+        let gate_write = self.take_gate_write();
+        let is_counter_increment_due = gate_write.as_ref().is_some_and(|write| write.is_counter_increment_due);
+        let vote_write = gate_write.map(|write| create_vote_write(self.votes.clone(), write.state));
+        let writes = vote_write.into_iter().chain(self.relay.take_courier_writes(now)).collect();
         let mut events = self.relay.take_events();
         events.extend(outcomes.into_iter().map(NodeEvent::Outcome));
-        SatelliteEffects { writes, transmits, request, events }
+        SatelliteEffects { is_counter_increment_due, writes, transmits, request, events }
     }
 
-    fn handle_execution_result(&mut self, now: MissionTime, command: CommandId, result: ExecutionResult) {
-        self.gate.handle_result(now, command, result);
-        self.gate_deadline = now;
-        self.gate_inputs = None;
+    fn handle_execution_result(&mut self, _now: MissionTime, command: CommandId, result: ExecutionResult) {
+        self.gate.handle_result(command, result);
     }
 }

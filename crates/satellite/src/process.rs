@@ -1,14 +1,21 @@
 //! The satellite's process driver.
 
-use crate::{FlightSoftware, SatelliteEffects, SatelliteMachine, SatelliteNode, create_provisioning_write};
-use anyhow::ensure;
-use orbital_config::SatelliteConfig;
+use crate::{
+    ExecutionRequest, ExecutionResult, FlightSoftware, SatelliteEffects, SatelliteMachine, SatelliteNode,
+    create_provisioning_write,
+};
+use anyhow::{Context, ensure};
+use orbital_config::{SatelliteConfig, UptimeClock};
 use orbital_link::modem::FromModem;
 use orbital_protocol::MissionTime;
 use orbital_relay::driver::{Host, RecordDirectory, dispatch_packet, read_setup};
 use orbital_relay::{NodeEvent, NodeSetup, Records};
 use orbital_storage::{Directory, DirectoryLock};
 use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// The write of a command's start may always take this long, which on a test clock exceeds any tolerance.
+const MIN_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs a satellite until its disk fails.
 pub fn run_satellite(config: &SatelliteConfig, flight_software: impl FlightSoftware) -> anyhow::Result<()> {
@@ -33,6 +40,7 @@ pub fn provision_directory(data_directory: &Path) -> anyhow::Result<()> {
 
 pub struct SatelliteProcess<Node, Software> {
     host: Host<FromModem>,
+    uptime: UptimeClock,
     node: Node,
     flight_software: Software,
 }
@@ -43,20 +51,27 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         config: &SatelliteConfig,
         directory: Directory,
         create_node: impl FnOnce(MissionTime, NodeSetup, Records) -> Node,
-        flight_software: Software,
+        mut flight_software: Software,
     ) -> anyhow::Result<Self> {
         ensure!(config.satellite.is_satellite(), "satellite = {} is not a satellite's number", config.satellite);
-        let setup = read_setup(config.satellite, &config.node, &config.plan)?;
+        let mut setup = read_setup(config.satellite, &config.node, &config.plan)?;
         let (host, records) = Host::open(&config.node, &config.radio, directory)?;
-        let node = create_node(host.clock.get_time(), setup, records);
+        setup.counter = flight_software.read_counter().context("cannot read the monotonic counter")?;
+        let uptime = UptimeClock::start(host.clock);
+        let node = create_node(uptime.get_start_time(), setup, records);
         tracing::info!(satellite = %config.satellite, "started");
-        Ok(Self { host, node, flight_software })
+        Ok(Self { host, uptime, node, flight_software })
     }
 
     /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
     pub fn run_iteration(&mut self) -> anyhow::Result<()> {
-        let SatelliteEffects { writes, transmits, request, events } =
+        let poll_instant = Instant::now();
+        self.node.handle_uptime(self.uptime.get_uptime_ms());
+        let SatelliteEffects { is_counter_increment_due, writes, transmits, request, events } =
             self.node.poll_effects(self.host.clock.get_time());
+        if is_counter_increment_due {
+            self.flight_software.increment_counter().context("cannot increment the monotonic counter")?;
+        }
         self.host.commit_effects(writes, transmits, &events)?;
         for event in &events {
             if let NodeEvent::Outcome(outcome) = event {
@@ -65,12 +80,23 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
             }
         }
         if let Some(request) = request {
-            let (command, result) = request.dispatch_request(&mut self.flight_software);
+            let (command, result) = match request {
+                // A full or slow disk can delay the write for hours.
+                ExecutionRequest::Run(execution) if self.is_late(poll_instant.elapsed(), execution.max_delay_ms) => {
+                    (execution.command, ExecutionResult::Missed)
+                }
+                request => request.dispatch_request(&mut self.flight_software),
+            };
             self.node.handle_execution_result(self.host.clock.get_time(), command, result);
         }
         for packet in self.host.wait_for_inputs(self.node.get_deadline()) {
             dispatch_packet(&mut self.node, self.host.clock.get_time(), packet);
         }
         Ok(())
+    }
+
+    fn is_late(&self, wall_delay: Duration, max_delay_ms: u64) -> bool {
+        wall_delay
+            > self.host.clock.convert_to_wall_duration(Duration::from_millis(max_delay_ms)).max(MIN_WRITE_TIMEOUT)
     }
 }

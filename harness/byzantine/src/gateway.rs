@@ -155,6 +155,7 @@ impl GatewayMachine for ByzantineGateway {
             connected_gateways: Vec::new(),
             blocks_in_flight: Vec::new(),
             satellite_last_vote_heights: Vec::new(),
+            satellite_clock_offsets_ms: Vec::new(),
             sequencer_leader: None,
         }
     }

@@ -62,6 +62,7 @@ pub const TARGETS: &[Target] = &[
     define_target("state-copies", load_state_copies),
     define_borsh_target::<orbital_finality::RootKnowledge>("root-knowledge"),
     define_borsh_target::<(orbital_root::StoredState, orbital_command::GateState)>("vote-and-gate-state"),
+    define_borsh_target::<orbital_command::GateStateV1>("gate-state-v1"),
     define_borsh_target::<orbital_command::courier::CourierState>("courier-state"),
     define_borsh_target::<orbital_sequencer::DurableState>("sequencer-state"),
     define_target("blob", |bytes| {

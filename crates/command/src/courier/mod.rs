@@ -6,6 +6,7 @@
 
 mod backoff;
 mod blobs;
+mod briefing;
 mod bundles;
 mod intake;
 mod message;
@@ -15,6 +16,7 @@ mod retention;
 mod routing;
 mod session;
 
+pub use briefing::Briefing;
 pub use bundles::Source;
 pub use message::{IncludedLeaf, Message, Tag};
 pub use session::{SessionKind, Urgency};

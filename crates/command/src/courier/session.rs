@@ -204,10 +204,12 @@ impl Courier {
     fn build_queue(&mut self, now: MissionTime, peer: NodeId, session: &mut Session) {
         let node = self.config.node;
         let is_uplink_blocked = self.is_paused && peer.is_satellite();
-        let orders = self.bundles.get_bundles().values().map(HeldBundle::get_order);
-        // The cancellation alone makes the target sign that the command is cancelled.
-        let unconditional_orders = orders.filter(|order| order.execute_at.is_none() && order.predecessor.is_none());
-        let cancelled: BTreeSet<_> = unconditional_orders.filter_map(CommandOrder::compute_cancelled_id).collect();
+        // A two-way pass delivers in order. Gateways need each command, to send it once its cancellation is on board.
+        let cancelled = self.list_withheld_commands(|target, tag| match session.kind {
+            SessionKind::TwoWayPass => target == peer && session.known.contains(&tag),
+            SessionKind::Wan => session.known.contains(&tag),
+            SessionKind::OneWayPass => false,
+        });
         let mut candidates: Vec<_> = (self.bundles.get_bundles().iter())
             .filter(|(command, held)| {
                 !is_uplink_blocked && !session.known.contains(&held.tag) && !cancelled.contains(command)

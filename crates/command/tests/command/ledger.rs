@@ -15,17 +15,19 @@ pub struct Ledger {
     pub keys: TestFleet,
     pub log: FillerLog,
     pub head: RootSnapshot,
+    /// The time of new entries.
+    pub time: MissionTime,
 }
 
 impl Ledger {
     pub fn new() -> Self {
         let keys = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
-        Self { head: keys.genesis.create_snapshot(), keys, log: FillerLog::default() }
+        Self { head: keys.genesis.create_snapshot(), keys, log: FillerLog::default(), time: MissionTime::ZERO }
     }
 
-    /// Returns the bundle with a receipt. All entries have the same time.
+    /// Returns the bundle with a receipt.
     pub fn log_command(&mut self, command: SignedCommand) -> Arc<CommandBundle> {
-        let leaf = TestFleet::create_leaf(MissionTime::ZERO, Entry::Command(Box::new(command)));
+        let leaf = TestFleet::create_leaf(self.time, Entry::Command(Box::new(command)));
         let index = self.log.append_leaf(leaf);
         let receipt = self.keys.sign_receipt(Checkpoint::read(&self.log, TestFleet::LOG, index + 1).unwrap(), 1..=5);
         Arc::new(TestFleet::create_bundle(&self.log, index, CommandFinality::GroundFinal(receipt)))

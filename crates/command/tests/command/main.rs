@@ -1,5 +1,9 @@
 //! The gate and the courier, through their public interfaces.
 
+mod cancellation;
+mod clock;
 mod courier;
 mod gate;
 mod ledger;
+mod restart;
+mod satellite;

@@ -355,7 +355,7 @@ impl Replica {
         }
     }
 
-    fn get_standing(&self) -> Standing {
+    pub fn get_standing(&self) -> Standing {
         match () {
             () if self.signer.is_none() || !self.config.node.is_satellite() => Standing::Relaying,
             () if self.vote_state.is_rejoining => Standing::Rejoining,

@@ -72,7 +72,7 @@ pub fn submit_load(fleet: &mut VirtualFleet, image: &[u8]) -> CommandId {
 
 #[test]
 fn load_image_across_passes_antennas_and_restarts() {
-    let mut fleet = VirtualFleet::start();
+    let mut fleet = VirtualFleet::start_with_counter(TARGET);
     // A pass carries 460,000 bytes.
     let image: Vec<_> = (0..1_500_000_u32).map(|index| (index % 253) as u8).collect();
     let load = submit_load(&mut fleet, &image);
@@ -117,7 +117,7 @@ fn cancel_in_time_and_report_late_cancellation() {
 
 #[test]
 fn send_cancellation_before_its_command() {
-    let mut fleet = VirtualFleet::start();
+    let mut fleet = VirtualFleet::start_with_counter(TARGET);
     fleet.stop_node(TARGET);
     let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
     let command = fleet.submit_order(&order);

@@ -59,6 +59,7 @@ struct Running {
     /// How many of the ground's messages a gateway has received.
     ground_cursor: usize,
     needs_poll: bool,
+    start_time: MissionTime,
 }
 
 pub struct VirtualFleet {
@@ -74,6 +75,10 @@ pub struct VirtualFleet {
     pub is_ledger_up: bool,
     /// This satellite loses power after it has run its next command, before it learns the result.
     pub crash_after_execution: Option<NodeId>,
+    /// The monotonic counters of the satellites that have one.
+    counters: BTreeMap<NodeId, u64>,
+    /// How far the clocks of satellites are ahead.
+    clock_offsets_ms: BTreeMap<NodeId, i64>,
     plan: Arc<ContactPlan>,
     channel: Channel,
     nodes: BTreeMap<NodeId, Running>,
@@ -104,6 +109,8 @@ impl VirtualFleet {
             next_signers: BTreeMap::new(),
             is_ledger_up: true,
             crash_after_execution: None,
+            counters: BTreeMap::new(),
+            clock_offsets_ms: BTreeMap::new(),
             channel: Channel::new(&plan, conditions, 1),
             plan: Arc::new(plan),
             nodes: BTreeMap::new(),
@@ -113,6 +120,15 @@ impl VirtualFleet {
         };
         (1..=SATELLITE_COUNT).for_each(|number| fleet.launch_satellite(NodeId(number)));
         CENTERS.into_iter().for_each(|center| fleet.start_node(center));
+        fleet
+    }
+
+    /// Starts a fleet in which `satellite` has a monotonic counter, and so holds nothing after a restart.
+    pub fn start_with_counter(satellite: NodeId) -> Self {
+        let mut fleet = Self::start();
+        fleet.counters.insert(satellite, 0);
+        fleet.start_node(satellite);
+        fleet.run_for(0);
         fleet
     }
 
@@ -136,6 +152,16 @@ impl VirtualFleet {
             self.wan_queue.clear();
             self.list_gateways().for_each(|(_, gateway)| gateway.close_wan_session(node));
         }
+    }
+
+    /// Returns the boot of the node that was started last.
+    pub fn get_last_boot(&self) -> BootId {
+        BootId::derive(&self.get_last_entropy())
+    }
+
+    pub fn set_clock_offset(&mut self, satellite: NodeId, offset_ms: i64) {
+        self.clock_offsets_ms.insert(satellite, offset_ms);
+        self.visit_radio(satellite, |_| {});
     }
 
     pub fn get_gateway(&mut self, center: NodeId) -> &mut dyn GatewayMachine {
@@ -204,7 +230,7 @@ impl VirtualFleet {
         let end = self.now.add_ms(duration_ms);
         loop {
             self.poll_nodes_until_idle();
-            let deadlines = self.nodes.values_mut().filter_map(|node| node.machine.get_radio().get_deadline());
+            let deadlines = self.list_deadlines().into_values();
             let next = deadlines.chain(self.channel.get_deadline()).fold(end, MissionTime::min);
             if self.now == end {
                 return;
@@ -213,17 +239,39 @@ impl VirtualFleet {
         }
     }
 
+    fn get_last_entropy(&self) -> [u8; 32] {
+        Hash::compute(&self.start_count.to_le_bytes()).0
+    }
+
+    fn get_clock_offset_ms(&self, node: NodeId) -> i64 {
+        self.clock_offsets_ms.get(&node).copied().unwrap_or(0)
+    }
+
+    fn read_clock(&self, node: NodeId) -> MissionTime {
+        MissionTime(self.now.0.strict_add_signed(self.get_clock_offset_ms(node)))
+    }
+
+    /// Lists the deadlines of the running nodes, in true time.
+    fn list_deadlines(&mut self) -> BTreeMap<NodeId, MissionTime> {
+        let get_deadline = |(id, node): (&NodeId, &mut Running)| {
+            let offset_ms = self.clock_offsets_ms.get(id).copied().unwrap_or(0);
+            Some((*id, MissionTime(node.machine.get_radio().get_deadline()?.0.saturating_add_signed(-offset_ms))))
+        };
+        self.nodes.iter_mut().filter_map(get_deadline).collect()
+    }
+
     fn start_machine(&mut self, node: NodeId, is_byzantine: bool) {
         self.stop_node(node);
         self.start_count += 1;
         let owner = if node.is_center() { KeyOwner::Gateway(node) } else { KeyOwner::Satellite(node) };
         let (genesis, scheme) = (Arc::new(self.keys.genesis.clone()), self.keys.context.scheme.clone());
-        let entropy = Hash::compute(&self.start_count.to_le_bytes()).0;
+        let entropy = self.get_last_entropy();
         let mut setup =
             NodeSetup::new(node, genesis, scheme, self.keys.create_signer(owner), self.plan.clone(), entropy);
         setup.signers.extend(self.next_signers.get(&node).cloned());
+        setup.counter = self.counters.get(&node).copied();
         let records = Records::from(&*self.disks.entry(node).or_default());
-        let mut machine = NodeMachine::new(self.now, setup, records, is_byzantine);
+        let mut machine = NodeMachine::new(self.read_clock(node), setup, records, is_byzantine);
         machine.get_radio().handle_carriers(&self.channel.get_carriers(node));
         if let Some(gateway) = machine.get_gateway() {
             gateway.list_validator_messages(node).into_iter().for_each(|message| self.ground.handle_message(message));
@@ -233,7 +281,7 @@ impl VirtualFleet {
                 gateway.open_wan_session(now, peer);
             }
         }
-        self.nodes.insert(node, Running { machine, ground_cursor: 0, needs_poll: true });
+        self.nodes.insert(node, Running { machine, ground_cursor: 0, needs_poll: true, start_time: self.now });
     }
 
     /// The caller may give them input, so all of them are polled again.
@@ -257,12 +305,13 @@ impl VirtualFleet {
     fn poll_nodes_until_idle(&mut self) {
         for _ in 0..10_000 {
             self.deliver_inputs();
-            let now = self.now;
-            let is_due = |node: &mut Running| {
-                std::mem::take(&mut node.needs_poll)
-                    || node.machine.get_radio().get_deadline().is_some_and(|time| time <= now)
-            };
-            let due: BTreeSet<_> = self.nodes.iter_mut().filter_map(|(id, node)| is_due(node).then_some(*id)).collect();
+            let deadlines = self.list_deadlines().into_iter();
+            let mut due: BTreeSet<_> = deadlines.filter_map(|(id, time)| (time <= self.now).then_some(id)).collect();
+            for (id, node) in &mut self.nodes {
+                if std::mem::take(&mut node.needs_poll) {
+                    due.insert(*id);
+                }
+            }
             if due.is_empty() {
                 return;
             }
@@ -279,7 +328,8 @@ impl VirtualFleet {
                     self.visit_radio(node, |radio| radio.handle_carrier(peer, bytes_per_s));
                 }
                 ChannelEvent::Datagram { sender, receiver, datagram } => {
-                    self.visit_radio(receiver, |radio| radio.handle_datagram(now, sender, &datagram));
+                    let local_time = self.read_clock(receiver);
+                    self.visit_radio(receiver, |radio| radio.handle_datagram(local_time, sender, &datagram));
                 }
                 ChannelEvent::PassEnded(_) => {}
             }
@@ -300,14 +350,18 @@ impl VirtualFleet {
     }
 
     fn poll_node(&mut self, node: NodeId) {
-        let (now, running) = (self.now, self.nodes.get_mut(&node).unwrap());
+        let (now, local_time, running) = (self.now, self.read_clock(node), self.nodes.get_mut(&node).unwrap());
         let mut has_crashed = false;
         let (writes, transmits, events) = match running.machine.get_satellite() {
             Some(satellite) => {
-                let effects = satellite.poll_effects(now);
+                satellite.handle_uptime(now.get_ms_since(running.start_time));
+                let effects = satellite.poll_effects(local_time);
+                if effects.is_counter_increment_due {
+                    *self.counters.get_mut(&node).unwrap() += 1;
+                }
                 if let Some(request) = effects.request {
                     let (command, result) = request.dispatch_request(&mut self.flight);
-                    satellite.handle_execution_result(now, command, result);
+                    satellite.handle_execution_result(local_time, command, result);
                     has_crashed = self.crash_after_execution.take_if(|satellite| *satellite == node).is_some();
                 }
                 (effects.writes, effects.transmits, effects.events)

@@ -6,3 +6,4 @@ mod fleet;
 mod governance;
 mod ground;
 mod recovery;
+mod restart;

@@ -103,7 +103,7 @@ fn log_outcome_after_days_without_ground_contact() {
 
 #[test]
 fn repair_flipped_bit_in_stored_image() {
-    let mut fleet = VirtualFleet::start();
+    let mut fleet = VirtualFleet::start_with_counter(TARGET);
     let image = vec![9; 900_000];
     let load = submit_load(&mut fleet, &image);
     let name = RecordName::Blob(Hash::compute(&image));

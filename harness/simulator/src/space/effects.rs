@@ -25,7 +25,7 @@ impl Space {
     }
 
     fn apply_satellite_effects(&mut self, context: &mut Context, id: HostId, effects: SatelliteEffects) {
-        let SatelliteEffects { writes, transmits, request, events } = effects;
+        let SatelliteEffects { writes, transmits, request, events, .. } = effects;
         self.apply_common_effects(context, id, writes, transmits, events);
         let host = self.hosts.entry(id).or_default();
         let (command, result) = match request {

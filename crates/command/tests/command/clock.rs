@@ -1,0 +1,150 @@
+//! The gate with a wrong clock, and with peers whose clocks are wrong.
+
+use crate::{ledger::*, satellite::*};
+use orbital_command::{GateError, GateStateV1, courier::Briefing};
+use orbital_protocol::{OutcomeKind::*, *};
+
+const HOUR_MS: i64 = 3_600_000;
+const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
+
+fn declare_recovery_commands(satellite: &mut TestSatellite) {
+    let rules = [HOUSEKEEPING_APID, BURN_APID].map(|apid| RoutineRule { apid, offset: 0, pattern: Vec::new() });
+    satellite.ledger.apply_governance(GovernanceAction::SetRecoveryRules { rules: rules.into() });
+}
+
+#[test]
+fn execute_on_time_through_step_of_clock() {
+    for offset_ms in [YEAR_MS, HOUR_MS, -HOUR_MS] {
+        let mut satellite = TestSatellite::new();
+        let first = satellite.uplink_order(&create_burn(1));
+        let timed = satellite.uplink_order(&create_timed_burn(2, from_hours(3), Some(0)));
+        satellite.run_gate_until(from_hours(2));
+        satellite.clock_offset_ms = offset_ms;
+        satellite.run_gate_until(from_minutes(179));
+        assert_eq!(satellite.executed, [first]);
+        satellite.run_gate_until(from_hours(3));
+        satellite.clock_offset_ms = 0;
+        satellite.uplink_order(&create_burn(1));
+        let last = satellite.uplink_order(&create_burn(3));
+        assert_eq!(satellite.executed, [first, timed, last], "offset_ms {offset_ms}");
+    }
+}
+
+#[test]
+fn recover_from_start_with_wrong_clock() {
+    for offset_ms in [YEAR_MS, 4 * HOUR_MS, -4 * HOUR_MS] {
+        for has_second_restart in [false, true] {
+            let mut satellite = TestSatellite::new();
+            let first = satellite.uplink_order(&create_burn(1));
+            let timed = satellite.uplink_order(&create_timed_burn(2, from_hours(10), None));
+            satellite.run_gate_until(from_hours(5));
+            satellite.clock_offset_ms = offset_ms;
+            satellite.restart_gate_at(from_hours(5));
+            satellite.open_ground_pass();
+            satellite.run_gate_until(from_hours(7));
+            assert_eq!(satellite.executed, [first]);
+            satellite.clock_offset_ms = 0;
+            if has_second_restart {
+                satellite.restart_gate();
+                satellite.open_ground_pass();
+            }
+            satellite.run_gate_until(from_hours(8));
+            satellite.uplink_order(&create_burn(1));
+            let new = satellite.uplink_order(&satellite.issue_order(create_burn(3)));
+            satellite.run_gate_until(from_hours(10));
+            assert_eq!(satellite.executed, [first, new, timed], "offset_ms {offset_ms}");
+        }
+    }
+}
+
+#[test]
+fn hold_command_after_rollback_of_both_disk_and_clock() {
+    let mut satellite = TestSatellite::new();
+    let old_disk = satellite.disk.clone();
+    satellite.now = from_hours(2);
+    let order = satellite.issue_order(create_burn(1));
+    let burn = satellite.uplink_order(&order);
+    (satellite.disk, satellite.clock_offset_ms) = (old_disk, -3 * HOUR_MS);
+    satellite.restart_gate_at(from_hours(3));
+    satellite.now = from_hours(6);
+    satellite.open_ground_pass();
+    satellite.uplink_order(&order);
+    assert_eq!(satellite.list_outcomes(burn), [Executed, Held]);
+}
+
+#[test]
+fn let_no_gateway_start_or_refuse_command_by_its_clock() {
+    for time in [from_hours(10), MissionTime::MAX, MissionTime::ZERO] {
+        let mut satellite = TestSatellite::new();
+        let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(10), None));
+        satellite.now = from_hours(5);
+        satellite.receive_briefing(NodeId(1002), Briefing { time, ..satellite.create_briefing() }, true);
+        assert_eq!(satellite.list_outcomes(burn), [Accepted]);
+        satellite.open_ground_pass();
+        satellite.run_gate_until(from_hours(10));
+        assert_eq!(satellite.executed, [burn]);
+    }
+}
+
+#[test]
+fn reject_pruned_command_when_clock_steps_back() {
+    let mut satellite = TestSatellite::with_counter(Some(0));
+    let executed = satellite.ledger.finalize_order(&create_burn(1));
+    satellite.uplink_bundle(&executed).unwrap();
+    satellite.run_gate_at(from_hours(25));
+    satellite.clock_offset_ms = -24 * HOUR_MS;
+    let unseen = satellite.uplink_order(&create_burn(2));
+    assert_eq!(satellite.list_outcomes(unseen), [Expired]);
+    satellite.restart_gate();
+    let unseen = satellite.uplink_order(&create_burn(3));
+    satellite.open_ground_pass();
+    satellite.clock_offset_ms = 0;
+    satellite.run_gate_at(from_hours(100));
+    assert_eq!(satellite.list_outcomes(unseen), [Accepted, Expired]);
+
+    satellite.ledger.time = satellite.now;
+    satellite.uplink_order(&satellite.issue_order(create_burn(4)));
+    assert_eq!(satellite.gate.list_outcomes().count(), 1);
+    satellite.clock_offset_ms = -99 * HOUR_MS;
+    satellite.restart_gate();
+    satellite.assert_ignored(&executed, GateError::Forgotten(from_hours(24)));
+}
+
+#[test]
+fn execute_after_migration_of_state_with_time_one_year_ahead() {
+    let mut satellite = TestSatellite::new();
+    let state: GateStateV1 = codec::decode(&codec::encode(&(YEAR_MS, 0_u32))).unwrap();
+    satellite.disk = codec::encode(&state.migrate_state(from_hours(1)));
+    satellite.restart_gate_at(from_hours(1));
+    satellite.open_ground_pass();
+    let burn = satellite.uplink_order(&satellite.issue_order(create_burn(1)));
+    assert_eq!(satellite.executed, [burn]);
+}
+
+#[test]
+fn execute_only_recovery_command_whatever_clock_and_incarnation() {
+    for offset_ms in [YEAR_MS, -YEAR_MS] {
+        let mut satellite = TestSatellite::new();
+        declare_recovery_commands(&mut satellite);
+        satellite.now = MissionTime(YEAR_MS as u64);
+        let order = satellite.issue_order(CommandOrder { incarnation: 5, ..create_routine(1) });
+        let burn = satellite.issue_order(create_burn(2));
+        (satellite.clock_offset_ms, satellite.is_suspended, satellite.has_returned_outcomes) = (offset_ms, true, false);
+        satellite.restart_gate_at(satellite.now.add_ms(1000));
+        satellite.receive_briefing(GATEWAY, satellite.create_briefing(), false);
+        for order in [&order, &order, &burn] {
+            satellite.uplink_order(order);
+        }
+        assert_eq!(satellite.executed, [order.compute_id()], "offset_ms {offset_ms}");
+    }
+}
+
+#[test]
+fn refuse_recovery_command_that_has_expired_by_both_clocks() {
+    let mut satellite = TestSatellite::new();
+    declare_recovery_commands(&mut satellite);
+    satellite.now = from_hours(25);
+    satellite.open_ground_pass();
+    let command = satellite.uplink_order(&create_routine(1));
+    assert_eq!(satellite.list_outcomes(command), [Expired]);
+}

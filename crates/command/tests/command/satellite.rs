@@ -1,0 +1,179 @@
+//! A gate with a disk and a clock, and flight software that always succeeds.
+
+use crate::ledger::*;
+use orbital_command::courier::Briefing;
+use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateError, GateInputs, GateState};
+use orbital_protocol::*;
+use std::sync::Arc;
+
+pub const GATEWAY: NodeId = NodeId::FIRST_CENTER;
+
+pub struct TestSatellite {
+    pub ledger: Ledger,
+    pub gate: Gate,
+    pub disk: Vec<u8>,
+    pub counter: Option<u64>,
+    pub boot: BootId,
+    boot_time: MissionTime,
+    /// The true time.
+    pub now: MissionTime,
+    pub clock_offset_ms: i64,
+    pub is_suspended: bool,
+    pub has_returned_outcomes: bool,
+    pub image: Option<Vec<u8>>,
+    pub executed: Vec<CommandId>,
+    pub outcomes: Vec<Outcome>,
+}
+
+fn create_config(ledger: &Ledger, boot: BootId) -> GateConfig {
+    GateConfig { satellite: TARGET, verifier: ledger.keys.create_verifier(), boot, clock_speed: 1.0 }
+}
+
+impl TestSatellite {
+    pub fn new() -> Self {
+        Self::with_counter(None)
+    }
+
+    pub fn with_counter(counter: Option<u64>) -> Self {
+        let (ledger, boot, now) = (Ledger::new(), BootId([0; 16]), MissionTime::ZERO);
+        Self {
+            gate: Gate::new(now, create_config(&ledger, boot), GateState::default(), counter),
+            ledger,
+            disk: codec::encode(&GateState::default()),
+            counter,
+            boot,
+            boot_time: now,
+            now,
+            clock_offset_ms: 0,
+            is_suspended: false,
+            has_returned_outcomes: true,
+            image: None,
+            executed: Vec::new(),
+            outcomes: Vec::new(),
+        }
+    }
+
+    pub fn restart_gate(&mut self) {
+        (self.boot, self.boot_time) = (BootId::derive(&Hash::compute(&self.boot.0).0), self.now);
+        let config = create_config(&self.ledger, self.boot);
+        self.gate = Gate::new(self.read_clock(), config, codec::decode(&self.disk).unwrap(), self.counter);
+    }
+
+    /// The satellite is off from the current time until `now`.
+    pub fn restart_gate_at(&mut self, now: MissionTime) {
+        self.now = now;
+        self.restart_gate();
+        self.run_gate_at(now);
+    }
+
+    pub fn poll_request(&mut self) -> Option<ExecutionRequest> {
+        self.update_clock();
+        let request = self.gate.poll_request(&GateInputs {
+            root: &self.ledger.head.state,
+            head_position: self.ledger.head.head.header.get_position(),
+            is_suspended: self.is_suspended,
+            has_returned_outcomes: self.has_returned_outcomes,
+            read_image: &|_| self.image.clone(),
+        });
+        if let Some(write) = self.gate.take_write(false) {
+            self.counter = self.counter.map(|counter| counter + u64::from(write.is_counter_increment_due));
+            self.disk = codec::encode(&write.state);
+        }
+        self.outcomes.extend(self.gate.take_outcomes());
+        request
+    }
+
+    pub fn run_gate_at(&mut self, now: MissionTime) {
+        self.now = now;
+        while let Some(ExecutionRequest::Run(execution)) = self.poll_request() {
+            self.executed.push(execution.command);
+            self.gate.handle_result(execution.command, ExecutionResult::Succeeded);
+        }
+        assert!(self.gate.get_deadline() > self.read_clock(), "an idle gate has a deadline that is not after {now}");
+    }
+
+    /// Polls only at the gate's own deadlines, and then at `end`.
+    pub fn run_gate_until(&mut self, end: MissionTime) {
+        self.run_gate_at(self.now);
+        while self.now < end {
+            self.run_gate_at(self.now.add_ms(self.gate.get_deadline().get_ms_since(self.read_clock())).min(end));
+        }
+    }
+
+    /// Returns the briefing of a peer with a correct clock, the newest head and no cancellation.
+    pub fn create_briefing(&self) -> Briefing {
+        Briefing {
+            time: self.now,
+            head_position: self.ledger.head.head.header.get_position(),
+            cancelled: Some(Vec::new()),
+        }
+    }
+
+    pub fn receive_briefing(&mut self, peer: NodeId, briefing: Briefing, is_fresh: bool) {
+        self.update_clock();
+        self.gate.handle_briefing(peer, briefing, is_fresh);
+        self.run_gate_at(self.now);
+    }
+
+    pub fn open_ground_pass(&mut self) {
+        self.receive_briefing(GATEWAY, self.create_briefing(), true);
+    }
+
+    pub fn receive_bundle(&mut self, bundle: &Arc<CommandBundle>) -> Result<(), GateError> {
+        self.update_clock();
+        self.gate.handle_bundle(&self.ledger.head.state, bundle)
+    }
+
+    pub fn uplink_bundle(&mut self, bundle: &Arc<CommandBundle>) -> Result<(), GateError> {
+        let result = self.receive_bundle(bundle);
+        self.run_gate_at(self.now);
+        result
+    }
+
+    pub fn uplink_order(&mut self, order: &CommandOrder) -> CommandId {
+        let bundle = self.ledger.finalize_order(order);
+        self.uplink_bundle(&bundle).unwrap();
+        order.compute_id()
+    }
+
+    /// Uplinks the order with only a receipt.
+    pub fn uplink_signed_order(&mut self, order: &CommandOrder, signers: &[PrincipalId]) -> CommandId {
+        let bundle = self.ledger.log_order(order, signers);
+        self.uplink_bundle(&bundle).unwrap();
+        order.compute_id()
+    }
+
+    /// Returns `order` as issued now, with a window of one day.
+    pub fn issue_order(&self, order: CommandOrder) -> CommandOrder {
+        let extensions = OrderExtensions { issued_at: Some(self.now), ..order.extensions };
+        CommandOrder { not_before: self.now, not_after: self.now.add_ms(from_hours(24).0), extensions, ..order }
+    }
+
+    pub fn list_outcomes(&self, command: CommandId) -> Vec<OutcomeKind> {
+        self.outcomes.iter().filter(|outcome| outcome.command == command).map(|outcome| outcome.kind).collect()
+    }
+
+    #[track_caller]
+    pub fn assert_ignored(&mut self, bundle: &Arc<CommandBundle>, expected: impl Into<GateError>) {
+        let previous = (self.executed.clone(), self.outcomes.clone());
+        assert_eq!(self.uplink_bundle(bundle), Err(expected.into()));
+        assert_eq!((self.executed.clone(), self.outcomes.clone()), previous);
+    }
+
+    fn read_clock(&self) -> MissionTime {
+        MissionTime(self.now.0.saturating_add_signed(self.clock_offset_ms))
+    }
+
+    fn update_clock(&mut self) {
+        self.gate.handle_time(self.read_clock(), self.now.get_ms_since(self.boot_time));
+    }
+}
+
+pub fn create_timed_burn(nonce: u128, execute_at: MissionTime, tolerance_ms: Option<u64>) -> CommandOrder {
+    let extensions = OrderExtensions { tolerance_ms, ..Default::default() };
+    CommandOrder { execute_at: Some(execute_at), extensions, ..create_burn(nonce) }
+}
+
+pub const fn from_minutes(minute_count: u64) -> MissionTime {
+    MissionTime::from_seconds(minute_count * 60)
+}

@@ -1,0 +1,237 @@
+//! What a satellite executes after a restart, with a wrong clock, and once it is retired.
+
+use crate::fleet::*;
+use orbital_protocol::{OutcomeKind::*, *};
+
+const TARGET: NodeId = NodeId(3);
+const MINUTE_MS: u64 = 60_000;
+const YEAR_MS: i64 = 365 * 24 * HOUR_MS as i64;
+
+/// The target meets gateway 1002 from minute 48 to 52, and gateway 1001 from minute 8 of the next hour.
+const BETWEEN_PASSES_MS: u64 = 8 * HOUR_MS + 55 * MINUTE_MS;
+
+fn create_timed_burn(fleet: &mut VirtualFleet, execute_at_ms: u64, tolerance_ms: Option<u64>) -> CommandOrder {
+    let mut order = fleet.create_order(TARGET, BURN_APID);
+    (order.execute_at, order.extensions.tolerance_ms) = (Some(MissionTime(execute_at_ms)), tolerance_ms);
+    order
+}
+
+fn submit_until_accepted(fleet: &mut VirtualFleet, order: &CommandOrder) -> CommandId {
+    let command = fleet.submit_order(order);
+    fleet.wait_for_outcome(TARGET, command, Accepted);
+    command
+}
+
+fn run_to_time(fleet: &mut VirtualFleet, time_ms: u64) {
+    fleet.run_for(time_ms - fleet.now.0);
+}
+
+fn list_execution_times(fleet: &VirtualFleet) -> Vec<u64> {
+    fleet.flight.executions.iter().map(|execution| execution.time.0).collect()
+}
+
+/// The committee keeps its minimum size.
+fn retire_target(fleet: &mut VirtualFleet) {
+    let id = NodeId(5);
+    let keys = fleet.keys.create_signer(KeyOwner::Satellite(id)).get_node_keys();
+    fleet.launch_satellite(id);
+    fleet.apply_governance(vec![GovernanceAction::SetSatellite { id, keys }]);
+    fleet.apply_governance(vec![GovernanceAction::RetireSatellite { id: TARGET }]);
+}
+
+#[test]
+fn report_burn_that_arrives_after_its_time_as_missed() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, 10 * MINUTE_MS, None);
+    let burn = fleet.submit_order(&order);
+    fleet.wait_for_outcome(TARGET, burn, Missed);
+    assert_eq!(fleet.count_executions(burn), 0);
+}
+
+#[test]
+fn execute_burn_on_time_after_restart_before_next_pass() {
+    let (mut fleet, execute_at_ms) = (VirtualFleet::start(), 9 * HOUR_MS + 7 * MINUTE_MS);
+    let order = create_timed_burn(&mut fleet, execute_at_ms, None);
+    let burn = submit_until_accepted(&mut fleet, &order);
+    run_to_time(&mut fleet, execute_at_ms - 15 * MINUTE_MS);
+    fleet.start_node(TARGET);
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+    assert_eq!(list_execution_times(&fleet), [execute_at_ms]);
+}
+
+#[test]
+fn never_execute_burn_that_was_cancelled_or_revoked_during_outage() {
+    // The restarts lie before and after the burn's time, at every phase of the hourly passes.
+    for index in 0..60 {
+        let mut fleet = VirtualFleet::start();
+        let order = create_timed_burn(&mut fleet, 12 * HOUR_MS, Some(30 * HOUR_MS));
+        let burn = submit_until_accepted(&mut fleet, &order);
+        fleet.stop_node(TARGET);
+        let refusal = if index % 2 == 0 {
+            fleet.submit_order(&order.create_cancellation([1; 16]));
+            Cancelled
+        } else {
+            fleet.apply_governance(BOTH_OPERATORS.map(|id| GovernanceAction::RevokePrincipal { id }).into());
+            Unauthorized
+        };
+        let restart_ms = 11 * HOUR_MS + index / 2 * 7 * MINUTE_MS;
+        run_to_time(&mut fleet, restart_ms);
+        fleet.start_node(TARGET);
+        fleet.wait_for_outcome(TARGET, burn, if restart_ms < 12 * HOUR_MS { refusal } else { EffectUnknown });
+        assert_eq!(fleet.count_executions(burn), 0, "restart_ms {restart_ms}");
+    }
+}
+
+#[test]
+fn never_execute_cancelled_burn_after_rollback_to_before_cancellation() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS, None);
+    let burn = submit_until_accepted(&mut fleet, &order);
+    let old_disk = fleet.disks[&TARGET].clone();
+    fleet.submit_order(&order.create_cancellation([1; 16]));
+    fleet.wait_for_outcome(TARGET, burn, Cancelled);
+    run_to_time(&mut fleet, BETWEEN_PASSES_MS - MINUTE_MS);
+    fleet.disks.insert(TARGET, old_disk);
+    fleet.start_node(TARGET);
+    fleet.run_for(4 * HOUR_MS);
+    assert_eq!(fleet.count_executions(burn), 0);
+}
+
+#[test]
+fn never_repeat_burn_that_no_peer_has_heard_of() {
+    for (tolerance_ms, expected) in [(None, EffectUnknown), (Some(30 * HOUR_MS), Held)] {
+        let mut fleet = VirtualFleet::start();
+        let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS, tolerance_ms);
+        let burn = fleet.submit_order(&order);
+        run_to_time(&mut fleet, BETWEEN_PASSES_MS - MINUTE_MS);
+        let old_disk = fleet.disks[&TARGET].clone();
+        run_to_time(&mut fleet, BETWEEN_PASSES_MS + 1000);
+        fleet.disks.insert(TARGET, old_disk);
+        fleet.start_node(TARGET);
+        fleet.run_for(12 * HOUR_MS);
+        assert_eq!(
+            (fleet.count_executions(burn), fleet.ground.list_outcomes(TARGET, burn)),
+            (1, vec![Accepted, expected])
+        );
+    }
+}
+
+#[test]
+fn execute_held_burn_after_confirmation_without_root_quorum() {
+    let mut fleet = VirtualFleet::start();
+    fleet.stop_node(TARGET);
+    let order = fleet.create_order(TARGET, BURN_APID);
+    let burn = fleet.submit_order(&order);
+    fleet.run_for(6 * HOUR_MS);
+    fleet.start_node(TARGET);
+    let boot = fleet.get_last_boot();
+    fleet.wait_for_outcome(TARGET, burn, Held);
+    [1, 2].into_iter().for_each(|number| fleet.stop_node(NodeId(number)));
+    assert_eq!(fleet.count_executions(burn), 0);
+    fleet.submit_order(&order.create_confirmation([1; 16], boot, CommandClass::Hazardous));
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+    assert_eq!(fleet.count_executions(burn), 1);
+}
+
+#[test]
+#[ignore = "needs the courier's new retention rules"]
+fn finish_accepted_burn_after_wipe() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, 30 * HOUR_MS, None);
+    let burn = submit_until_accepted(&mut fleet, &order);
+    fleet.disks.remove(&TARGET);
+    fleet.start_node(TARGET);
+    run_to_time(&mut fleet, 31 * HOUR_MS);
+    assert_eq!(
+        (fleet.count_executions(burn), fleet.ground.list_outcomes(TARGET, burn)),
+        (0, vec![Accepted, WrongIncarnation])
+    );
+}
+
+#[test]
+#[ignore = "needs the courier's new retention rules"]
+fn keep_unsent_outcome_and_show_offset_while_clock_is_wrong() {
+    for (offset_ms, is_restarted) in [(YEAR_MS, false), (YEAR_MS, true), (-8 * HOUR_MS as i64, true)] {
+        let mut fleet = VirtualFleet::start();
+        let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS, None);
+        let first = fleet.submit_order(&order);
+        run_to_time(&mut fleet, BETWEEN_PASSES_MS + MINUTE_MS);
+        fleet.set_clock_offset(TARGET, offset_ms);
+        if is_restarted {
+            fleet.start_node(TARGET);
+        }
+        fleet.run_for(2 * HOUR_MS);
+        let now = fleet.now;
+        let offsets_ms = fleet.get_gateway(CENTERS[0]).get_status(now).satellite_clock_offsets_ms;
+        assert!(offsets_ms.iter().any(|(id, ms)| *id == TARGET && ms.abs_diff(offset_ms) < 5000), "{offsets_ms:?}");
+        fleet.set_clock_offset(TARGET, 0);
+        let second = fleet.submit_burn(TARGET);
+        [first, second].into_iter().for_each(|burn| fleet.wait_for_outcome(TARGET, burn, Executed));
+        assert_eq!(fleet.flight.executions.len(), 2);
+    }
+}
+
+#[test]
+fn execute_routine_command_in_first_uplink_only_pass_after_restart() {
+    let plan = create_plan(120, |contact| contact.sender != TARGET || contact.start.0 < 2 * HOUR_MS);
+    let mut fleet = VirtualFleet::start_with(plan, |_| {});
+    fleet.run_for(5 * HOUR_MS);
+    fleet.start_node(TARGET);
+    fleet.run_for(MINUTE_MS);
+    let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+    let command = fleet.submit_order(&order);
+    run_to_time(&mut fleet, 5 * HOUR_MS + 12 * MINUTE_MS);
+    assert_eq!(fleet.count_executions(command), 1);
+}
+
+#[test]
+#[ignore = "needs the courier's new retention rules"]
+fn execute_recovery_command_without_transmitter_and_with_clock_one_year_ahead() {
+    for is_wiped in [false, true] {
+        let plan = create_plan(120, |contact| contact.sender != TARGET || contact.start.0 < 10 * HOUR_MS);
+        let mut fleet = VirtualFleet::start_with(plan, |_| {});
+        let rules = vec![RoutineRule { apid: HOUSEKEEPING_APID, offset: 0, pattern: Vec::new() }];
+        fleet.apply_governance(vec![GovernanceAction::SetRecoveryRules { rules }]);
+        run_to_time(&mut fleet, 11 * HOUR_MS);
+        if is_wiped {
+            fleet.disks.remove(&TARGET);
+        }
+        fleet.set_clock_offset(TARGET, YEAR_MS);
+        fleet.start_node(TARGET);
+        let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+        let command = fleet.submit_order(&order);
+        fleet.run_for(HOUR_MS);
+        assert_eq!(fleet.count_executions(command), 1, "is_wiped {is_wiped}");
+    }
+}
+
+#[test]
+#[ignore = "needs the courier's new retention rules"]
+fn refuse_burn_of_retired_satellite_and_log_outcome() {
+    for is_cancelled in [false, true] {
+        let mut fleet = VirtualFleet::start();
+        let order = create_timed_burn(&mut fleet, 30 * HOUR_MS, None);
+        let burn = submit_until_accepted(&mut fleet, &order);
+        fleet.stop_node(TARGET);
+        retire_target(&mut fleet);
+        if is_cancelled {
+            fleet.submit_order(&order.create_cancellation([1; 16]));
+        }
+        run_to_time(&mut fleet, 25 * HOUR_MS);
+        fleet.start_node(TARGET);
+        run_to_time(&mut fleet, 31 * HOUR_MS);
+        let expected = vec![Accepted, if is_cancelled { Cancelled } else { Unauthorized }];
+        assert_eq!((fleet.count_executions(burn), fleet.ground.list_outcomes(TARGET, burn)), (0, expected));
+    }
+}
+
+#[test]
+fn cancel_burn_in_transit_for_one_of_its_signers() {
+    let mut fleet = VirtualFleet::start();
+    let order = fleet.create_order(TARGET, BURN_APID);
+    let burn = fleet.submit_order(&order);
+    let cancellation = fleet.log_order(&order.create_cancellation([1; 16]), &BOTH_OPERATORS[1..]);
+    fleet.ground.release_bundle(cancellation);
+    fleet.wait_for_outcome(TARGET, burn, Cancelled);
+    assert_eq!(fleet.count_executions(burn), 0);
+}
