@@ -28,12 +28,23 @@ pub struct Arguments {
     /// Print the result as JSON.
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    history: super::audit_history::HistoryArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let genesis = orbital_config::read_genesis(&arguments.genesis)?;
     let copy = CenterCopy::open_location(&arguments.source, arguments.archive.as_deref())?;
     let current_head = arguments.profile.as_deref().map(|path| fetch_head(path, copy.center)).transpose()?;
+    if arguments.history.is_requested() {
+        return arguments.history.write_proof(
+            &genesis,
+            copy,
+            current_head,
+            arguments.profile.as_deref(),
+            arguments.json,
+        );
+    }
     let (mut reports, head) = copy.audit_logs(&genesis, current_head, |_, _| Ok(()))?;
     let is_intact = reports.iter().all(|report| report.finding.is_none());
     if let Some(location) = arguments.reference.as_deref().filter(|_| !is_intact) {

@@ -51,6 +51,11 @@ pub fn read_cluster_profile(directory: &Path, name: &str) -> anyhow::Result<Clie
 }
 
 impl ClientArguments {
+    /// Returns the value of --center.
+    pub fn get_selected_center(&self) -> Option<NodeId> {
+        self.center
+    }
+
     fn read_profile(&self) -> anyhow::Result<ClientProfile> {
         if let (Some(path), None) = (&self.profile, &self.principal) {
             return Ok(ClientProfile::read_file(path)?);

@@ -29,8 +29,10 @@ mod verify;
 mod workload;
 
 // Shared by several subcommands.
+mod audit_history;
 mod center_copy;
 mod client_session;
+mod history_file;
 mod input;
 mod progress;
 

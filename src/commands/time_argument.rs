@@ -2,7 +2,9 @@
 
 use anyhow::{Context, ensure};
 use orbital_config::MissionClock;
-use orbital_protocol::MissionTime;
+use orbital_history::HistoryQuery;
+use orbital_protocol::{MissionTime, NodeId};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// Mission seconds further ahead of the clock than this are taken for a mistake, such as a Unix time.
@@ -36,6 +38,31 @@ impl TimeArgument {
             Self::FromNow(delay) => now + delay,
             Self::Ago(age) => MissionTime(now.get_ms_since(MissionTime::ZERO + age)),
         })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct PeriodArguments {
+    /// The start of the period: RFC 3339, a duration ago as in -7d, or mission seconds [default: the mission's start].
+    #[arg(long, value_name = "TIME", value_parser = parse_time, allow_hyphen_values = true)]
+    from: Option<TimeArgument>,
+    /// The end of the period, inclusive [default: none; for a proof, the satellite's newest root-final statement].
+    #[arg(long, value_name = "TIME", value_parser = parse_time, allow_hyphen_values = true)]
+    to: Option<TimeArgument>,
+}
+
+impl PeriodArguments {
+    pub fn resolve_period(&self, clock: &MissionClock) -> anyhow::Result<RangeInclusive<MissionTime>> {
+        let now = clock.get_time();
+        let from = self.from.map_or(Ok(MissionTime::ZERO), |time| time.resolve_time(clock, now))?;
+        let to = self.to.map_or(Ok(MissionTime::MAX), |time| time.resolve_time(clock, now))?;
+        ensure!(from <= to, "--from is {from}, which is after --to, {to}");
+        Ok(from..=to)
+    }
+
+    pub fn create_query(&self, satellite: NodeId, clock: &MissionClock) -> anyhow::Result<HistoryQuery> {
+        let (from, to) = self.resolve_period(clock)?.into_inner();
+        Ok(HistoryQuery { satellite, from, to: self.to.map(|_| to) })
     }
 }
 

@@ -1,13 +1,14 @@
 //! `orbital verify`
 
 use anyhow::Context;
+use orbital_history::HistoryProof;
 use orbital_protocol::{EntryProof, RootVerifier, StandardScheme};
 use std::{path::PathBuf, sync::Arc};
 
-/// Verify a proof file offline and print the entry's status.
+/// Verify a proof file offline and print the entry's status, or a satellite's command history.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A proof file, as `orbital get` writes it.
+    /// A proof file, as `orbital get` or `orbital command history --proof` writes it. A history with a gap fails.
     proof: PathBuf,
     /// The fleet's genesis file, from a source that you trust.
     #[arg(long)]
@@ -21,6 +22,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let genesis = orbital_config::read_genesis(&arguments.genesis)?;
     let verifier = RootVerifier::new(&genesis, Arc::new(StandardScheme::default()));
     let text = orbital_config::read_text(&arguments.proof)?;
+    if HistoryProof::is_history_json(&text) {
+        let describe_failure = || format!("{} is not a valid history", arguments.proof.display());
+        let history = HistoryProof::from_json(&text).with_context(describe_failure)?;
+        let summary = history.verify(&genesis, &verifier).with_context(describe_failure)?;
+        return super::history_file::report_history(&arguments.proof, summary, arguments.json);
+    }
     let verify = || EntryProof::from_json(&text)?.verify(&verifier);
     let entry = verify().with_context(|| format!("{} is not a valid proof", arguments.proof.display()))?;
     println!(

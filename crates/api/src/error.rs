@@ -61,6 +61,7 @@ impl From<ClientError> for ApiError {
         match &error {
             ClientError::InvalidSubmission(_)
             | ClientError::InvalidCommand(_)
+            | ClientError::InvalidHistoryQuery(_)
             | ClientError::InvalidBlobSize { .. }
             | ClientError::Refused(Refusal::Invalid(_)) => Self::from_invalid_request(error),
             ClientError::EntryNotFound(_)
@@ -72,6 +73,7 @@ impl From<ClientError> for ApiError {
             ClientError::Refused(Refusal::EpochClosed { .. }) => create_conflict("epoch-closed"),
             ClientError::Refused(Refusal::Forked) | ClientError::Forked(_) => create_conflict("forked"),
             ClientError::Refused(Refusal::Unavailable) => create_conflict("unavailable"),
+            ClientError::CancellationRequested { .. } => create_conflict("cancellation-requested"),
             ClientError::Orphaned(_) => create_conflict("orphaned"),
             ClientError::ConflictingHeads { .. } => {
                 Self::new(StatusCode::INTERNAL_SERVER_ERROR, "conflicting-heads", error)

@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, io, net::SocketAddr, path::PathBuf, sync::Arc, 
 use tokio::sync::{Semaphore, watch};
 
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 512;
+const MAX_CONCURRENT_HISTORY_COUNT: usize = 4;
 const MAX_SUBSCRIPTION_COUNT: usize = 64;
 /// In mission time. The console and the command line show forecasts to the minute.
 const MAX_FORECAST_AGE: Duration = Duration::from_secs(60);
@@ -66,8 +67,10 @@ impl Server {
         let (address, listener) =
             bind_listener.await.map_err(|cause| ServerError::Listen { address: listen, cause })?;
         let clock = profile.read_clock()?;
+        let client = Client::from_profile(&profile)?;
         let state = ServerState {
-            client: Client::from_profile(&profile)?,
+            commands: client.follow_commands(),
+            client,
             clock,
             forecasts: ForecastCache::new(clock.convert_to_wall_duration(MAX_FORECAST_AGE).max(MIN_FORECAST_INTERVAL)),
             home_center: profile.center,
@@ -78,7 +81,7 @@ impl Server {
             indexers: Default::default(),
             overview: watch::Sender::new(None),
             plan: Default::default(),
-            finished_commands: Default::default(),
+            history_permits: Semaphore::new(MAX_CONCURRENT_HISTORY_COUNT),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             subscription_permits: Arc::new(Semaphore::new(MAX_SUBSCRIPTION_COUNT)),
         };

@@ -6,10 +6,10 @@ use crate::{
     indexer::Indexer,
     overview::Overview,
 };
-use orbital_client::{Client, CommandReport};
+use orbital_client::{Client, CommandFollower};
 use orbital_config::MissionClock;
 use orbital_contact_plan::ContactPlan;
-use orbital_protocol::{BlobId, CommandId, LogId, NodeId};
+use orbital_protocol::{BlobId, LogId, NodeId};
 use parking_lot::Mutex;
 use std::{
     collections::{HashMap, hash_map},
@@ -29,8 +29,8 @@ pub(crate) struct ServerState {
     pub indexers: Mutex<HashMap<LogId, Arc<Indexer>>>,
     pub overview: watch::Sender<Option<Arc<Overview>>>,
     pub plan: Mutex<Option<(BlobId, Arc<ContactPlan>)>>,
-    /// Reports that can no longer change.
-    pub finished_commands: Mutex<HashMap<(NodeId, CommandId), CommandReport>>,
+    pub commands: CommandFollower,
+    pub history_permits: Semaphore,
     pub forecasts: ForecastCache,
     pub request_permits: Semaphore,
     pub subscription_permits: Arc<Semaphore>,

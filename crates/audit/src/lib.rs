@@ -4,11 +4,13 @@
 //! of the records, and compares the tree with anchors whose root heads it has verified from genesis.
 
 mod copy;
+mod history;
 mod keys;
 mod reference;
 mod report;
 
 pub use copy::LogCopy;
+pub use history::HistoryCollector;
 pub use reference::find_first_altered_entry;
 pub use report::{Cause, Finding, LogReport};
 

@@ -23,6 +23,8 @@ pub(crate) struct ClientState {
     pub endpoint: Endpoint,
     /// Per center, the index of the validator that gave the last usable answer.
     pub preferred_validators: Mutex<HashMap<NodeId, usize>>,
+    /// Per center, when a read that a command lookup can do without last timed out.
+    pub timeout_times: Mutex<HashMap<NodeId, tokio::time::Instant>>,
     _monitor_task: AbortOnDropHandle<()>,
 }
 
@@ -34,6 +36,7 @@ impl Client {
             session,
             keys,
             preferred_validators: Mutex::default(),
+            timeout_times: Mutex::default(),
             _monitor_task: AbortOnDropHandle::new(tokio::spawn(crate::monitor::run_monitor(state.clone(), interval))),
         }))
     }

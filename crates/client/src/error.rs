@@ -15,6 +15,8 @@ pub enum ClientError {
     InvalidSubmission(#[from] SubmissionError),
     #[error(transparent)]
     InvalidCommand(#[from] CommandError),
+    #[error(transparent)]
+    InvalidHistoryQuery(#[from] orbital_history::HistoryError),
     /// As the result of an operation, enough validators agree on it that an honest one is among them.
     #[error("refused: {0}")]
     Refused(Refusal),
@@ -38,6 +40,10 @@ pub enum ClientError {
     CommandNotFound { center: NodeId, command: CommandId },
     #[error("too late: the satellite has already reported command {command} as {kind:?}")]
     CommandFinished { command: CommandId, kind: OutcomeKind },
+    #[error(
+        "command {command} cannot be approved, because cancellation {cancellation} has been logged; issue a new command"
+    )]
+    CancellationRequested { command: CommandId, cancellation: CommandId },
     #[error("the validity window of command {0} has ended")]
     CommandExpired(CommandId),
     #[error("center {center} gave no verifiable answer within {timeout_ms} ms ({failures})")]

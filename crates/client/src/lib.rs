@@ -53,7 +53,7 @@ mod tree;
 mod trust;
 
 pub use client::Client;
-pub use command::{CommandReport, CommandStage, OrderOptions};
+pub use command::{CommandFollower, CommandReport, CommandStage, OrderOptions, UnreadLog};
 pub use error::ClientError;
 pub use note::SignedNote;
 pub use orbital_forecast::{Estimate, Forecast, WindowWarning};

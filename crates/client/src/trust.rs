@@ -3,8 +3,8 @@
 use crate::ClientError;
 use orbital_merkle::PrefixProof;
 use orbital_protocol::{
-    Checkpoint, CheckpointCertificate, CryptoContext, Ed25519PublicKey, ForkEvidence, Genesis, LogId, RootSnapshot,
-    RootVerifier, SignatureScheme,
+    Checkpoint, CheckpointCertificate, CryptoContext, Ed25519PublicKey, ForkEvidence, Genesis, LogId, RegistryHistory,
+    RootSnapshot, RootVerifier, SignatureScheme,
 };
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, VecDeque};
@@ -36,7 +36,10 @@ pub(crate) struct LogAudit {
 }
 
 pub(crate) struct TrustStore {
+    pub genesis: Genesis,
     pub verifier: RootVerifier,
+    /// It may end at an older head.
+    pub registry_history: Mutex<Arc<RegistryHistory>>,
     head: watch::Sender<Arc<RootSnapshot>>,
     certificates: Mutex<VecDeque<(Checkpoint, CertificateSlot)>>,
     pub audits: Mutex<BTreeMap<LogId, LogAudit>>,
@@ -45,8 +48,12 @@ pub(crate) struct TrustStore {
 
 impl TrustStore {
     pub fn new(genesis: &Genesis, scheme: Arc<dyn SignatureScheme>) -> Self {
+        let verifier = RootVerifier::new(genesis, scheme);
+        let registry_history = RegistryHistory::reconstruct(verifier.get_context(), genesis, &genesis.registry, []);
         Self {
-            verifier: RootVerifier::new(genesis, scheme),
+            genesis: genesis.clone(),
+            verifier,
+            registry_history: Mutex::new(Arc::new(registry_history)),
             head: watch::Sender::new(Arc::new(genesis.create_snapshot())),
             certificates: Mutex::default(),
             audits: Mutex::default(),

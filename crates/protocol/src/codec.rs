@@ -54,7 +54,7 @@ pub fn parse_versioned_json<T: serde::de::DeserializeOwned>(
 
 /// Fails unless `text` is the JSON form of `value`, apart from whitespace, the order of fields and the case of
 /// hexadecimal digits. By itself, serde also takes an array for an object and a missing field for `null`.
-pub(crate) fn check_json_layout(value: &impl Serialize, text: &str) -> Result<(), DecodeError> {
+pub fn check_json_layout(value: &impl Serialize, text: &str) -> Result<(), DecodeError> {
     let parse_value = |text: &str| serde_json::from_str::<serde_json::Value>(&text.to_ascii_lowercase()).ok();
     if parse_value(text) != parse_value(&format_json(value)) {
         return Err(DecodeError::Malformed("a field is missing or has the wrong JSON type".into()));
@@ -62,11 +62,11 @@ pub(crate) fn check_json_layout(value: &impl Serialize, text: &str) -> Result<()
     Ok(())
 }
 
-pub(crate) fn format_json(value: &impl Serialize) -> String {
+pub fn format_json(value: &impl Serialize) -> String {
     serde_json::to_string_pretty(value).expect("all map keys are numbers or strings") + "\n"
 }
 
-pub(crate) fn check_version(version: u32, expected_version: u32) -> Result<(), DecodeError> {
+pub fn check_version(version: u32, expected_version: u32) -> Result<(), DecodeError> {
     if version == expected_version {
         Ok(())
     } else {

@@ -4,7 +4,7 @@ use crate::{derive::*, *};
 
 const PRIMARY_HEADER_BYTES: usize = 6;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum CommandClass {
     Routine,

@@ -1,15 +1,19 @@
-//! `orbital command history`: a table or CSV file with one row per command.
+//! `orbital command history`: a table or CSV file with one row per command, or a history proof.
 
-use super::report::{format_signers, format_variant};
-use crate::commands::{client_session::ClientSession, progress::start_spinner};
-use anyhow::Context;
-use orbital_client::CommandReport;
-use orbital_protocol::{CommandAction, DeliveryEvent, MissionTime};
+use crate::commands::history_file::{format_signers, format_variant, write_history};
+use crate::commands::{
+    client_session::ClientSession, input::parse_satellite, progress::start_spinner, time_argument::PeriodArguments,
+};
+use anyhow::{Context, ensure};
+use orbital_client::{CommandReport, CommandStage, UnreadLog};
+use orbital_protocol::{CommandAction, CommandClass, DeliveryEvent, MissionTime, NodeId};
 use orbital_storage::durable_file::replace_file;
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-const COLUMNS: [&str; 17] = [
+const COLUMNS: [&str; 19] = [
     "id",
     "center",
     "epoch",
@@ -27,6 +31,8 @@ const COLUMNS: [&str; 17] = [
     "execute_at_s",
     "first_uplink_s",
     "outcome_s",
+    "is_authorized",
+    "cancellation_s",
 ];
 
 #[derive(clap::Args)]
@@ -34,21 +40,87 @@ pub struct HistoryArguments {
     /// Write one row per command to this CSV file; `-` is standard output.
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
+    /// Write every command that --satellite ran in the period to this file, with the proof that none is left out.
+    #[arg(long, value_name = "FILE", requires = "satellite", conflicts_with_all = ["csv", "stage", "class"])]
+    proof: Option<PathBuf>,
+    /// List only the commands for this satellite.
+    #[arg(long, value_parser = parse_satellite)]
+    satellite: Option<NodeId>,
+    /// List only the commands in these stages, as in executed,failed.
+    #[arg(long, value_delimiter = ',')]
+    stage: Vec<CommandStage>,
+    /// List only `routine` or only `hazardous` commands.
+    #[arg(long, value_parser = parse_class)]
+    class: Option<CommandClass>,
+    #[command(flatten)]
+    period: PeriodArguments,
 }
 
-pub async fn print_history(session: &ClientSession, arguments: HistoryArguments) -> anyhow::Result<()> {
-    let spinner = start_spinner(format!("reading and verifying the commands of center {}", session.center));
-    let (mut reports, missing_logs) = session.client.list_command_reports(session.center).await?;
-    spinner.finish_and_clear();
-    let now = session.get_time()?;
-    reports.iter_mut().for_each(|report| report.apply_time(now));
-    for log in missing_logs {
-        eprintln!("warning: the center's validators do not hold {log}, so its commands are not listed");
+fn parse_class(text: &str) -> Result<CommandClass, serde_json::Error> {
+    serde_json::from_value(text.into())
+}
+
+impl HistoryArguments {
+    /// A command is in `period` if it was issued then, or if its target signed an outcome then.
+    fn matches_report(&self, report: &CommandReport, period: &RangeInclusive<MissionTime>) -> bool {
+        self.satellite.is_none_or(|satellite| satellite == report.command.order.satellite)
+            && (self.stage.is_empty() || self.stage.contains(&report.stage))
+            && self.class.is_none_or(|class| class == report.class)
+            && (period.contains(&report.issued_at)
+                || report.outcomes.iter().any(|outcome| period.contains(&outcome.time)))
     }
-    let Some(path) = arguments.csv.as_deref() else {
+}
+
+/// Fails, after printing what it has, if a log of `center`, or without `center` any log, could not be read.
+pub async fn print_history(
+    session: &ClientSession,
+    center: Option<NodeId>,
+    arguments: HistoryArguments,
+) -> anyhow::Result<()> {
+    let clock = session.profile.read_clock()?;
+    let spinner = start_spinner("reading and verifying the commands of all centers".to_owned());
+    if let Some((path, satellite)) = arguments.proof.as_deref().zip(arguments.satellite) {
+        let (proof, unread_logs) =
+            session.client.prove_history(arguments.period.create_query(satellite, &clock)?).await?;
+        spinner.finish_and_clear();
+        warn_of_unread_logs(&unread_logs);
+        return write_history(path, &proof, session.is_json);
+    }
+    let period = arguments.period.resolve_period(&clock)?;
+    let follower = session.client.follow_commands();
+    let unread_logs = follower.read_logs(Duration::MAX).await;
+    let (mut reports, now) = (follower.list_reports(center, &unread_logs), clock.get_time());
+    spinner.finish_and_clear();
+    for report in &mut reports {
+        report.apply_time(now);
+    }
+    reports.retain(|report| arguments.matches_report(report, &period));
+    warn_of_unread_logs(&unread_logs);
+    if reports.iter().any(|report| !report.is_registry_history_complete) {
+        eprintln!("warning: a governance operation was not found, so former keys and names may be missing");
+    }
+    print_reports(session, &reports, arguments.csv.as_deref())?;
+    let is_partial = unread_logs.iter().any(|unread| center.is_none_or(|center| center == unread.log.center));
+    ensure!(!is_partial, "the list is incomplete, because not every log could be read");
+    Ok(())
+}
+
+fn warn_of_unread_logs(unread_logs: &[UnreadLog]) {
+    for UnreadLog { log, reason } in unread_logs {
+        eprintln!("warning: entries of {log} may be missing: {reason}");
+    }
+}
+
+fn print_reports(session: &ClientSession, reports: &[CommandReport], csv_path: Option<&Path>) -> anyhow::Result<()> {
+    let Some(path) = csv_path else {
         let format_line = |report: &CommandReport| {
             let (class, satellite) = (format_variant(report.class), report.command.order.satellite);
-            format!("{}  {}  satellite {satellite:<4} {class:<9}  {}", report.id, report.issued_at, report.stage)
+            let (stage, signers) = (report.stage.to_string(), format_signers(&report.signers, report.logged_at));
+            let note = if report.cancellations.is_empty() { "" } else { "  (cancellation requested)" };
+            format!(
+                "{}  {}  satellite {satellite:<4} {class:<9}  {stage:<17}  {signers}{note}",
+                report.id, report.issued_at
+            )
         };
         let lines: Vec<_> = reports.iter().map(format_line).collect();
         return session
@@ -56,8 +128,8 @@ pub async fn print_history(session: &ClientSession, arguments: HistoryArguments)
     };
     let mut writer = csv::Writer::from_writer(Vec::new());
     writer.write_record(COLUMNS)?;
-    for report in &reports {
-        writer.write_record(format_row(session, report).map(escape_formula))?;
+    for report in reports {
+        writer.write_record(format_row(report).map(escape_formula))?;
     }
     let bytes = writer.into_inner()?;
     if path == Path::new("-") {
@@ -67,7 +139,7 @@ pub async fn print_history(session: &ClientSession, arguments: HistoryArguments)
 }
 
 /// Hexadecimal values start with `0x`, so that a spreadsheet does not read them as numbers.
-fn format_row(session: &ClientSession, report: &CommandReport) -> [String; COLUMNS.len()] {
+fn format_row(report: &CommandReport) -> [String; COLUMNS.len()] {
     let order = &report.command.order;
     let (action, content) = match &order.action {
         CommandAction::Packet { bytes } => ("packet", hex::encode(bytes)),
@@ -88,7 +160,7 @@ fn format_row(session: &ClientSession, report: &CommandReport) -> [String; COLUM
         format_variant(report.class),
         action.to_owned(),
         format!("0x{content}"),
-        format_signers(session, report),
+        format_signers(&report.signers, report.logged_at),
         report.stage.to_string(),
         format_time(Some(report.issued_at)),
         format_time(Some(order.not_before)),
@@ -96,6 +168,8 @@ fn format_row(session: &ClientSession, report: &CommandReport) -> [String; COLUM
         format_time(order.execute_at),
         format_time(uplinks.map(|delivery| delivery.time).min()),
         format_time(report.outcomes.last().map(|outcome| outcome.time)),
+        report.is_authorized.to_string(),
+        format_time(report.cancellations.first().map(|cancellation| cancellation.issued_at)),
     ]
 }
 

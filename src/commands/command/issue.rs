@@ -86,6 +86,9 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
 pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::Result<()> {
     session.require_role(Role::Approver)?;
     let report = session.client.get_command_report(session.center, id).await?;
+    if let Some(request) = report.find_authorized_cancellation() {
+        bail!(ClientError::CancellationRequested { command: id, cancellation: request.id });
+    }
     match report.stage {
         CommandStage::AwaitingApproval => {}
         CommandStage::Orphaned | CommandStage::Contested => {

@@ -30,7 +30,7 @@ enum Action {
     Cancel(TrackArguments),
     /// Show a command's order, signatures, deliveries and outcome.
     Status(TrackArguments),
-    /// List every command of the center.
+    /// List the commands of all centers, or of --center; or prove which commands a satellite ran.
     History(history::HistoryArguments),
 }
 
@@ -56,6 +56,6 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
         }
         Action::Cancel(arguments) => cancel_command(session, arguments).await,
         Action::Status(arguments) => report_command(session, arguments).await,
-        Action::History(arguments) => history::print_history(session, arguments).await,
+        Action::History(arguments) => history::print_history(session, client.get_selected_center(), arguments).await,
     })
 }

@@ -1,7 +1,9 @@
 //! The text form of a command's report and forecast.
 
 use crate::commands::client_session::ClientSession;
+use crate::commands::history_file::{format_signers, format_variant};
 use orbital_client::{CommandReport, CommandStage, Estimate, Forecast, WindowWarning};
+use orbital_history::CommandRequest;
 use orbital_protocol::MissionTime;
 use std::fmt::Write;
 
@@ -50,8 +52,22 @@ pub fn format_report(
     if let Some(predecessor) = order.predecessor {
         write!(text, "\n  after      {predecessor}")?;
     }
-    write!(text, "\n  signed by  {}", format_signers(session, report))?;
+    write!(text, "\n  signed by  {}", format_signers(&report.signers, report.logged_at))?;
     write!(text, "\n  entry      {}, index {}, {}", report.location.log, report.location.index, report.status)?;
+    if let Some(location) = report.claimed_location {
+        write!(
+            text,
+            "\n             the satellite's copy; the command was not found in {}, index {}",
+            location.log, location.index
+        )?;
+    }
+    for (label, requests) in [("cancel", &report.cancellations), ("confirm", &report.confirmations)] {
+        for CommandRequest { id, stage, is_authorized, signers, issued_at } in requests {
+            let authority = if *is_authorized { "" } else { ", without the signatures that it needs" };
+            let signers = format_signers(signers, *issued_at);
+            write!(text, "\n  {label:<9}  requested by {signers} at {issued_at}{authority}: {stage} ({id})")?;
+        }
+    }
     for delivery in &report.deliveries {
         write!(text, "\n  gateway    {} at {}", serde_json::to_string(&delivery.event)?, delivery.time)?;
     }
@@ -65,25 +81,16 @@ pub fn format_report(
         write!(text, "\nA second operator must run: orbital command approve {}", report.id)?;
     } else if report.stage == CommandStage::WindowEnded && !report.is_authorized {
         write!(text, "\nThe validity window ended before approval; issue a new command.")?;
+    } else if report.stage == CommandStage::OutcomeUnknown {
+        write!(text, "\nThe satellite's outcome is overdue; the command may have run.")?;
+    }
+    for center in &report.unread_centers {
+        write!(text, "\nWARNING: center {center} did not answer, and may have logged more about this command.")?;
+    }
+    if !report.is_registry_history_complete {
+        write!(text, "\nWARNING: a governance operation was not found, so former keys and names may be missing.")?;
     }
     Ok(text)
-}
-
-pub fn format_signers(session: &ClientSession, report: &CommandReport) -> String {
-    let head = session.client.get_session().get_head();
-    let get_name = |id| {
-        head.state
-            .registry
-            .principals
-            .get(&id)
-            .map_or(format!("revoked principal {id}"), |principal| principal.name.clone())
-    };
-    report.list_signers().into_iter().map(get_name).collect::<Vec<_>>().join(", ")
-}
-
-/// Returns the name that a unit variant has in JSON.
-pub fn format_variant(variant: impl serde::Serialize) -> String {
-    std::fmt::from_fn(|formatter| variant.serialize(formatter)).to_string()
 }
 
 #[cfg(test)]

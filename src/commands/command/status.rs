@@ -16,12 +16,11 @@ pub async fn wait_for_outcome(session: &ClientSession, id: CommandId) -> anyhow:
     loop {
         match session.client.get_command_report(session.center, id).await {
             Ok(mut report) => {
-                let now = session.get_time()?;
-                report.apply_time(now);
-                if report.get_terminal_outcome().is_some()
-                    || matches!(report.stage, CommandStage::Orphaned | CommandStage::WindowEnded)
-                    || (now > report.command.order.not_after && report.stage == CommandStage::AwaitingRoot)
-                {
+                report.apply_time(session.get_time()?);
+                // A command that is on board may have run just before the end of its window, so its outcome is awaited.
+                let is_undelivered = matches!(report.stage, CommandStage::Orphaned | CommandStage::WindowEnded)
+                    && report.outcomes.is_empty();
+                if report.is_terminal || is_undelivered || report.stage == CommandStage::Withdrawn {
                     return Ok(report);
                 }
                 spinner.set_message(format!("command {id:.16}: {}", report.stage));

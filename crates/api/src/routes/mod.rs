@@ -1,5 +1,6 @@
 //! The routes, and authentication for all of them except the health check and the static files.
 
+mod command_lists;
 mod commands;
 mod entries;
 mod fleet;
@@ -52,13 +53,15 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route("/v1/overview", get(fleet::get_overview))
         .route("/v1/registry", get(fleet::get_registry))
         .route("/v1/passes", get(fleet::list_passes))
+        .route("/v1/commands", get(command_lists::list_fleet_commands))
+        .route("/v1/satellites/{satellite}/history", get(command_lists::prove_history))
         .route("/v1/blobs", post(submissions::upload_blob).layer(DefaultBodyLimit::max(MAX_BLOB_BYTES as usize)))
         .route("/v1/centers/{center}/checkpoint", get(entries::get_checkpoint))
         .route("/v1/centers/{center}/sequence", get(submissions::get_next_sequence))
         .route("/v1/centers/{center}/entries", get(entries::search_entries).post(submissions::submit_entries))
         .route("/v1/centers/{center}/entries/{position}", get(entries::get_entry))
         .route("/v1/centers/{center}/events", get(entries::subscribe_entries))
-        .route("/v1/centers/{center}/commands", get(commands::list_commands).post(commands::issue_command))
+        .route("/v1/centers/{center}/commands", get(command_lists::list_center_commands).post(commands::issue_command))
         .route("/v1/centers/{center}/commands/{id}", get(commands::get_command))
         .route("/v1/centers/{center}/commands/{id}/approvals", post(commands::approve_command))
         .route("/v1/centers/{center}/commands/{id}/cancellations", post(commands::cancel_command))

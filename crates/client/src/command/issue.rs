@@ -44,9 +44,11 @@ impl Submitter {
     }
 
     /// Adds this client's signature to a command that another operator has signed, and logs it again with both.
+    /// Fails if a cancellation of the command has been logged.
     pub async fn approve_command(&self, command: SignedCommand) -> Result<Acknowledgement, ClientError> {
         let command = self.sign_command(command)?;
         self.authorize_command(&command)?;
+        self.get_client().check_not_cancelled(self.get_center(), command.order.compute_id()).await?;
         self.submit_entries(vec![Entry::Command(Box::new(command))]).await
     }
 

@@ -1,7 +1,10 @@
 //! Issues commands, and reports what became of them.
 
+mod follower;
+mod history;
 mod issue;
 mod report;
 
+pub use follower::{CommandFollower, UnreadLog};
 pub use issue::OrderOptions;
-pub use report::{CommandReport, CommandStage};
+pub use orbital_history::{CommandReport, CommandStage};

@@ -1,194 +1,165 @@
-//! Reports what became of commands.
+//! Looks up one command at every center.
 
-use crate::{Client, ClientError, ProvenEntry};
-use orbital_net::ledger::{EntryLocation, Refusal, Request};
+use crate::{Client, ClientError, CommandReport};
+use futures::future::{join_all, try_join_all};
+use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
+use orbital_net::ledger::{MAX_LOCATION_COUNT, Request};
 use orbital_protocol::*;
-use serde::Serialize;
-use std::collections::BTreeMap;
+use std::sync::Arc;
+use tokio::time::Instant;
 
-/// How far a command has come. Only `Reported` says anything about the satellite.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum CommandStage {
-    /// It lacks a valid signature that its class needs.
-    AwaitingApproval,
-    AwaitingRoot,
-    /// It has the finality that its class needs.
-    AwaitingUplink,
-    /// A gateway claims to have sent it.
-    Uplinked,
-    /// A gateway claims that the window ended and no outcome has arrived; one may still arrive. Or the window ended
-    /// before approval; see [`CommandReport::apply_time`].
-    WindowEnded,
-    Contested,
-    /// It was logged on a branch that lost.
-    Orphaned,
-    /// The target signed this outcome.
-    #[serde(untagged)]
-    Reported(OutcomeKind),
-}
-
-impl std::fmt::Display for CommandStage {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.serialize(formatter)
-    }
-}
-
-/// Everything that one center has logged about a command.
-#[derive(Clone, Debug, Serialize)]
-pub struct CommandReport {
-    pub id: CommandId,
-    pub stage: CommandStage,
-    pub class: CommandClass,
-    /// Whether it has every signature that its class needs.
-    pub is_authorized: bool,
-    /// The logged copy that has come furthest.
-    pub command: SignedCommand,
-    pub location: EntryLocation,
-    pub status: EntryStatus,
-    /// When the first copy was logged.
-    #[serde(rename = "issued_at_ms")]
-    pub issued_at: MissionTime,
-    /// When the copy at `location` was logged.
-    #[serde(rename = "logged_at_ms")]
-    pub logged_at: MissionTime,
-    pub deliveries: Vec<Delivery>,
-    /// Verified against the target's key.
-    pub outcomes: Vec<Outcome>,
-}
-
-impl CommandReport {
-    /// Changes the stage of an unapproved command to [`CommandStage::WindowEnded`] if `now` is after its window. No entry
-    /// records that, because such a command never reaches a gateway, and a client has no clock of its own.
-    pub fn apply_time(&mut self, now: MissionTime) {
-        if self.stage == CommandStage::AwaitingApproval && now > self.command.order.not_after {
-            self.stage = CommandStage::WindowEnded;
-        }
-    }
-
-    /// Returns the target's last word on the command, if it has arrived.
-    pub fn get_terminal_outcome(&self) -> Option<OutcomeKind> {
-        self.outcomes.iter().map(|outcome| outcome.kind).find(|kind| kind.is_terminal())
-    }
-
-    pub fn list_signers(&self) -> Vec<PrincipalId> {
-        self.command.signatures.iter().map(|(principal, _)| *principal).collect()
-    }
-}
+/// A lookup waits this many failover timeouts for a center other than the caller's.
+const OTHER_CENTER_TIMEOUT_FACTOR: u32 = 60;
+/// The same, for one request timeout after that center has failed to answer.
+const FAILED_CENTER_TIMEOUT_FACTOR: u32 = 5;
 
 impl Client {
-    /// Collects the entries about a command from a quorum of the validators of `center`, and verifies each.
+    /// Collects the entries about a command from a quorum of the validators of every center, and verifies each.
+    ///
+    /// `center` gets the whole request timeout and the others less; [`CommandReport::unread_centers`] lists those that
+    /// did not answer. The call fails only if no center that answers has the order.
     pub async fn get_command_report(&self, center: NodeId, id: CommandId) -> Result<CommandReport, ClientError> {
-        let is_expected = |_: &EntryLocation, leaf: &Leaf| get_command_id(leaf) == Some(id);
+        self.get_session().get_current_log(center)?;
+        let centers = self.list_centers();
+        let mut lookup = Lookup { client: self, home: center, centers, catalog: Default::default(), home_error: None };
+        lookup.add_commands(&[id]).await?;
+        lookup.add_commands(&Vec::from_iter(lookup.catalog.list_requests(&id))).await?;
+        let registries = self.fetch_registry_history(&lookup.centers).await;
+        let keys = FleetKeys { verifier: &self.get_trust().verifier, registries: &registries };
+        let Some(mut report) = lookup.catalog.create_report(keys, id) else {
+            return Err(lookup.home_error.unwrap_or(ClientError::CommandNotFound { center, command: id }));
+        };
+        report.unread_centers = self.list_centers();
+        report.unread_centers.retain(|center| !lookup.centers.contains(center));
+        Ok(report)
+    }
+
+    /// Fails if a cancellation with authority over the command has been logged at any center that answers.
+    pub async fn check_not_cancelled(&self, center: NodeId, command: CommandId) -> Result<(), ClientError> {
+        let report = match self.get_command_report(center, command).await {
+            Err(ClientError::CommandNotFound { .. }) => return Ok(()),
+            result => result?,
+        };
+        match report.find_authorized_cancellation() {
+            Some(request) => Err(ClientError::CancellationRequested { command, cancellation: request.id }),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn list_centers(&self) -> Vec<NodeId> {
+        self.get_session().get_head().state.registry.centers.keys().copied().collect()
+    }
+
+    /// Returns the history of the registry up to the session's head, from `operations` and those of earlier calls.
+    pub(super) fn update_registry_history(
+        &self,
+        operations: impl Iterator<Item = LoggedOperation>,
+    ) -> Arc<RegistryHistory> {
+        let trust = self.get_trust();
+        let mut known = trust.registry_history.lock();
+        let head_registry = trust.get_head().state.registry.clone();
+        if !known.is_complete() || *known.get_head_registry() != head_registry {
+            let operations =
+                known.get_versions().iter().filter_map(|version| version.operation.clone()).chain(operations);
+            *known =
+                Arc::new(RegistryHistory::reconstruct(trust.get_context(), &trust.genesis, &head_registry, operations));
+        }
+        known.clone()
+    }
+
+    async fn fetch_registry_history(&self, centers: &[NodeId]) -> Arc<RegistryHistory> {
+        let known = self.update_registry_history(std::iter::empty());
+        if known.is_complete() {
+            return known;
+        }
+        let entries = self.find_governance_entries(centers).await;
+        self.update_registry_history(entries.iter().filter_map(|entry| LoggedOperation::from_leaf(&entry.leaf)))
+    }
+
+    /// Reads governance entries of `centers` until they lead to the head's registry, or there are no more. A log that
+    /// does not answer is skipped, since the replay shows whether an operation is missing.
+    pub(super) async fn find_governance_entries(&self, centers: &[NodeId]) -> Vec<LoggedEntry> {
+        let (trust, head) = (self.get_trust(), self.get_session().get_head());
+        let mut logs: Vec<_> =
+            head.state.chain.logs.keys().copied().filter(|log| centers.contains(&log.center)).collect();
+        let is_complete = |entries: &[LoggedEntry]| {
+            let operations = entries.iter().filter_map(|entry| LoggedOperation::from_leaf(&entry.leaf));
+            RegistryHistory::reconstruct(trust.get_context(), &trust.genesis, &head.state.registry, operations)
+                .is_complete()
+        };
+        let (mut entries, mut skip_count) = (Vec::new(), 0);
+        while !logs.is_empty() && !is_complete(&entries) {
+            let fetch_page = |log: LogId| async move {
+                let is_expected = |_: &EntryLocation, leaf: &Leaf| matches!(leaf.entry, Entry::Governance(_));
+                let page = self.collect_entries(log, Request::FindGovernance { log, skip_count }, is_expected);
+                (log, self.limit_optional_read(log.center, page).await.unwrap_or_default())
+            };
+            for (log, page) in join_all(std::mem::take(&mut logs).into_iter().map(fetch_page)).await {
+                logs.extend((page.len() >= MAX_LOCATION_COUNT as usize).then_some(log));
+                entries.extend(page.into_iter().map(|(_, proven)| LoggedEntry::from(proven.entry)));
+            }
+            skip_count = skip_count.saturating_add(MAX_LOCATION_COUNT);
+        }
+        entries
+    }
+
+    /// Limits a read without which the caller can continue, so that one dead center does not slow down every lookup.
+    async fn limit_optional_read<T>(
+        &self,
+        center: NodeId,
+        read: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        let timeouts = self.get_timeouts();
+        let has_failed = self.0.timeout_times.lock().get(&center).is_some_and(|time| time.elapsed() < timeouts.request);
+        let factor = if has_failed { FAILED_CENTER_TIMEOUT_FACTOR } else { OTHER_CENTER_TIMEOUT_FACTOR };
+        let result = crate::read::limit_request(center, timeouts.failover * factor, read).await;
+        if matches!(result, Err(ClientError::Timeout { .. })) && !has_failed {
+            self.0.timeout_times.lock().insert(center, Instant::now());
+        }
+        result
+    }
+
+    /// Returns the copies, cancellations, confirmations, deliveries and outcomes of a command in the logs of `center`.
+    async fn find_command_entries(&self, center: NodeId, id: CommandId) -> Result<Vec<LoggedEntry>, ClientError> {
+        let is_expected = |_: &EntryLocation, leaf: &Leaf| {
+            [CommandCatalog::get_command_id(&leaf.entry), CommandCatalog::get_target_id(&leaf.entry)]
+                .contains(&Some(id))
+        };
         let log = self.get_session().get_current_log(center)?;
         let entries = self.collect_entries(log, Request::FindCommand { command: id }, is_expected).await?;
-        self.summarize_command(id, entries).ok_or(ClientError::CommandNotFound { center, command: id })
-    }
-
-    /// Returns a report for every command that `center` has logged, oldest first, and the earlier logs that its
-    /// validators do not hold, whose commands are missing from the result.
-    pub async fn list_command_reports(&self, center: NodeId) -> Result<(Vec<CommandReport>, Vec<LogId>), ClientError> {
-        let (mut entries, mut missing_logs) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for log in (0..=self.get_session().get_current_log(center)?.epoch).map(|epoch| LogId { center, epoch }) {
-            let mut next_index = Some(0);
-            while let Some(index) = next_index {
-                let page = match self.collect_control_entries(EntryLocation { log, index }).await {
-                    Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => {
-                        missing_logs.push(log);
-                        break;
-                    }
-                    page => page?,
-                };
-                next_index = page.last().map(|(location, _)| location.index + 1);
-                for (location, proven) in page {
-                    if let Some(id) = get_command_id(&proven.entry.leaf) {
-                        entries.entry(id).or_default().push((location, proven));
-                    }
-                }
-            }
-        }
-        let mut reports: Vec<_> =
-            entries.into_iter().filter_map(|(id, entries)| self.summarize_command(id, entries)).collect();
-        reports.sort_by_key(|report| (report.issued_at, report.location));
-        Ok((reports, missing_logs))
-    }
-
-    fn summarize_command(&self, id: CommandId, entries: Vec<(EntryLocation, ProvenEntry)>) -> Option<CommandReport> {
-        let head = self.get_session().get_head();
-        let registry = &head.state.registry;
-        let (mut copies, mut deliveries, mut outcomes) = (Vec::new(), Vec::new(), Vec::new());
-        let issued_at = entries.iter().map(|(_, proven)| proven.entry.leaf.time).min()?;
-        for (location, ProvenEntry { entry, .. }) in entries {
-            match entry.leaf.entry {
-                Entry::Command(command) => {
-                    let authorization = command.authorize(self.get_session().get_context(), registry);
-                    let has_operator = !matches!(authorization, Err(CommandError::MissingOperator));
-                    let rank = (
-                        entry.status != EntryStatus::Orphaned,
-                        authorization.is_ok(),
-                        has_operator,
-                        entry.status == EntryStatus::RootFinal,
-                    );
-                    copies.push((rank, std::cmp::Reverse(location), entry.status, entry.leaf.time, *command));
-                }
-                Entry::Delivery(delivery) => deliveries.push(*delivery),
-                Entry::Outcome(signed) => outcomes.push(*signed),
-                _ => {}
-            }
-        }
-        let ((_, is_authorized, ..), location, status, logged_at, command) =
-            copies.into_iter().max_by_key(|copy| (copy.0, copy.1))?;
-        outcomes.retain(|signed| {
-            signed.outcome.satellite == command.order.satellite && self.is_signed_by_satellite(&head, signed)
-        });
-        let mut outcomes: Vec<_> = outcomes.into_iter().map(|signed| signed.outcome).collect();
-        outcomes.sort_by_key(|outcome| (outcome.kind.is_terminal(), outcome.time));
-        outcomes.dedup();
-        let class = registry.hazard_table.classify_action(&command.order.action);
-        let stage = match (outcomes.last(), status) {
-            (Some(outcome), _) => CommandStage::Reported(outcome.kind),
-            (None, EntryStatus::Orphaned) => CommandStage::Orphaned,
-            (None, EntryStatus::Contested) => CommandStage::Contested,
-            _ if !is_authorized => CommandStage::AwaitingApproval,
-            _ if deliveries.iter().any(|delivery| delivery.event == DeliveryEvent::Expired) => {
-                CommandStage::WindowEnded
-            }
-            _ if class == CommandClass::Hazardous && status != EntryStatus::RootFinal => CommandStage::AwaitingRoot,
-            _ if deliveries.is_empty() => CommandStage::AwaitingUplink,
-            _ => CommandStage::Uplinked,
-        };
-        Some(CommandReport {
-            id,
-            stage,
-            class,
-            is_authorized,
-            command,
-            location: location.0,
-            status,
-            issued_at,
-            logged_at,
-            deliveries,
-            outcomes,
-        })
-    }
-
-    /// Accepts the satellite's key in any committee, so that an outcome stays valid after a key rotation.
-    fn is_signed_by_satellite(&self, head: &RootSnapshot, signed: &SignedOutcome) -> bool {
-        let verifier = &self.get_trust().verifier;
-        let committees =
-            (0..=head.state.registry.committee.epoch).rev().filter_map(|epoch| verifier.get_committee(epoch).ok());
-        committees
-            .filter_map(|committee| Some(committee.get_keys(signed.outcome.satellite)?.ed25519))
-            .any(|key| verifier.get_context().verify_ed25519(&key, &signed.outcome, &signed.signature))
+        Ok(entries.into_iter().map(|(_, proven)| proven.entry.into()).collect())
     }
 }
 
-/// Returns the command that a command, delivery or outcome entry is about.
-fn get_command_id(leaf: &Leaf) -> Option<CommandId> {
-    match &leaf.entry {
-        Entry::Command(command) => Some(command.order.compute_id()),
-        Entry::Delivery(delivery) => Some(delivery.command),
-        Entry::Outcome(signed) => Some(signed.outcome.command),
-        _ => None,
+struct Lookup<'a> {
+    client: &'a Client,
+    home: NodeId,
+    /// The centers that have answered every request so far.
+    centers: Vec<NodeId>,
+    catalog: CommandCatalog,
+    home_error: Option<ClientError>,
+}
+
+impl Lookup<'_> {
+    async fn add_commands(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
+        let (client, home) = (self.client, self.home);
+        let query_center = |center: NodeId| async move {
+            let entries = try_join_all(ids.iter().map(|id| client.find_command_entries(center, *id)));
+            (center, if center == home { entries.await } else { client.limit_optional_read(center, entries).await })
+        };
+        for (center, result) in join_all(std::mem::take(&mut self.centers).into_iter().map(query_center)).await {
+            match result {
+                Ok(entries) => {
+                    self.centers.push(center);
+                    for entry in entries.into_iter().flatten() {
+                        self.catalog.add_entry(entry);
+                    }
+                }
+                Err(error @ ClientError::ConflictingHeads { .. }) => return Err(error),
+                Err(error) if center == home => self.home_error = Some(error),
+                Err(error) => tracing::debug!(%center, %error, "cannot look up a command"),
+            }
+        }
+        Ok(())
     }
 }

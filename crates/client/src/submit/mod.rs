@@ -108,6 +108,10 @@ impl Client {
 }
 
 impl Submitter {
+    pub fn get_center(&self) -> NodeId {
+        self.shared.center
+    }
+
     pub fn get_client(&self) -> &Client {
         &self.shared.client
     }

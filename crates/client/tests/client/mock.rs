@@ -311,6 +311,7 @@ impl World {
             Request::ListControlEntries { log, start_index, .. } => {
                 Response::Locations(list_control_entries(*log, *start_index).collect())
             }
+            Request::FindGovernance { log, .. } => Response::Locations(list_control_entries(*log, 0).collect()),
             Request::SignNote { .. } => unreachable!("no test of the mock asks for a note"),
             Request::ReportEvidence(evidence) => {
                 self.evidence.push((center, (**evidence).clone()));

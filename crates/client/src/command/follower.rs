@@ -1,0 +1,160 @@
+//! Reads the commands of all centers, and afterwards only what has changed.
+
+use crate::{Client, ClientError, CommandReport};
+use futures::future::join_all;
+use orbital_history::{CommandCatalog, FleetKeys};
+use orbital_protocol::*;
+use parking_lot::Mutex;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A log that was not read to its end. Its commands may be missing, and so may news about those of other logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct UnreadLog {
+    #[serde(flatten)]
+    pub log: LogId,
+    pub reason: String,
+}
+
+/// A [`CommandCatalog`] of every log, with the position up to which each has been read. Clones share both.
+#[derive(Clone)]
+pub struct CommandFollower {
+    client: Client,
+    state: Arc<Mutex<FollowerState>>,
+}
+
+#[derive(Default)]
+struct FollowerState {
+    catalog: CommandCatalog,
+    logs: BTreeMap<LogId, LogProgress>,
+}
+
+#[derive(Default)]
+struct LogProgress {
+    /// Held by the task that reads the log.
+    read_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Every control entry below this index is in the catalog.
+    next_index: u64,
+    /// Those below this index were root-final when they were read.
+    final_index: u64,
+    /// The root's record and whether a fork was known, before the other entries were read. Their status holds until
+    /// either changes.
+    ruling: Option<(EpochRecord, bool)>,
+}
+
+impl Client {
+    /// Creates a follower that has read nothing yet.
+    pub fn follow_commands(&self) -> CommandFollower {
+        CommandFollower { client: self.clone(), state: Arc::default() }
+    }
+
+    /// Returns a report for every command that `center` has logged, oldest first, and the logs of any center that
+    /// could not be read, whose entries are missing from the result.
+    pub async fn list_command_reports(&self, center: NodeId) -> Result<(Vec<CommandReport>, Vec<LogId>), ClientError> {
+        self.refresh_head(center).await?;
+        let follower = self.follow_commands();
+        let unread_logs = follower.read_logs(Duration::MAX).await;
+        let reports = follower.list_reports(Some(center), &unread_logs);
+        Ok((reports, unread_logs.into_iter().map(|unread| unread.log).collect()))
+    }
+}
+
+impl CommandFollower {
+    /// Reads every log of the session's head to its end, and returns those for which that failed or took longer than
+    /// `timeout`. A read that takes longer continues in the background.
+    pub async fn read_logs(&self, timeout: Duration) -> Vec<UnreadLog> {
+        let read_log = |log: LogId| async move {
+            let read_in_task = async {
+                let read_lock = self.state.lock().logs.entry(log).or_default().read_lock.clone();
+                let (guard, follower) = (read_lock.lock_owned().await, self.clone());
+                let read = async move {
+                    let _guard = guard;
+                    follower.read_log(log).await
+                };
+                tokio::spawn(read).await
+            };
+            let reason = match tokio::time::timeout(timeout, read_in_task).await {
+                Ok(Ok(Ok(()))) => return None,
+                Ok(Ok(Err(error))) => error.to_string(),
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => format!("the read has not finished within {} ms", timeout.as_millis()),
+            };
+            Some(UnreadLog { log, reason })
+        };
+        let logs: Vec<_> = self.client.get_session().get_head().state.chain.logs.keys().copied().collect();
+        join_all(logs.into_iter().map(read_log)).await.into_iter().flatten().collect()
+    }
+
+    /// Returns the index below which every control entry of `log` has been read.
+    pub fn get_next_index(&self, log: LogId) -> u64 {
+        self.state.lock().logs.get(&log).map_or(0, |progress| progress.next_index)
+    }
+
+    /// Brings the reports up to date with the entries that have been read, and passes the catalog to `query`. It
+    /// verifies the signatures of each command that has changed, so it can block for long.
+    pub fn query_catalog<T>(&self, query: impl FnOnce(&CommandCatalog) -> T) -> T {
+        let catalog = &mut self.state.lock().catalog;
+        let registries = self.client.update_registry_history(catalog.list_operations().cloned());
+        catalog.update_reports(FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries });
+        query(catalog)
+    }
+
+    /// Lists the commands of `center`, or of all centers, oldest first. `unread_logs` is the result of [`Self::read_logs`].
+    pub fn list_reports(&self, center: Option<NodeId>, unread_logs: &[UnreadLog]) -> Vec<CommandReport> {
+        let mut reports: Vec<_> = self.query_catalog(|catalog| {
+            let is_selected = |report: &&CommandReport| catalog.find_first_location(report, center).is_some();
+            catalog.list_reports().filter(is_selected).cloned().collect()
+        });
+        for report in &mut reports {
+            report.unread_centers = UnreadLog::list_centers(unread_logs);
+        }
+        reports.sort_by_key(|report| (report.issued_at, report.location));
+        reports
+    }
+
+    /// Entries whose status may have changed stay in the catalog until a page replaces them, so that an outage of a
+    /// center does not remove its commands.
+    async fn read_log(&self, log: LogId) -> Result<(), ClientError> {
+        let mut start = self.rewind_to_stale_entries(log);
+        while start.index < u64::MAX {
+            let page = self.client.collect_control_entries(start).await?;
+            let end = EntryLocation { log, index: page.last().map_or(u64::MAX, |(last, _)| last.index + 1) };
+            let FollowerState { catalog, logs } = &mut *self.state.lock();
+            let progress = logs.entry(log).or_default();
+            catalog.remove_entries(start..end);
+            for (location, proven) in page {
+                if proven.entry.status == EntryStatus::RootFinal && progress.final_index == progress.next_index {
+                    progress.final_index = location.index + 1;
+                }
+                progress.next_index = location.index + 1;
+                catalog.add_entry(proven.entry.into());
+            }
+            start = end;
+        }
+        Ok(())
+    }
+
+    /// Returns the location from which `log` must be read.
+    fn rewind_to_stale_entries(&self, log: LogId) -> EntryLocation {
+        let session = self.client.get_session();
+        let ruling =
+            session.get_head().state.get_record(log).map(|record| (record, session.get_evidence(log).is_some()));
+        let mut state = self.state.lock();
+        let progress = state.logs.entry(log).or_default();
+        if progress.ruling != ruling {
+            (progress.ruling, progress.next_index) = (ruling, progress.final_index);
+        }
+        EntryLocation { log, index: progress.next_index }
+    }
+}
+
+impl UnreadLog {
+    /// Lists the distinct centers of `unread_logs`, which are in order of log.
+    pub fn list_centers(unread_logs: &[Self]) -> Vec<NodeId> {
+        let mut centers: Vec<_> = unread_logs.iter().map(|unread| unread.log.center).collect();
+        centers.dedup();
+        centers
+    }
+}

@@ -1,0 +1,138 @@
+//! Judges the signatures of a command under the registry of its time.
+
+use crate::{FleetKeys, LoggedEntry};
+use orbital_protocol::*;
+use serde::{Deserialize, Serialize};
+
+/// A principal whose signature on an order is valid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommandSigner {
+    pub principal: PrincipalId,
+    /// The name that the registry listed with `key`.
+    pub name: String,
+    pub key: Ed25519PublicKey,
+    /// When the governance operation that revoked or replaced `key` was logged.
+    #[serde(rename = "key_removed_at_ms")]
+    pub key_removed_at: Option<MissionTime>,
+}
+
+/// A command as an operator logged it, or as its target copied it into a chain link.
+#[derive(Clone, Copy)]
+pub(crate) struct LoggedCopy<'a> {
+    pub entry: &'a LoggedEntry,
+    pub command: &'a SignedCommand,
+    pub logged_at: MissionTime,
+    /// For a satellite's copy: where its bundle said that the command was logged.
+    pub claimed_location: Option<EntryLocation>,
+}
+
+impl<'a> LoggedCopy<'a> {
+    pub fn from_entry(entry: &'a LoggedEntry) -> Option<Self> {
+        if let Entry::Command(command) = &entry.leaf.entry {
+            return Some(Self { entry, command, logged_at: entry.leaf.time, claimed_location: None });
+        }
+        let link = &entry.leaf.entry.get_link()?.link;
+        let copy = link.get_copy().filter(|copy| copy.command.order.satellite == link.satellite)?;
+        Some(Self {
+            entry,
+            command: &copy.command,
+            logged_at: copy.time.min(entry.leaf.time),
+            claimed_location: Some(EntryLocation { log: copy.log, index: copy.index }),
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Authorization {
+    pub class: CommandClass,
+    pub is_authorized: bool,
+    /// The `governance_sequence` of the registry that was applied.
+    pub registry_sequence: u64,
+}
+
+impl Authorization {
+    fn new(command: &SignedCommand, registry: &Registry, is_authorized: bool) -> Self {
+        let class = registry.hazard_table.classify_action(&command.order.action);
+        Self { class, is_authorized, registry_sequence: registry.governance_sequence }
+    }
+}
+
+/// Which registries may authorize a command.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RegistryScope {
+    /// The newest, under which a gate will judge a command that it has not seen yet.
+    Head,
+    /// The newest at the time of logging.
+    Logging,
+    /// The closest to the time of logging that authorizes it. This is for a command that a gate has admitted, since a
+    /// satellite learns of a change of the registry hours after it is logged.
+    Closest,
+}
+
+impl FleetKeys<'_> {
+    /// Returns the first of `copies` that is authorized, or else the first with an operator's signature, or else the first.
+    pub(crate) fn select_copy<'a>(
+        &self,
+        copies: &[LoggedCopy<'a>],
+        scope: RegistryScope,
+    ) -> Option<(LoggedCopy<'a>, Authorization)> {
+        let context = self.verifier.get_context();
+        let distance_count = if scope == RegistryScope::Closest { self.registries.get_versions().len() } else { 1 };
+        for distance in 0..distance_count {
+            for copy in copies {
+                let registry = self.select_registry(copy, scope, distance);
+                if copy.command.authorize(context, registry).is_ok() {
+                    return Some((*copy, Authorization::new(copy.command, registry, true)));
+                }
+            }
+        }
+        let has_operator =
+            |copy: &&LoggedCopy<'_>| copy.command.find_operator(context, self.select_registry(copy, scope, 0)).is_ok();
+        let copy = copies.iter().find(has_operator).or(copies.first())?;
+        Some((*copy, Authorization::new(copy.command, self.select_registry(copy, scope, 0), false)))
+    }
+
+    /// Lists the principals whose signatures verify under any key that they have had. Other signatures name nobody.
+    pub(crate) fn list_signers(&self, copy: &LoggedCopy<'_>) -> Vec<CommandSigner> {
+        let mut signers = Vec::new();
+        for (principal, signature) in copy.command.signatures.iter().take(MAX_COMMAND_SIGNATURE_COUNT) {
+            let signer = self.identify_signer(copy, *principal, signature);
+            signers.extend(signer.filter(|signer| !signers.contains(signer)));
+        }
+        signers
+    }
+
+    fn select_registry(&self, copy: &LoggedCopy<'_>, scope: RegistryScope, distance: usize) -> &Registry {
+        let head_registry = self.registries.get_head_registry();
+        // The head says nothing about the commands of a retired satellite.
+        if scope == RegistryScope::Head && head_registry.committee.get_keys(copy.command.order.satellite).is_some() {
+            return head_registry;
+        }
+        self.registries
+            .list_registries_around(copy.logged_at)
+            .nth(distance)
+            .expect("distance is below the version count")
+    }
+
+    fn identify_signer(
+        &self,
+        copy: &LoggedCopy<'_>,
+        principal: PrincipalId,
+        signature: &Ed25519Signature,
+    ) -> Option<CommandSigner> {
+        let registries = self.registries.list_registries_around(copy.logged_at);
+        let mut candidates: Vec<_> = registries.filter_map(|registry| registry.principals.get(&principal)).collect();
+        candidates.dedup_by_key(|candidate| candidate.key);
+        let is_signer = |candidate: &&Principal| {
+            self.verifier.get_context().verify_ed25519(&candidate.key, &copy.command.order, signature)
+        };
+        let Principal { name, key, .. } = candidates.into_iter().find(is_signer)?;
+        let lacks_key = |version: &&RegistryVersion| {
+            version.registry.principals.get(&principal).is_none_or(|listed| listed.key != *key)
+        };
+        let removal = self.registries.get_versions().iter().rev().take_while(lacks_key).last();
+        let key_removed_at = removal.map(|version| version.earliest_time);
+        Some(CommandSigner { principal, name: name.clone(), key: *key, key_removed_at })
+    }
+}

@@ -1,0 +1,149 @@
+//! Groups the entries of all centers by command, and keeps each command's report until its inputs change.
+
+use crate::{CommandReport, FleetKeys, LoggedEntry};
+use orbital_protocol::*;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+#[derive(Default)]
+pub struct CommandCatalog {
+    entries: BTreeMap<EntryLocation, LoggedEntry>,
+    locations_by_command: BTreeMap<CommandId, BTreeSet<EntryLocation>>,
+    /// The cancellations and confirmations of each command, and the inverse.
+    requests_by_target: HashMap<CommandId, BTreeSet<CommandId>>,
+    targets_by_request: HashMap<CommandId, CommandId>,
+    operations: BTreeMap<EntryLocation, LoggedOperation>,
+    reports: HashMap<CommandId, CommandReport>,
+    stale_commands: BTreeSet<CommandId>,
+    /// The history under which `reports` were derived.
+    registries: Option<RegistryHistory>,
+}
+
+impl CommandCatalog {
+    /// Adds an entry, or replaces the one at its location. Entries about neither a command nor governance are ignored.
+    pub fn add_entry(&mut self, entry: LoggedEntry) {
+        self.remove_entry(entry.location);
+        self.operations.extend(LoggedOperation::from_leaf(&entry.leaf).map(|operation| (entry.location, operation)));
+        let Some(id) = Self::get_command_id(&entry.leaf.entry) else { return };
+        if let Some(target) = Self::get_target_id(&entry.leaf.entry).filter(|_| holds_order(&entry.leaf.entry, id)) {
+            self.requests_by_target.entry(target).or_default().insert(id);
+            self.targets_by_request.insert(id, target);
+        }
+        self.locations_by_command.entry(id).or_default().insert(entry.location);
+        self.entries.insert(entry.location, entry);
+        self.invalidate_report(id);
+    }
+
+    pub fn remove_entries(&mut self, range: std::ops::Range<EntryLocation>) {
+        let entry_locations = self.entries.range(range.clone()).map(|(location, _)| *location);
+        let locations: Vec<_> =
+            entry_locations.chain(self.operations.range(range).map(|(location, _)| *location)).collect();
+        for location in locations {
+            self.remove_entry(location);
+        }
+    }
+
+    pub fn list_operations(&self) -> impl Iterator<Item = &LoggedOperation> {
+        self.operations.values()
+    }
+
+    /// Lists the logged orders that cancel or confirm `command`.
+    pub fn list_requests(&self, command: &CommandId) -> impl Iterator<Item = CommandId> {
+        self.requests_by_target.get(command).into_iter().flatten().copied()
+    }
+
+    /// Lists the entries that name `command`, in order of location.
+    pub fn list_entries(&self, command: &CommandId) -> impl Iterator<Item = &LoggedEntry> {
+        self.locations_by_command.get(command).into_iter().flatten().map(|location| &self.entries[location])
+    }
+
+    /// Returns where the command was first logged, or first logged at `center`. If only the target's copy is known, that
+    /// is the location that the copy claims.
+    pub fn find_first_location(&self, report: &CommandReport, center: Option<NodeId>) -> Option<EntryLocation> {
+        let is_selected = |location: &EntryLocation| center.is_none_or(|center| center == location.log.center);
+        let copies = self.list_entries(&report.id).filter(|entry| matches!(entry.leaf.entry, Entry::Command(_)));
+        let first = copies.filter(|entry| is_selected(&entry.location)).min_by_key(|entry| entry.leaf.time);
+        first.map(|entry| entry.location).or(report.claimed_location.filter(is_selected))
+    }
+
+    /// Lists the leaves that issue or approve the command. If only the target's copy is known, that is the leaf that the
+    /// copy claims.
+    pub fn list_order_leaves(&self, report: &CommandReport) -> impl Iterator<Item = Cow<'_, Leaf>> {
+        self.list_entries(&report.id).filter_map(|entry| match &entry.leaf.entry {
+            Entry::Command(_) => Some(Cow::Borrowed(&entry.leaf)),
+            link if entry.location == report.location => Some(Cow::Owned(link.get_link()?.link.get_copy()?.to_leaf())),
+            _ => None,
+        })
+    }
+
+    /// Derives the report of one command. Returns `None` if no entry holds its order.
+    pub fn create_report(&self, keys: FleetKeys<'_>, command: CommandId) -> Option<CommandReport> {
+        let derive_report = |id| CommandReport::from_entries(keys, id, self.list_entries(&id).collect());
+        let mut report = derive_report(command)?;
+        let mut requests: Vec<_> = self.list_requests(&command).filter_map(derive_report).collect();
+        requests.sort_by_key(|request| (request.issued_at, request.location));
+        for request in requests {
+            report.add_request(keys, request);
+        }
+        Some(report)
+    }
+
+    /// Derives the reports whose entries or registries have changed since the last call.
+    pub fn update_reports(&mut self, keys: FleetKeys<'_>) {
+        if self.registries.as_ref() != Some(keys.registries) {
+            self.registries = Some(keys.registries.clone());
+            self.stale_commands.extend(self.locations_by_command.keys());
+        }
+        for id in std::mem::take(&mut self.stale_commands) {
+            match self.create_report(keys, id) {
+                Some(report) => self.reports.insert(id, report),
+                None => self.reports.remove(&id),
+            };
+        }
+    }
+
+    /// Lists the reports as of the last [`Self::update_reports`], in no order.
+    pub fn list_reports(&self) -> impl Iterator<Item = &CommandReport> {
+        self.reports.values()
+    }
+
+    /// Returns the command that an order, delivery or outcome names.
+    pub fn get_command_id(entry: &Entry) -> Option<CommandId> {
+        match entry {
+            Entry::Command(command) => Some(command.order.compute_id()),
+            Entry::Delivery(delivery) => Some(delivery.command),
+            _ => Some(entry.get_outcome()?.command),
+        }
+    }
+
+    /// Returns the command that the order in `entry` cancels or confirms.
+    pub fn get_target_id(entry: &Entry) -> Option<CommandId> {
+        let order = get_order(entry)?;
+        order.compute_cancelled_id().or(order.compute_confirmed_id())
+    }
+
+    fn remove_entry(&mut self, location: EntryLocation) {
+        self.operations.remove(&location);
+        let Some(entry) = self.entries.remove(&location) else { return };
+        let id = Self::get_command_id(&entry.leaf.entry).expect("every stored entry names a command");
+        self.locations_by_command.entry(id).or_default().remove(&location);
+        self.invalidate_report(id);
+    }
+
+    fn invalidate_report(&mut self, command: CommandId) {
+        self.stale_commands.insert(command);
+        self.stale_commands.extend(self.targets_by_request.get(&command));
+    }
+}
+
+fn get_order(entry: &Entry) -> Option<&CommandOrder> {
+    match entry {
+        Entry::Command(command) => Some(&command.order),
+        _ => Some(&entry.get_link()?.link.get_copy()?.command.order),
+    }
+}
+
+/// An unverified link may hold the order of another command than the one that it names.
+fn holds_order(entry: &Entry, command: CommandId) -> bool {
+    get_order(entry).is_some_and(|order| order.compute_id() == command)
+}

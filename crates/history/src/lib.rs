@@ -1,0 +1,41 @@
+//! Derives what became of commands from logged entries, without I/O.
+//!
+//! A [`CommandCatalog`] takes verified entries of any center and yields one [`CommandReport`] per command. A
+//! [`HistoryProof`] shows offline what one satellite ran in a period, and that nothing is left out.
+//! `docs/command-history.md` specifies both.
+
+mod authorization;
+mod catalog;
+mod proof;
+mod report;
+mod stage;
+
+pub use authorization::CommandSigner;
+pub use catalog::CommandCatalog;
+pub use proof::*;
+pub use report::{CommandReport, CommandRequest};
+pub use stage::CommandStage;
+
+use orbital_protocol::{EntryLocation, EntryStatus, Leaf, RegistryHistory, RootVerifier, VerifiedEntry};
+
+/// An entry whose inclusion and status the caller has verified. The signatures inside it are not verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LoggedEntry {
+    pub location: EntryLocation,
+    pub status: EntryStatus,
+    pub leaf: Leaf,
+}
+
+impl From<VerifiedEntry> for LoggedEntry {
+    fn from(VerifiedEntry { status, log, index, leaf, .. }: VerifiedEntry) -> Self {
+        Self { location: EntryLocation { log, index }, status, leaf }
+    }
+}
+
+/// Every key that the fleet has had, up to one root head.
+#[derive(Clone, Copy)]
+pub struct FleetKeys<'a> {
+    /// It must have verified that head.
+    pub verifier: &'a RootVerifier,
+    pub registries: &'a RegistryHistory,
+}

@@ -1,0 +1,206 @@
+//! The history proof: a file that lists what one satellite ran in a period, and that verifies offline from genesis.
+//!
+//! The file holds root-final entries and the summary that follows from them. A verifier derives the summary again, so
+//! it trusts nothing that the file's author claims. Completeness rests on the satellite's outcome chain, not on any
+//! center's index: leaving out an entry leaves a gap that the derived summary names.
+
+mod chain;
+mod selection;
+mod summary;
+
+pub use summary::*;
+
+use crate::LoggedEntry;
+use orbital_protocol::{codec::DecodeError, *};
+use selection::Selection;
+use serde::{Deserialize, Serialize};
+
+pub const HISTORY_FORMAT_VERSION: u32 = 1;
+const FORMAT_NAME: &str = "orbital-command-history";
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HistoryError {
+    #[error("format is {0:?}, expected {FORMAT_NAME:?}")]
+    WrongFormat(String),
+    #[error("the period from {from} to {to} is empty")]
+    EmptyPeriod { from: MissionTime, to: MissionTime },
+    #[error("satellite {0} has never been in the fleet")]
+    UnknownSatellite(NodeId),
+    #[error("entry {} of {} is not proven root-final", .0.index, .0.log)]
+    NotRootFinal(EntryLocation),
+    #[error("entry {} of {} is repeated, out of order, or not evidence for the summary", .0.index, .0.log)]
+    UnexpectedEntry(EntryLocation),
+    #[error("root_records[{0}] is absent, repeated, unused or newer than the head")]
+    UnexpectedRecord(usize),
+    #[error("summary.{0} does not follow from the entries")]
+    WrongSummary(&'static str),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+}
+
+/// What a history is derived under.
+#[derive(Clone, Copy)]
+pub struct HistoryBasis<'a> {
+    pub genesis: &'a Genesis,
+    /// It must have verified `head`.
+    pub verifier: &'a RootVerifier,
+    pub head: &'a RootSnapshot,
+}
+
+/// A summary with the locations of its evidence, for which the caller then fetches proofs.
+#[derive(Clone, Debug)]
+pub struct HistoryDraft {
+    pub summary: HistorySummary,
+    pub locations: Vec<EntryLocation>,
+}
+
+impl HistoryDraft {
+    /// Selects the evidence for `query` from control entries of any logs. Entries that the head has not anchored are ignored.
+    pub fn from_entries(
+        basis: HistoryBasis<'_>,
+        query: HistoryQuery,
+        entries: &[LoggedEntry],
+    ) -> Result<Self, HistoryError> {
+        let is_anchored = |entry: &&LoggedEntry| {
+            let state = basis.head.state.chain.logs.get(&entry.location.log);
+            entry.status == EntryStatus::RootFinal && state.is_some_and(|state| entry.location.index < state.get_size())
+        };
+        Selection::derive_draft(basis, query, entries.iter().filter(is_anchored).collect())
+    }
+}
+
+/// The content of a history file. Verification covers every field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HistoryProof {
+    pub format: String,
+    pub format_version: u32,
+    pub genesis_hash: Hash,
+    pub summary: HistorySummary,
+    /// In strictly ascending order of location.
+    pub entries: Vec<HistoryEntry>,
+    /// In order of first use.
+    pub root_records: Vec<RecordProof>,
+    /// The encoded [`RootSnapshot`], whose registry confirms the governance entries.
+    #[serde(rename = "head_hex", with = "hex")]
+    pub head_bytes: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HistoryEntry {
+    /// The element of [`HistoryProof::root_records`] whose anchor holds the entry.
+    pub root_record: usize,
+    pub index: u64,
+    /// The encoded [`Leaf`].
+    #[serde(rename = "entry_hex", with = "hex")]
+    pub leaf_bytes: Vec<u8>,
+    #[serde(rename = "inclusion_hex")]
+    pub inclusion: Vec<Hash>,
+}
+
+impl HistoryProof {
+    /// Starts the proof of a draft's summary. Call [`Self::add_entry`] for each location of the draft, in order.
+    pub fn new(basis: HistoryBasis<'_>, summary: HistorySummary) -> Self {
+        Self {
+            format: FORMAT_NAME.to_owned(),
+            format_version: HISTORY_FORMAT_VERSION,
+            genesis_hash: basis.verifier.get_context().genesis_hash,
+            summary,
+            entries: Vec::new(),
+            root_records: Vec::new(),
+            head_bytes: codec::encode(basis.head),
+        }
+    }
+
+    /// `inclusion` is the path from the leaf to the anchor in `record`.
+    pub fn add_entry(&mut self, record: &RecordProof, index: u64, leaf_bytes: Vec<u8>, inclusion: Vec<Hash>) {
+        let root_record = self.root_records.iter().position(|known| known == record).unwrap_or(self.root_records.len());
+        if root_record == self.root_records.len() {
+            self.root_records.push(record.clone());
+        }
+        self.entries.push(HistoryEntry { root_record, index, leaf_bytes, inclusion });
+    }
+
+    /// Returns whether `text` declares a format, as a history file does and the proof of an entry does not.
+    pub fn is_history_json(text: &str) -> bool {
+        #[derive(Deserialize)]
+        struct Declaration {
+            #[serde(rename = "format")]
+            _format: serde::de::IgnoredAny,
+        }
+        serde_json::from_str::<Declaration>(text).is_ok()
+    }
+
+    pub fn from_json(text: &str) -> Result<Self, HistoryError> {
+        let proof: Self = codec::parse_versioned_json(HISTORY_FORMAT_VERSION, text)?;
+        codec::check_json_layout(&proof, text)?;
+        Ok(proof)
+    }
+
+    pub fn to_json(&self) -> String {
+        codec::format_json(self)
+    }
+
+    /// Checks that the summary is true. A true summary may still name gaps: see [`HistorySummary::is_complete`].
+    /// `verifier` must have been created from `genesis`.
+    pub fn verify(&self, genesis: &Genesis, verifier: &RootVerifier) -> Result<&HistorySummary, HistoryError> {
+        if self.format != FORMAT_NAME {
+            return Err(HistoryError::WrongFormat(self.format.clone()));
+        }
+        codec::check_version(self.format_version, HISTORY_FORMAT_VERSION)?;
+        let expected_hash = verifier.get_context().genesis_hash;
+        if self.genesis_hash != expected_hash {
+            return Err(ProofError::WrongGenesis { genesis_hash: self.genesis_hash, expected_hash }.into());
+        }
+        let head: RootSnapshot = codec::decode(&self.head_bytes)?;
+        verifier.verify_snapshot(&head)?;
+        self.verify_records(verifier, &head)?;
+        let entries = self.verify_entries()?;
+        let basis = HistoryBasis { genesis, verifier, head: &head };
+        let draft = HistoryDraft::from_entries(basis, self.summary.get_query(), &entries)?;
+        for (position, entry) in entries.iter().enumerate() {
+            if draft.locations.get(position) != Some(&entry.location) {
+                return Err(HistoryError::UnexpectedEntry(entry.location));
+            }
+        }
+        match self.summary.find_difference(&draft.summary) {
+            Some(field) => Err(HistoryError::WrongSummary(field)),
+            None => Ok(&self.summary),
+        }
+    }
+
+    fn verify_records(&self, verifier: &RootVerifier, head: &RootSnapshot) -> Result<(), HistoryError> {
+        let mut used_count = 0;
+        for &HistoryEntry { root_record: position, .. } in &self.entries {
+            if position < used_count {
+                continue;
+            }
+            let record = self.root_records.get(position).filter(|record| {
+                position == used_count
+                    && !self.root_records[..position].contains(record)
+                    && record.head.header.get_position() <= head.head.header.get_position()
+            });
+            record.ok_or(HistoryError::UnexpectedRecord(position))?.verify(verifier)?;
+            used_count += 1;
+        }
+        if used_count == self.root_records.len() { Ok(()) } else { Err(HistoryError::UnexpectedRecord(used_count)) }
+    }
+
+    fn verify_entries(&self) -> Result<Vec<LoggedEntry>, HistoryError> {
+        let verify_entry = |entry: &HistoryEntry| {
+            let anchor = &self.root_records[entry.root_record].record.checkpoint;
+            let location = EntryLocation { log: anchor.log, index: entry.index };
+            let leaf_hash = orbital_merkle::hash_leaf(&entry.leaf_bytes);
+            if anchor.verify_inclusion(leaf_hash, entry.index, &entry.inclusion).is_err() {
+                return Err(HistoryError::NotRootFinal(location));
+            }
+            Ok(LoggedEntry { location, status: EntryStatus::RootFinal, leaf: codec::decode(&entry.leaf_bytes)? })
+        };
+        self.entries.iter().map(verify_entry).collect()
+    }
+}

@@ -1,0 +1,166 @@
+//! Derives a summary from entries, and records which of them it rests on. The author and the verifier of a file run
+//! the same code: the author on all that it has read, the verifier on what the author selected.
+
+use super::chain::{collect_points, select_points, verify_statement};
+use super::*;
+use crate::FleetKeys;
+use crate::authorization::{Authorization, LoggedCopy, RegistryScope};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+pub(super) struct Selection<'a> {
+    keys: FleetKeys<'a>,
+    satellite: NodeId,
+    period: RangeInclusive<MissionTime>,
+    /// In order of time.
+    entries: &'a [&'a LoggedEntry],
+    /// The leaf hash of each entry that the summary rests on.
+    evidence: BTreeMap<EntryLocation, Hash>,
+    gaps: Vec<HistoryGap>,
+}
+
+impl<'a> Selection<'a> {
+    pub fn derive_draft(
+        basis: HistoryBasis<'_>,
+        mut query: HistoryQuery,
+        mut entries: Vec<&LoggedEntry>,
+    ) -> Result<HistoryDraft, HistoryError> {
+        let later_committees = basis.head.handovers.iter().map(|handover| &handover.committee);
+        let mut committees = later_committees.chain([&basis.genesis.registry.committee]);
+        if committees.all(|committee| committee.get_keys(query.satellite).is_none()) {
+            return Err(HistoryError::UnknownSatellite(query.satellite));
+        }
+        if let Some(to) = query.to.filter(|to| *to < query.from) {
+            return Err(HistoryError::EmptyPeriod { from: query.from, to });
+        }
+        entries.retain(|entry| query.is_relevant(&entry.leaf.entry));
+        entries.sort_by_key(|entry| (entry.leaf.time, entry.location));
+        entries.dedup_by_key(|entry| entry.location);
+        // The summary must follow from the selected entries alone, so the selection is repeated until it is stable.
+        loop {
+            let draft = select_evidence(basis, query, &entries);
+            if draft.locations.len() == entries.len() {
+                return Ok(draft);
+            }
+            let previous_count = entries.len();
+            entries.retain(|entry| draft.locations.binary_search(&entry.location).is_ok());
+            // Two root-final entries have one location only if more than a third of the satellites are faulty.
+            if entries.len() == previous_count {
+                return Ok(draft);
+            }
+            query = draft.summary.get_query();
+        }
+    }
+
+    fn add_evidence(&mut self, entry: &LoggedEntry) {
+        self.evidence.insert(entry.location, entry.leaf.compute_hash());
+    }
+
+    fn add_governance(&mut self, operations: &[(&LoggedEntry, LoggedOperation)]) {
+        for operation in self.keys.registries.get_versions().iter().filter_map(|version| version.operation.as_ref()) {
+            let source = operations.iter().find(|(_, logged)| logged == operation);
+            self.add_evidence(source.expect("the registry history was rebuilt from these operations").0);
+        }
+        if !self.keys.registries.is_complete() {
+            self.gaps.push(HistoryGap::MissingGovernance {});
+        }
+    }
+
+    /// Adds the chain and its gaps, and returns the distinct executions in the period.
+    fn add_chain(&mut self, points: &[chain::LoggedPoint<'a>]) -> Vec<&'a Outcome> {
+        let points = select_points(self.keys, self.satellite, points, &self.period);
+        let report = check_chain(points.iter().map(|logged| logged.point), self.period.clone());
+        let (mut chained_executions, mut known_outcomes) = (Vec::new(), BTreeSet::new());
+        for logged in &points {
+            self.add_evidence(logged.entry);
+            if let Some(outcome) = self.get_execution(logged.entry).filter(|_| self.period.contains(&logged.point.time))
+            {
+                let is_new = known_outcomes.insert(outcome);
+                chained_executions.extend(is_new.then_some(outcome));
+            }
+        }
+        // Where the chain proves nothing, outcomes from before the satellite kept a chain are listed.
+        let mut executions = Vec::new();
+        for entry in self.entries.iter().filter(|entry| matches!(entry.leaf.entry, Entry::Outcome(_))) {
+            if let Some(outcome) = self.get_execution(entry).filter(|outcome| !known_outcomes.contains(outcome))
+                && report.unproven_periods.iter().any(|period| (period.from..=period.until).contains(&outcome.time))
+                && verify_statement(self.keys, self.satellite, &entry.leaf).is_some()
+            {
+                self.add_evidence(entry);
+                known_outcomes.insert(outcome);
+                executions.push(outcome);
+            }
+        }
+        executions.extend(chained_executions);
+        for UnprovenPeriod { from, until, cause } in report.unproven_periods {
+            self.gaps.push(HistoryGap::UnprovenPeriod { from_ms: from, to_ms: until, cause });
+        }
+        self.gaps.extend(report.gaps.into_iter().map(HistoryGap::MissingLinks));
+        self.gaps.extend(report.branches.into_iter().map(HistoryGap::BranchedChain));
+        executions
+    }
+
+    /// Returns the outcome in `entry` if it says that a command ran or may have run on the satellite.
+    fn get_execution(&self, entry: &'a LoggedEntry) -> Option<&'a Outcome> {
+        let outcome = entry.leaf.entry.get_outcome().filter(|outcome| outcome.satellite == self.satellite)?;
+        (outcome.kind == OutcomeKind::Executed || outcome.kind.is_effect_unknown()).then_some(outcome)
+    }
+
+    /// `copies` has those of the ledgers before those of the satellite.
+    fn add_order(&mut self, command: CommandId, copies: &[LoggedCopy<'_>]) -> Option<OrderRecord> {
+        let selected = self.keys.select_copy(copies, RegistryScope::Closest);
+        if selected.is_none_or(|(copy, _)| copy.claimed_location.is_some()) {
+            self.gaps.push(HistoryGap::MissingOrder { command });
+        }
+        let (copy, Authorization { class, is_authorized, registry_sequence }) = selected?;
+        if !is_authorized {
+            self.gaps.push(HistoryGap::MissingAuthorization { command });
+        }
+        self.add_evidence(copy.entry);
+        Some(OrderRecord {
+            order: copy.command.order.clone(),
+            class,
+            signers: self.keys.list_signers(&copy),
+            is_authorized,
+            registry_sequence,
+            location: copy.entry.location,
+            logged_at: copy.logged_at,
+        })
+    }
+}
+
+fn select_evidence(basis: HistoryBasis<'_>, query: HistoryQuery, entries: &[&LoggedEntry]) -> HistoryDraft {
+    let HistoryQuery { satellite, from, to } = query;
+    let operations: Vec<_> =
+        entries.iter().filter_map(|entry| Some((*entry, LoggedOperation::from_leaf(&entry.leaf)?))).collect();
+    let registries = RegistryHistory::reconstruct(
+        basis.verifier.get_context(),
+        basis.genesis,
+        &basis.head.state.registry,
+        operations.iter().map(|(_, operation)| operation.clone()),
+    );
+    let keys = FleetKeys { verifier: basis.verifier, registries: &registries };
+    let points = collect_points(keys, satellite, entries);
+    let last_proven_ms = points.last().map_or(0, |logged| logged.point.time.0.saturating_sub(1));
+    let to = to.unwrap_or(from.max(MissionTime(last_proven_ms)));
+
+    let mut copies = BTreeMap::<_, Vec<_>>::new();
+    let ledger_entries = entries.iter().copied().filter(|entry| matches!(entry.leaf.entry, Entry::Command(_)));
+    for copy in ledger_entries.chain(points.iter().map(|logged| logged.entry)).filter_map(LoggedCopy::from_entry) {
+        copies.entry(copy.command.order.compute_id()).or_default().push(copy);
+    }
+
+    let mut selection =
+        Selection { keys, satellite, period: from..=to, entries, evidence: BTreeMap::new(), gaps: Vec::new() };
+    let mut commands = Vec::new();
+    for &Outcome { command: id, kind, time, .. } in selection.add_chain(&points) {
+        let record = selection.add_order(id, copies.get(&id).map_or(&[], Vec::as_slice));
+        commands.push(ExecutedCommand { id, outcome: kind, time, record });
+    }
+    selection.add_governance(&operations);
+
+    let Selection { evidence, gaps, .. } = selection;
+    let content_hash = codec::hash_value("orbital/1/command-history", &(satellite, from, to, &evidence));
+    let summary = HistorySummary { satellite, from, to, is_complete: gaps.is_empty(), gaps, commands, content_hash };
+    HistoryDraft { summary, locations: evidence.into_keys().collect() }
+}

@@ -1,0 +1,6 @@
+//! Reports and history proofs, from logs that the tests write entry by entry.
+
+mod ledger;
+mod mutations;
+mod proofs;
+mod reports;

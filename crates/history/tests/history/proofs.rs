@@ -1,0 +1,134 @@
+//! What a history proof lists, and the gaps that it names.
+
+use crate::ledger::*;
+use orbital_history::*;
+use orbital_protocol::{OutcomeKind::*, *};
+
+/// Returns a ledger whose satellite has started and reported, and the time after that.
+pub fn start_ledger() -> (Ledger, MissionTime) {
+    let mut ledger = Ledger::new();
+    ledger.log_start();
+    ledger.log_chain_head();
+    let from = ledger.now;
+    (ledger, from)
+}
+
+pub fn execute_burn(ledger: &mut Ledger, log: LogId) -> CommandId {
+    let burn = ledger.log_burn(log);
+    ledger.log_outcome(&burn, Accepted);
+    ledger.log_chain_head();
+    ledger.log_outcome(&burn, Executed);
+    ledger.log_chain_head();
+    burn.compute_id()
+}
+
+fn list_ids(summary: &HistorySummary) -> Vec<CommandId> {
+    summary.commands.iter().map(|command| command.id).collect()
+}
+
+fn list_causes(summary: &HistorySummary) -> Vec<UnprovenCause> {
+    let get_cause = |gap: &HistoryGap| match gap {
+        HistoryGap::UnprovenPeriod { cause, .. } => *cause,
+        other => panic!("unexpected gap {other:?}"),
+    };
+    summary.gaps.iter().map(get_cause).collect()
+}
+
+#[test]
+fn list_executions_of_period_from_all_centers() {
+    let (mut ledger, _) = start_ledger();
+    execute_burn(&mut ledger, HOME);
+    let (from, missed) = (ledger.now, ledger.log_burn(HOME));
+    ledger.log_outcome(&missed, Missed);
+    let expected = [HOME, OTHER].map(|log| execute_burn(&mut ledger, log));
+    let to = ledger.now;
+    execute_burn(&mut ledger, HOME);
+    ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
+    ledger.apply_governance(GovernanceAction::RetireSatellite { id: SATELLITE });
+
+    let summary = ledger.summarize_history(from, Some(to));
+    assert_eq!((summary.is_complete, list_ids(&summary)), (true, expected.to_vec()), "{:?}", summary.gaps);
+    for (command, log) in summary.commands.iter().zip([HOME, OTHER]) {
+        let record = command.record.as_ref().unwrap();
+        assert_eq!((list_names(&record.signers), record.location.log), (vec!["operator-1", "operator-2"], log));
+    }
+}
+
+#[test]
+fn prove_that_nothing_ran_only_until_newest_statement() {
+    let (mut ledger, from) = start_ledger();
+    ledger.now = from.add_ms(50_000);
+    ledger.log_chain_head();
+    let summary = ledger.summarize_history(from, None);
+    assert_eq!((summary.is_complete, summary.to, summary.commands.len()), (true, from.add_ms(49_999), 0));
+    assert_eq!(list_causes(&ledger.summarize_history(from, Some(ledger.now))), [UnprovenCause::AfterLastPoint]);
+}
+
+#[test]
+fn name_period_between_last_head_and_restart() {
+    let (mut ledger, from) = start_ledger();
+    execute_burn(&mut ledger, HOME);
+    let from_ms = ledger.now;
+    ledger.log_chain_head();
+    let to_ms = ledger.now;
+    ledger.log_start();
+    execute_burn(&mut ledger, HOME);
+    let summary = ledger.summarize_history(from, None);
+    assert_eq!(summary.gaps, [HistoryGap::UnprovenPeriod { from_ms, to_ms, cause: UnprovenCause::Restart }]);
+    assert_eq!((summary.is_complete, summary.commands.len()), (false, 2));
+}
+
+#[test]
+fn name_unlogged_and_unapproved_executions() {
+    let (mut ledger, from) = start_ledger();
+    let (hidden, unapproved) = (ledger.log_hidden_execution(), ledger.create_order(BURN_APID));
+    ledger.log_order(HOME, &unapproved, &[OPERATOR]);
+    ledger.log_outcome(&unapproved, Executed);
+    ledger.log_chain_head();
+    let summary = ledger.summarize_history(from, None);
+    let expected = [
+        HistoryGap::MissingOrder { command: hidden.compute_id() },
+        HistoryGap::MissingAuthorization { command: unapproved.compute_id() },
+    ];
+    assert_eq!(summary.gaps, expected);
+    assert_eq!(list_names(&summary.commands[0].record.as_ref().unwrap().signers), ["operator-1"]);
+}
+
+#[test]
+fn list_unchained_outcome_in_unproven_period() {
+    let mut ledger = Ledger::new();
+    let [burn, forged] = [(); 2].map(|()| ledger.log_burn(HOME));
+    for (order, signer) in [(&burn, SATELLITE), (&forged, NodeId(1))] {
+        let signer = ledger.fleet.create_signer(KeyOwner::Satellite(signer));
+        let outcome = ledger.create_outcome(order, Executed).sign(&ledger.fleet.context, &*signer);
+        ledger.log_entry(HOME, Entry::Outcome(Box::new(outcome)));
+    }
+    ledger.log_start();
+    ledger.log_chain_head();
+    let summary = ledger.summarize_history(MissionTime::ZERO, None);
+    assert_eq!(
+        (list_ids(&summary), list_causes(&summary)),
+        (vec![burn.compute_id()], vec![UnprovenCause::BeforeFirstPoint])
+    );
+}
+
+#[test]
+fn accept_replaced_key_only_under_chain_of_current_key() {
+    let (mut ledger, from) = start_ledger();
+    let (early_chain, new_key) = (ledger.chain, KeyOwner::Satellite(NodeId(99)));
+    let keys = ledger.fleet.create_signer(new_key).get_node_keys();
+    ledger.apply_governance(GovernanceAction::SetSatellite { id: SATELLITE, keys });
+    let burn = execute_burn(&mut ledger, HOME);
+    let to = ledger.now;
+    (ledger.satellite_key, ledger.now) = (new_key, to.add_ms(1));
+    ledger.log_chain_head();
+    let summary = ledger.summarize_history(from, Some(to));
+    assert_eq!((summary.is_complete, list_ids(&summary)), (true, vec![burn]));
+
+    // The holder of the old key continues the chain as if the burn had not run, and omits the genuine links.
+    ledger.entries.retain(|entry| entry.leaf.time <= from.add_ms(1_000));
+    (ledger.satellite_key, ledger.chain) = (KeyOwner::Satellite(SATELLITE), early_chain);
+    ledger.log_chain_head();
+    ledger.log_link(ChainEvent::Heartbeat { oldest_incarnation: 0, oldest_sequence: 0 });
+    assert_eq!(list_causes(&ledger.summarize_history(from, Some(to))), [UnprovenCause::AfterLastPoint]);
+}

@@ -1,0 +1,70 @@
+//! `orbital audit --proof`: a history proof from copies of logs, with no running node.
+
+use super::center_copy::CenterCopy;
+use super::history_file::write_history;
+use super::input::parse_satellite;
+use super::time_argument::PeriodArguments;
+use anyhow::ensure;
+use orbital_audit::HistoryCollector;
+use orbital_config::{ClientProfile, ClockConfig, ConfigFile, FormatVersion, MissionClock};
+use orbital_protocol::{Genesis, NodeId, RootSnapshot, RootVerifier, StandardScheme};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Command history")]
+#[command(group = clap::ArgGroup::new("query").args(["satellite", "from", "to", "other_sources"]).multiple(true).requires("proof"))]
+pub struct HistoryArguments {
+    /// Write every command that --satellite ran in the period to this file, with the proof that none is left out.
+    #[arg(long, value_name = "FILE", requires = "satellite", conflicts_with = "reference")]
+    proof: Option<PathBuf>,
+    #[arg(long, value_parser = parse_satellite)]
+    satellite: Option<NodeId>,
+    /// A data directory or archive of another center, whose operators may have issued some of the commands. Repeatable.
+    #[arg(long = "with", value_name = "SOURCE")]
+    other_sources: Vec<String>,
+    #[command(flatten)]
+    period: PeriodArguments,
+}
+
+impl HistoryArguments {
+    pub fn is_requested(&self) -> bool {
+        self.proof.is_some()
+    }
+
+    /// Audits `copy` and the other sources, and writes the proof. The clock is that of the profile, if there is one.
+    pub fn write_proof(
+        &self,
+        genesis: &Genesis,
+        copy: CenterCopy,
+        current_head: Option<RootSnapshot>,
+        profile_path: Option<&Path>,
+        is_json: bool,
+    ) -> anyhow::Result<()> {
+        let (path, satellite) = self.proof.as_deref().zip(self.satellite).expect("--proof requires --satellite");
+        let real_time =
+            ClockConfig { version: FormatVersion, origin_unix_ms: genesis.mission_start_unix_ms, speed: 1.0 };
+        let clock = match profile_path {
+            Some(profile_path) => ClientProfile::read_file(profile_path)?.read_clock()?,
+            None => MissionClock::new(real_time, 0),
+        };
+        let mut copies = vec![copy];
+        for source in &self.other_sources {
+            copies.push(CenterCopy::open_location(source, None)?);
+        }
+        let heads = copies.iter().flat_map(|copy| copy.heads.clone()).chain(current_head).collect();
+        let verifier = RootVerifier::new(genesis, Arc::new(StandardScheme::default()));
+        let mut collector =
+            HistoryCollector::new(genesis, verifier, heads, self.period.create_query(satellite, &clock)?)?;
+        for copy in &copies {
+            let (reports, _) = copy.audit_logs(genesis, None, |log, records| {
+                collector.add_records(log, records);
+                Ok(())
+            })?;
+            for report in reports {
+                ensure!(report.finding.is_none(), "the copy is altered or incomplete: {report}");
+            }
+        }
+        write_history(path, &collector.create_proof(genesis)?, is_json)
+    }
+}
