@@ -4,6 +4,7 @@
 //! [`GatewayStrategy`] alters the machine's input and output. The center's validator processes run honest software;
 //! the gateway signs whatever else the strategy needs with their keys.
 
+use crate::proposer::{Delay, Flood, ProposingCenter};
 use orbital_command::courier::UploadError;
 use orbital_gateway::{GatewayEffects, GatewayMachine, GatewayNode, WanMessage};
 use orbital_net::gateway::GatewayStatus;
@@ -40,9 +41,20 @@ pub(crate) trait GatewayStrategy {
         node.handle_validator_message(now, log, validator, message);
     }
 
-    /// Returns when the strategy needs a poll, besides the deadline of the production state machine.
-    fn get_deadline(&self) -> Option<MissionTime> {
-        None
+    fn open_wan_session(&mut self, node: &mut GatewayNode, now: MissionTime, peer: NodeId) {
+        node.open_wan_session(now, peer);
+    }
+
+    fn close_wan_session(&mut self, node: &mut GatewayNode, peer: NodeId) {
+        node.close_wan_session(peer);
+    }
+
+    fn get_snapshot(&self, node: &GatewayNode) -> std::sync::Arc<RootSnapshot> {
+        node.get_snapshot()
+    }
+
+    fn get_deadline(&self, node: &GatewayNode) -> Option<MissionTime> {
+        node.get_deadline()
     }
 }
 
@@ -57,13 +69,14 @@ pub struct ColludingGateway {
 
 impl ColludingGateway {
     pub fn new(now: MissionTime, setup: NodeSetup, records: Records, collusion: Collusion) -> Self {
+        let node = GatewayNode::new(now, setup, records);
         let strategy: Box<dyn GatewayStrategy> = match collusion.strategy {
-            CenterStrategy::Flood => Box::new(HonestStrategy),
-            CenterStrategy::Delay => Box::new(HonestStrategy),
+            CenterStrategy::Flood => Box::new(ProposingCenter::new(now, &node, collusion.fleet, Flood::default())),
+            CenterStrategy::Delay => Box::new(ProposingCenter::new(now, &node, collusion.fleet, Delay::default())),
 
             CenterStrategy::Hide => Box::new(HonestStrategy),
         };
-        Self { node: GatewayNode::new(now, setup, records), strategy }
+        Self { node, strategy }
     }
 }
 
@@ -77,7 +90,7 @@ impl RadioNode for ColludingGateway {
     }
 
     fn get_deadline(&self) -> Option<MissionTime> {
-        self.node.get_deadline().into_iter().chain(self.strategy.get_deadline()).min()
+        self.strategy.get_deadline(&self.node)
     }
 }
 
@@ -87,11 +100,11 @@ impl GatewayMachine for ColludingGateway {
     }
 
     fn open_wan_session(&mut self, now: MissionTime, peer: NodeId) {
-        self.node.open_wan_session(now, peer);
+        self.strategy.open_wan_session(&mut self.node, now, peer);
     }
 
     fn close_wan_session(&mut self, peer: NodeId) {
-        self.node.close_wan_session(peer);
+        self.strategy.close_wan_session(&mut self.node, peer);
     }
 
     fn handle_wan_message(&mut self, now: MissionTime, peer: NodeId, message: WanMessage) {
@@ -115,7 +128,7 @@ impl GatewayMachine for ColludingGateway {
     }
 
     fn get_snapshot(&self) -> std::sync::Arc<RootSnapshot> {
-        self.node.get_snapshot()
+        self.strategy.get_snapshot(&self.node)
     }
 
     fn read_plan(&self) -> Option<Vec<u8>> {

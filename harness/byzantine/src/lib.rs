@@ -17,10 +17,12 @@ mod collusion;
 mod forgery;
 mod gateway;
 mod machine;
+mod proposer;
 mod satellite;
 
 pub use adversary::FLOOD_BYTES;
 pub use collusion::{ColludingGateway, Collusion};
 pub use gateway::ByzantineGateway;
 pub use machine::NodeMachine;
+pub use proposer::CensoringSatellite;
 pub use satellite::ByzantineSatellite;

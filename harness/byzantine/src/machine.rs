@@ -1,6 +1,6 @@
 //! One type for every state machine that a driver on virtual time runs.
 
-use crate::{ByzantineGateway, ByzantineSatellite, ColludingGateway};
+use crate::{ByzantineGateway, ByzantineSatellite, CensoringSatellite, ColludingGateway};
 use orbital_gateway::{GatewayMachine, GatewayNode};
 use orbital_protocol::MissionTime;
 use orbital_relay::{NodeSetup, RadioNode, Records, Relay};
@@ -11,6 +11,7 @@ pub enum NodeMachine {
     Satellite(Box<SatelliteNode>),
     Gateway(Box<GatewayNode>),
     ByzantineSatellite(Box<ByzantineSatellite>),
+    CensoringSatellite(Box<CensoringSatellite>),
     ByzantineGateway(Box<ByzantineGateway>),
     ColludingGateway(Box<ColludingGateway>),
 }
@@ -31,7 +32,10 @@ impl NodeMachine {
         match self {
             Self::Satellite(node) => Some(node.get_relay()),
             Self::Gateway(node) => Some(node.get_relay()),
-            Self::ByzantineSatellite(_) | Self::ByzantineGateway(_) | Self::ColludingGateway(_) => None,
+            Self::ByzantineSatellite(_)
+            | Self::CensoringSatellite(_)
+            | Self::ByzantineGateway(_)
+            | Self::ColludingGateway(_) => None,
         }
     }
 
@@ -40,6 +44,7 @@ impl NodeMachine {
             Self::Satellite(node) => &mut **node,
             Self::Gateway(node) => &mut **node,
             Self::ByzantineSatellite(node) => &mut **node,
+            Self::CensoringSatellite(node) => &mut **node,
             Self::ByzantineGateway(node) => &mut **node,
             Self::ColludingGateway(node) => &mut **node,
         }
@@ -49,6 +54,7 @@ impl NodeMachine {
         match self {
             Self::Satellite(node) => Some(&mut **node),
             Self::ByzantineSatellite(node) => Some(&mut **node),
+            Self::CensoringSatellite(node) => Some(&mut **node),
             Self::Gateway(_) | Self::ByzantineGateway(_) | Self::ColludingGateway(_) => None,
         }
     }
@@ -58,7 +64,7 @@ impl NodeMachine {
             Self::Gateway(node) => Some(&mut **node),
             Self::ByzantineGateway(node) => Some(&mut **node),
             Self::ColludingGateway(node) => Some(&mut **node),
-            Self::Satellite(_) | Self::ByzantineSatellite(_) => None,
+            Self::Satellite(_) | Self::ByzantineSatellite(_) | Self::CensoringSatellite(_) => None,
         }
     }
 }

@@ -17,6 +17,8 @@ pub enum ByzantineBehavior {
     Hostile,
     /// Two honest processes with one key, of which a random one takes each pass.
     Twins,
+    /// Satellites that vote, never complain, omit the first center as proposers and merge anchors. Gateways are hostile.
+    Censoring,
 }
 
 /// The disk with which a node restarts.

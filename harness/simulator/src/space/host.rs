@@ -2,7 +2,7 @@
 
 use super::disk::RecordDisk;
 use crate::context::{Context, Timer};
-use orbital_byzantine::{ColludingGateway, Collusion, NodeMachine};
+use orbital_byzantine::{CensoringSatellite, ColludingGateway, Collusion, NodeMachine};
 use orbital_gateway::GatewayMachine;
 use orbital_protocol::NodeId;
 use orbital_relay::{NodeSetup, RadioNode, Relay};
@@ -28,6 +28,7 @@ pub(crate) enum Software {
     /// Honest software whose key another process holds too.
     Twin,
     Byzantine,
+    Censoring,
     Colluding(CenterStrategy),
 }
 
@@ -49,6 +50,9 @@ impl Host {
             Software::Colluding(strategy) => {
                 let collusion = Collusion { strategy, fleet: context.keys.fleet };
                 NodeMachine::ColludingGateway(Box::new(ColludingGateway::new(now, setup, records, collusion)))
+            }
+            Software::Censoring => {
+                NodeMachine::CensoringSatellite(Box::new(CensoringSatellite::new(now, setup, records)))
             }
             _ => NodeMachine::new(now, setup, records, software == Software::Byzantine),
         };

@@ -223,7 +223,8 @@ impl Space {
         }
         match self.options.byzantine_behavior {
             _ if !context.conditions.is_node_byzantine(node) => Software::Honest,
-            ByzantineBehavior::Hostile => Software::Byzantine,
+            ByzantineBehavior::Censoring if node.is_satellite() => Software::Censoring,
+            ByzantineBehavior::Hostile | ByzantineBehavior::Censoring => Software::Byzantine,
             ByzantineBehavior::Twins => Software::Twin,
         }
     }
