@@ -36,7 +36,7 @@ impl Client {
     }
 
     /// Sends `request` to every gateway, and returns from 1 to `max_count` answers that `accept_response` accepts.
-    async fn query_gateways<T>(
+    pub(crate) async fn query_gateways<T>(
         &self,
         request: GatewayRequest,
         max_count: usize,
@@ -108,7 +108,11 @@ impl Client {
         })))
     }
 
-    async fn query_gateway(&self, center: NodeId, request: &GatewayRequest) -> Result<GatewayResponse, ClientError> {
+    pub(crate) async fn query_gateway(
+        &self,
+        center: NodeId,
+        request: &GatewayRequest,
+    ) -> Result<GatewayResponse, ClientError> {
         let gateway = self.get_session().0.gateways.iter().find(|gateway| gateway.center == center);
         self.send_gateway_request(gateway.ok_or(ClientError::UnknownCenter(center))?, &Frame::encode_message(request))
             .await

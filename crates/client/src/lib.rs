@@ -39,6 +39,7 @@ mod client;
 mod command;
 mod error;
 mod gateway;
+mod governance;
 mod monitor;
 mod note;
 mod proof;

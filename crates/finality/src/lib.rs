@@ -17,9 +17,11 @@ mod command_index;
 mod commands;
 mod fork_detector;
 mod machine;
+mod operations;
 mod prover;
 mod schedule;
 
 pub use command_index::{CommandHistory, CommandIndex};
 pub use machine::{BranchStatus, Effect, Finality, FinalityError, PeerMessage};
+pub use operations::PendingOperations;
 pub use prover::{Prover, ReadError, RootKnowledge};

@@ -74,5 +74,10 @@ pub trait GatewayMachine: RadioNode {
 
     fn get_vote_progress(&self, now: MissionTime, log: LogId, index: u64) -> VoteProgress;
 
+    /// Returns the root replica, for operators' queries and for heads from outside a session. A test double has none.
+    fn get_replica_mut(&mut self) -> Option<&mut orbital_root::Replica> {
+        None
+    }
+
     fn get_status(&self, now: MissionTime) -> GatewayStatus;
 }

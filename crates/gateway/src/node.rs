@@ -245,6 +245,10 @@ impl GatewayMachine for GatewayNode {
         read_vote_progress(&self.relay, now, log, index)
     }
 
+    fn get_replica_mut(&mut self) -> Option<&mut orbital_root::Replica> {
+        Some(self.relay.get_replica_mut())
+    }
+
     fn get_status(&self, now: MissionTime) -> GatewayStatus {
         let (connected_gateways, satellites_in_contact) = self.relay.list_peers().partition(|peer| peer.is_center());
         let replica = self.relay.get_replica();

@@ -1,4 +1,4 @@
-//! What a gateway tells validators: new heads, and the pending certificates and evidence about their center.
+//! What a gateway tells validators: new heads, pending revocations, and the pending certificates and evidence about their center.
 
 use crate::ValidatorMessage;
 use orbital_protocol::*;
@@ -13,13 +13,19 @@ pub struct ValidatorFeed {
     snapshot: Arc<RootSnapshot>,
     /// The items that were pending at the last scan.
     sent_keys: BTreeSet<PendingKey>,
+    sent_revocations: BTreeSet<OperationId>,
     /// Set by input that may have added a pending item.
     scan_deadline: Option<MissionTime>,
 }
 
 impl ValidatorFeed {
     pub fn new(replica: &Replica) -> Self {
-        Self { snapshot: replica.get_snapshot().clone(), sent_keys: BTreeSet::new(), scan_deadline: None }
+        Self {
+            snapshot: replica.get_snapshot().clone(),
+            sent_keys: BTreeSet::new(),
+            sent_revocations: BTreeSet::new(),
+            scan_deadline: None,
+        }
     }
 
     pub fn schedule_scan(&mut self, now: MissionTime) {
@@ -39,6 +45,13 @@ impl ValidatorFeed {
             let message = FromGateway::Head(Box::new(update));
             messages.push(ValidatorMessage { center: None, message });
         }
+        let previous_revocations = std::mem::take(&mut self.sent_revocations);
+        for (id, signed) in list_revocations(replica) {
+            self.sent_revocations.insert(id);
+            if !previous_revocations.contains(&id) {
+                messages.push(ValidatorMessage { center: None, message: FromGateway::Revocation(signed.clone()) });
+            }
+        }
         if self.scan_deadline.take_if(|deadline| *deadline <= now).is_some() {
             let previous_keys = std::mem::take(&mut self.sent_keys);
             for item in list_pending_items(replica) {
@@ -52,11 +65,17 @@ impl ValidatorFeed {
     }
 }
 
-/// Returns the head with its registry, and every pending item of `center`.
+/// Returns the head with its registry, the pending revocations, and every pending item of `center`.
 pub fn list_initial_messages(replica: &Replica, center: NodeId) -> Vec<FromGateway> {
     let head = FromGateway::Head(Box::new(replica.get_snapshot().create_update(None)));
     let pending = list_pending_items(replica).filter(|item| item.get_key().0.center == center);
-    [head].into_iter().chain(pending.map(|item| item.create_message())).collect()
+    let revocations = list_revocations(replica).map(|(_, signed)| FromGateway::Revocation(signed.clone()));
+    [head].into_iter().chain(revocations).chain(pending.map(|item| item.create_message())).collect()
+}
+
+fn list_revocations(replica: &Replica) -> impl Iterator<Item = (OperationId, &SignedGovernance)> {
+    let operations = replica.list_pending_operations().map(|(id, signed)| (id, &**signed));
+    operations.filter(|(_, signed)| signed.operation.has_revocation())
 }
 
 enum PendingItem<'a> {

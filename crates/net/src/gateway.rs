@@ -3,7 +3,9 @@
 //! The gateway answers each [`GatewayRequest`] with one [`GatewayResponse`], in order.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{BlobId, Hash, LogId, MissionTime, NodeId, RootUpdate, View, VoteProgress};
+use orbital_protocol::{
+    BlobId, Hash, LogId, MissionTime, NodeId, RootSnapshot, RootUpdate, SignedGovernance, View, VoteProgress,
+};
 use serde::Serialize;
 
 /// The largest software image or contact plan. At 16 kbps it needs about 10 passes of 8 minutes.
@@ -22,6 +24,10 @@ pub enum GatewayRequest {
     GetPlan,
     /// Answered by [`GatewayResponse::VoteProgress`].
     GetVoteProgress { log: LogId, index: u64 },
+    /// Answered by [`GatewayResponse::PendingOperations`].
+    GetPendingOperations,
+    /// Answered by [`GatewayResponse::RecoveryReport`].
+    GetRecoveryReport,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +40,13 @@ pub enum GatewayResponse {
     /// The encoding of the contact plan that the gateway's head names. Check it against the registry.
     Plan(Vec<u8>),
     VoteProgress(VoteProgress),
+    /// The governance operations that are not final yet.
+    PendingOperations(Vec<SignedGovernance>),
+    /// An encoded `orbital_root::RecoveryReport`, and the final head at that moment.
+    RecoveryReport {
+        head: Box<RootSnapshot>,
+        report: Vec<u8>,
+    },
 }
 
 /// A gateway's own account of its state. Nothing in it is proven.

@@ -32,7 +32,10 @@ impl fmt::Display for View {
 }
 
 /// Ordered by committee epoch, view and height, as locks are.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
 pub struct BlockId {
     pub committee_epoch: u32,
     pub view: View,

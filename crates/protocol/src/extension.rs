@@ -54,11 +54,11 @@ macro_rules! define_extensions {
     };
 }
 
-// Append only: tags ascend, and a tag and the encoding of its type never change. `REGISTRY_EXTENSIONS` in
-// `python/orbital_ledger/schemas.py` lists those that a genesis file can hold.
+// Append only: tags ascend, and a tag and the encoding of its type never change.
 define_extensions! {
     /// Idempotent commands that run whatever the target's clock and incarnation.
     0 => recovery_rules: Vec<RoutineRule>,
+    1 => governance: GovernanceHistory,
 }
 
 pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {

@@ -21,6 +21,8 @@ pub enum FromGateway {
     Evidence(Box<ForkEvidence>),
     /// A pending anchor certificate of the validator's center, to compare with its own log.
     Certificate(CheckpointCertificate),
+    /// An operation from any center that revokes a principal and is not final yet.
+    Revocation(SignedGovernance),
 }
 
 /// A gateway's unproven account of the root's votes on one entry.

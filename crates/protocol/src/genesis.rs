@@ -27,6 +27,8 @@ impl Statement for Genesis {
 pub enum GenesisError {
     #[error("genesis must have committee epoch 0 and exactly one validator set per center")]
     InvalidEpoch,
+    #[error("genesis must not have the extension `governance`, which records past operations")]
+    UnexpectedHistory,
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]
@@ -48,6 +50,9 @@ impl Genesis {
     pub fn validate(&self, scheme: &dyn SignatureScheme) -> Result<(), GenesisError> {
         if self.registry.committee.epoch != 0 || self.registry.centers.values().any(|center| center.epochs.len() != 1) {
             return Err(GenesisError::InvalidEpoch);
+        }
+        if self.registry.extensions.governance != GovernanceHistory::default() {
+            return Err(GenesisError::UnexpectedHistory);
         }
         Ok(self.registry.validate(scheme, None)?)
     }

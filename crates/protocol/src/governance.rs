@@ -55,13 +55,23 @@ pub enum GovernanceAction {
     SetRecoveryRules {
         rules: Vec<RoutineRule>,
     },
+    /// Makes the operation a queued one: it applies after any number of others. It changes nothing itself.
+    Queue {
+        drafted_unix_ms: u64,
+    },
+    /// Removes the principal that has `key`, if any. No operation drafted before this one is in effect can register it.
+    RevokeKey {
+        key: Ed25519PublicKey,
+    },
+    /// Satellites act on it while it is pending. In a block it is only recorded.
+    ReadmitSatellites(Readmission),
 }
 
-/// Actions that take effect together or not at all.
+/// Actions that take effect together or not at all, with the exceptions that [`OperationResult`] names.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GovernanceOperation {
-    /// Must equal [`Registry::governance_sequence`], so an operation applies at most once.
+    /// The [`Registry::governance_sequence`] at drafting. Unless the operation is queued, it applies only at that value.
     pub sequence: u64,
     pub actions: Vec<GovernanceAction>,
 }
@@ -82,6 +92,10 @@ pub struct SignedGovernance {
 pub enum GovernanceError {
     #[error("operation has sequence {sequence}, expected {expected_sequence}")]
     WrongSequence { sequence: u64, expected_sequence: u64 },
+    #[error("the root has already taken this operation, at height {height}")]
+    Repeated { height: u64 },
+    #[error("{0} operations are already pending")]
+    QueueFull(usize),
     #[error("operation has {0} bytes; the limit is {MAX_ENTRY_BYTES}")]
     TooLarge(usize),
     #[error("{0} does not exist")]
@@ -131,23 +145,36 @@ impl SignedGovernance {
 }
 
 impl GovernanceOperation {
-    /// Returns the state after this operation. Ignores signatures.
+    /// Returns the state after this operation, or the reason why the root would refuse it. Ignores signatures.
     pub fn compute_next_state(
         &self,
         scheme: &dyn SignatureScheme,
         state: &RootState,
     ) -> Result<RootState, GovernanceError> {
-        let expected_sequence = state.registry.governance_sequence;
-        if self.sequence != expected_sequence {
-            return Err(GovernanceError::WrongSequence { sequence: self.sequence, expected_sequence });
-        }
-        let mut draft = Draft {
-            registry: (*state.registry).clone(),
-            members: state.registry.committee.members.clone(),
-            chain: state.chain.clone(),
-        };
-        self.actions.iter().try_for_each(|action| draft.apply_action(action.clone()))?;
-        let Draft { mut registry, members, chain } = draft;
+        self.apply_actions(scheme, state, Authority::Full, state.get_height())
+    }
+}
+
+/// A state in the middle of an operation.
+pub(crate) struct Draft {
+    pub registry: Registry,
+    pub members: Vec<Satellite>,
+    chain: ChainState,
+}
+
+impl Draft {
+    pub fn new(state: &RootState) -> Self {
+        let members = state.registry.committee.members.clone();
+        Self { registry: (*state.registry).clone(), members, chain: state.chain.clone() }
+    }
+
+    /// Validates the result. `state` is the one before the operation.
+    pub fn finish_operation(
+        self,
+        scheme: &dyn SignatureScheme,
+        state: &RootState,
+    ) -> Result<RootState, GovernanceError> {
+        let Self { mut registry, members, chain } = self;
         // `Registry::validate` checks only the newest validator set of each center.
         for (id, center) in &registry.centers {
             if center.epochs.len() > state.registry.centers.get(id).map_or(0, |center| center.epochs.len()) + 1 {
@@ -161,17 +188,8 @@ impl GovernanceOperation {
         registry.validate(scheme, Some(&state.registry))?;
         Ok(RootState { registry: Hashed::new(registry), chain })
     }
-}
 
-/// A state in the middle of an operation.
-struct Draft {
-    registry: Registry,
-    members: Vec<Satellite>,
-    chain: ChainState,
-}
-
-impl Draft {
-    fn apply_action(&mut self, action: GovernanceAction) -> Result<(), GovernanceError> {
+    pub fn apply_action(&mut self, action: GovernanceAction) -> Result<(), GovernanceError> {
         match action {
             GovernanceAction::SetPrincipal { id, principal } => {
                 self.registry.principals.insert(id, principal);
@@ -216,6 +234,8 @@ impl Draft {
             GovernanceAction::SetGovernanceKeys { keys } => self.registry.governance_keys = keys,
             GovernanceAction::SetParameters { parameters } => self.registry.parameters = parameters,
             GovernanceAction::SetRecoveryRules { rules } => self.registry.extensions.recovery_rules = rules,
+            GovernanceAction::RevokeKey { key } => self.registry.principals.retain(|_, principal| principal.key != key),
+            GovernanceAction::Queue { .. } | GovernanceAction::ReadmitSatellites(_) => {}
         }
         Ok(())
     }

@@ -122,7 +122,7 @@ pub struct Registry {
     /// The single proposers of the root chain, best first. Affects liveness only.
     pub proposers: Vec<NodeId>,
     pub governance_keys: GovernanceKeys,
-    /// The sequence number of the next governance operation.
+    /// Increases by 1 with each governance operation that the root takes.
     pub governance_sequence: u64,
     pub parameters: Parameters,
     #[serde(default, skip_serializing_if = "extension::is_default")]

@@ -3,7 +3,7 @@
 //! The history is rebuilt by replaying logged governance operations from genesis. It is verified when the replay
 //! arrives at the registry of a verified head, so the operations may come from any source.
 
-use crate::*;
+use crate::{codec::Statement, *};
 use std::collections::{BTreeSet, HashMap};
 
 /// How many competing replays are followed at once. A larger value is tried only if the smaller one discarded some.
@@ -51,7 +51,8 @@ impl RegistryHistory {
     ) -> Self {
         let mut operations: Vec<_> = operations.into_iter().collect();
         operations.sort_by_cached_key(|operation| (operation.logged_at, codec::encode(&operation.governance)));
-        let mut replay = Replay { context, operations: &operations, steps: Vec::new(), has_discarded: false };
+        let mut replay =
+            Replay { context, head_registry, operations: &operations, steps: Vec::new(), has_discarded: false };
         for width in SEARCH_WIDTHS {
             replay.replay_operations(genesis, head_registry.governance_sequence, width);
             if let Some(head_index) = replay.steps.iter().position(|step| step.state.registry == *head_registry) {
@@ -115,9 +116,10 @@ fn collect_distinct(keys: impl Iterator<Item = Ed25519PublicKey>) -> Vec<Ed25519
 }
 
 /// A breadth-first search over the states that the operations can produce. The log does not say which of two competing
-/// operations the root applied.
+/// operations the root applied. From the first queued operation on the registry does, and no search is needed.
 struct Replay<'a> {
     context: &'a CryptoContext,
+    head_registry: &'a Registry,
     /// In order of `logged_at`.
     operations: &'a [LoggedOperation],
     /// In order of `governance_sequence`.
@@ -172,12 +174,15 @@ impl Replay<'_> {
     fn list_children(&self, parent_index: usize) -> Vec<ReplayStep> {
         let parent = &self.steps[parent_index];
         let mut children = Vec::new();
+        let record = self.head_registry.get_operation_record(parent.state.registry.governance_sequence);
         for (index, LoggedOperation { logged_at, governance }) in self.operations.iter().enumerate() {
-            // The sequence number rejects most operations, and costs less to check than their signatures.
-            let Ok(state) = governance.operation.compute_next_state(&*self.context.scheme, &parent.state) else {
+            let operation = &governance.operation;
+            if record.map_or(operation.is_queued(), |record| record.hash != operation.compute_hash()) {
                 continue;
-            };
-            if governance.verify(self.context, &parent.state.registry.governance_keys).is_ok() {
+            }
+            // The sequence number rejects most operations, and costs less to check than their signatures.
+            let Ok(state) = operation.replay(&*self.context.scheme, &parent.state, record) else { continue };
+            if governance.authorize(self.context, &parent.state).is_ok() {
                 children.push(ReplayStep {
                     state,
                     earliest_time: parent.earliest_time.max(*logged_at),

@@ -103,20 +103,23 @@ impl RootVerifier {
 
     /// Verifies the consecutive committee changes from genesis, and trusts their committees from now on.
     pub fn verify_handovers(&self, handovers: &[Handover]) -> Result<(), CertificateError> {
-        for (Handover { head, committee }, epoch) in handovers.iter().zip(1..) {
-            if head.header.committee_epoch != epoch - 1
-                || committee.epoch != epoch
-                || committee.get_hash() != head.header.state.committee_hash
-            {
-                return Err(CertificateError::Malformed("handover does not name the next committee"));
-            }
-            self.verify_head(head)?;
-            let committees = &mut self.memory.lock().committees;
-            match committees.get(epoch as usize) {
-                None => committees.push(committee.clone()),
-                Some(known) if known == committee => {}
-                Some(_) => return Err(CertificateError::Malformed("handover contradicts a verified committee")),
-            }
+        handovers.iter().zip(1..).try_for_each(|(handover, epoch)| self.verify_handover(handover, epoch))
+    }
+
+    /// Verifies the change to the committee of `epoch`, whose predecessor must be known.
+    pub fn verify_handover(&self, Handover { head, committee }: &Handover, epoch: u32) -> Result<(), CertificateError> {
+        if head.header.committee_epoch.checked_add(1) != Some(epoch)
+            || committee.epoch != epoch
+            || committee.get_hash() != head.header.state.committee_hash
+        {
+            return Err(CertificateError::Malformed("handover does not name the next committee"));
+        }
+        self.verify_head(head)?;
+        let committees = &mut self.memory.lock().committees;
+        match committees.get(epoch as usize) {
+            None => committees.push(committee.clone()),
+            Some(known) if known == committee => {}
+            Some(_) => return Err(CertificateError::Malformed("handover contradicts a verified committee")),
         }
         Ok(())
     }

@@ -145,6 +145,11 @@ pub enum StateError {
 }
 
 impl RootState {
+    /// Returns the height of the block that has this state.
+    pub fn get_height(&self) -> u64 {
+        self.chain.history.get_end()
+    }
+
     pub fn get_incarnation(&self, satellite: NodeId) -> u32 {
         self.chain.rejoins.get(&satellite).map_or(0, |rejoin| rejoin.previous_incarnation + 1)
     }
@@ -214,8 +219,8 @@ impl RootState {
         context: &CryptoContext,
         governance: &SignedGovernance,
     ) -> Result<(), StateError> {
-        governance.verify(context, &self.registry.governance_keys)?;
-        *self = governance.operation.compute_next_state(&*context.scheme, self)?;
+        let authority = governance.authorize(context, self)?;
+        *self = governance.operation.consume(&*context.scheme, self, authority, self.get_height())?;
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! The items that blocks carry.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{codec::Statement, *};
+use orbital_protocol::*;
 use std::sync::Arc;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -16,8 +16,8 @@ pub enum Item {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum ItemKey {
     Evidence(LogId),
-    Governance { sequence: u64, hash: Hash },
-    Rejoin { satellite: NodeId, previous_incarnation: u32 },
+    Governance(OperationId),
+    Rejoin { satellite: NodeId, previous_incarnation: u32, nonce: [u8; 16] },
 }
 
 impl Item {
@@ -34,12 +34,10 @@ impl Item {
         match self {
             Self::Anchor(_) => None,
             Self::Evidence(evidence) => Some(ItemKey::Evidence(evidence.get_log())),
-            Self::Governance(signed) => {
-                Some(ItemKey::Governance { sequence: signed.operation.sequence, hash: signed.operation.compute_hash() })
-            }
+            Self::Governance(signed) => Some(ItemKey::Governance(signed.operation.compute_id())),
             Self::Rejoin(signed) => {
-                let RejoinRequest { satellite, previous_incarnation, .. } = signed.request;
-                Some(ItemKey::Rejoin { satellite, previous_incarnation })
+                let RejoinRequest { satellite, previous_incarnation, nonce } = signed.request;
+                Some(ItemKey::Rejoin { satellite, previous_incarnation, nonce })
             }
         }
     }
@@ -68,8 +66,10 @@ impl ItemKey {
             Self::Evidence(log) => {
                 state.chain.logs.get(&log).is_some_and(|log| matches!(log.status, EpochStatus::Forked { .. }))
             }
-            Self::Governance { sequence, .. } => sequence < state.registry.governance_sequence,
-            Self::Rejoin { satellite, previous_incarnation } => previous_incarnation < state.get_incarnation(satellite),
+            Self::Governance(id) => id.is_superseded(&state.registry),
+            Self::Rejoin { satellite, previous_incarnation, .. } => {
+                previous_incarnation < state.get_incarnation(satellite)
+            }
         }
     }
 }

@@ -24,4 +24,6 @@ pub enum Message {
     Equivocation(Arc<Equivocation>),
     Heartbeat(Arc<SignedHeartbeat>),
     Item(Item),
+    /// The next committee change that the peer lacks. They precede a jump one by one, so any number fit into passes.
+    Handover(Arc<Handover>),
 }

@@ -11,8 +11,13 @@ use crate::{
 use orbital_protocol::*;
 use std::{collections::BTreeMap, sync::Arc};
 
-/// Operations with later sequence numbers, or competing ones beyond this count, wait on the ground.
+/// Later drafts beyond this count wait on the ground.
 const MAX_GOVERNANCE_COUNT: usize = 16;
+/// Revocations and readmissions have their own bound, so that other operations cannot displace them.
+const MAX_URGENT_GOVERNANCE_COUNT: usize = 64;
+/// A satellite can replace its pending rejoin request this often at once, and then once per interval.
+const REJOIN_REPLACEMENT_BURST: u64 = 4;
+const REJOIN_REPLACEMENT_INTERVAL_MS: u64 = 10 * crate::MINUTE_MS;
 
 #[derive(Clone, Default)]
 pub(crate) struct Pool {
@@ -20,6 +25,8 @@ pub(crate) struct Pool {
     items: BTreeMap<ItemKey, (Item, MissionTime)>,
     /// The keys of the `items` that apply in a child of the tip, in the order in which they apply.
     applicable_keys: Vec<ItemKey>,
+    /// How often each satellite has replaced its pending rejoin request.
+    replacement_counts: BTreeMap<NodeId, u64>,
 }
 
 impl Pool {
@@ -91,6 +98,26 @@ impl Pool {
     /// Lists the items other than anchors, whether or not the tip holds them.
     pub fn list_keyed_items(&self) -> impl Iterator<Item = (&ItemKey, &Item)> {
         self.items.iter().map(|(key, entry)| (key, &entry.0))
+    }
+
+    pub fn list_operations(&self) -> impl Iterator<Item = (OperationId, &Arc<SignedGovernance>)> {
+        self.list_keyed_items().filter_map(|entry| match entry {
+            (ItemKey::Governance(id), Item::Governance(signed)) => Some((*id, signed)),
+            _ => None,
+        })
+    }
+
+    /// Returns the nonce of the one pending rejoin request of `satellite`.
+    pub fn find_rejoin_nonce(&self, satellite: NodeId) -> Option<[u8; 16]> {
+        self.items.keys().find_map(|key| match *key {
+            ItemKey::Rejoin { satellite: signer, nonce, .. } if signer == satellite => Some(nonce),
+            _ => None,
+        })
+    }
+
+    pub fn remove_rejoin(&mut self, satellite: NodeId) {
+        self.items.retain(|key, _| !matches!(key, ItemKey::Rejoin { satellite: signer, .. } if *signer == satellite));
+        self.applicable_keys.retain(|key| self.items.contains_key(key));
     }
 
     /// Lists the anchors beyond the tip, per log. Those of a forked log end before the known conflict.
@@ -199,19 +226,40 @@ impl Pool {
         }
         match key {
             ItemKey::Evidence(log) if !head.chain.logs.contains_key(&log) => return Verdict::Deferred,
-            ItemKey::Rejoin { satellite, previous_incarnation }
+            ItemKey::Rejoin { satellite, previous_incarnation, .. }
                 if previous_incarnation > head.get_incarnation(satellite) =>
             {
                 return Verdict::Deferred;
+            }
+            ItemKey::Rejoin { satellite, nonce, .. } if self.find_rejoin_nonce(satellite) > Some(nonce) => {
+                return Verdict::Ignored;
             }
             _ => {}
         }
         if !is_item_valid(context, head, item) {
             return Verdict::Invalid(CertificateError::Malformed("item does not apply to the final state").into());
         }
-        self.items.insert(key, (item.clone(), now));
-        let mut operations = self.items.keys().filter(|key| matches!(key, ItemKey::Governance { .. }));
-        let evicted_key = operations.nth(MAX_GOVERNANCE_COUNT).copied();
+        let mut arrival = now;
+        if let ItemKey::Rejoin { satellite, previous_incarnation, .. } = key {
+            let mut replacement_count = 0;
+            if let Some(nonce) = self.find_rejoin_nonce(satellite) {
+                let replaced = self.items.get(&ItemKey::Rejoin { satellite, previous_incarnation, nonce });
+                arrival = replaced.map_or(now, |replaced| replaced.1.min(now));
+                replacement_count = self.replacement_counts[&satellite] + 1;
+            }
+            if replacement_count > REJOIN_REPLACEMENT_BURST + now.get_ms_since(arrival) / REJOIN_REPLACEMENT_INTERVAL_MS
+            {
+                return Verdict::Ignored;
+            }
+            self.replacement_counts.insert(satellite, replacement_count);
+            self.remove_rejoin(satellite);
+        }
+        self.items.insert(key, (item.clone(), arrival));
+        let find_excess = |is_urgent: bool, max_count: usize| {
+            let mut operations = self.list_operations().filter(|(_, signed)| signed.operation.is_urgent() == is_urgent);
+            operations.nth(max_count).map(|(id, _)| ItemKey::Governance(id))
+        };
+        let evicted_key = find_excess(false, MAX_GOVERNANCE_COUNT).or(find_excess(true, MAX_URGENT_GOVERNANCE_COUNT));
         if let Some(evicted_key) = &evicted_key {
             self.items.remove(evicted_key);
         }

@@ -13,9 +13,17 @@ pub(crate) struct VoteState {
     pub last_report: Option<(u32, View)>,
     /// Set once the satellite may have signed something that this state does not record.
     pub is_rejoining: bool,
+    /// Governance has replaced what was lost. It is not stored: a readmission holds for one start.
+    #[borsh(skip)]
+    pub is_readmitted: bool,
 }
 
 impl VoteState {
+    /// Returns whether the satellite must not vote, because its marks may be too low.
+    pub fn is_suspended(&self) -> bool {
+        self.is_rejoining && !self.is_readmitted
+    }
+
     pub fn get_last_vote(&self, phase: Phase) -> Option<BlockId> {
         match phase {
             Phase::Prepare => self.last_prepare,
@@ -49,7 +57,7 @@ impl VoteState {
             Phase::Prepare => tree.get_tip().id,
             Phase::Commit => certified,
         };
-        let is_allowed = !self.is_rejoining
+        let is_allowed = !self.is_suspended()
             && block.view == view
             && tree.contains_block(&block)
             && self.extends_last_vote(phase, tree, &block)
@@ -73,7 +81,16 @@ impl VoteState {
     pub fn resume_at(&mut self, head: BlockId) {
         self.last_prepare = self.last_prepare.max(Some(head));
         self.last_commit = self.last_commit.max(Some(head));
-        self.is_rejoining = false;
+        (self.is_rejoining, self.is_readmitted) = (false, false);
+    }
+
+    /// Sets the marks as if the satellite had commit-voted for `lock`, and prepare-voted at every height of `view`.
+    pub fn readmit_at(&mut self, lock: BlockId, view: View) {
+        let view_end = BlockId { view, height: u64::MAX, hash: Hash::default(), ..lock };
+        self.last_prepare = self.last_prepare.max(Some(view_end));
+        self.last_commit = self.last_commit.max(Some(lock));
+        self.last_report = self.last_report.max(Some((lock.committee_epoch, view)));
+        self.is_readmitted = true;
     }
 
     /// Within a view, the votes of one phase lie on one chain. The tree keeps the block of the last vote until it is

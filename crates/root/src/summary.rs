@@ -22,6 +22,8 @@ pub struct Summary {
     /// Whether the sender has no summary of the receiver.
     pub(crate) needs_reply: bool,
     pub(crate) progress: Progress,
+    /// The committee changes that the sender has verified. They may lead beyond its final head.
+    pub(crate) handover_count: u32,
     pub(crate) blocks: Vec<BlockKey>,
     pub(crate) votes: Vec<VoteHeights>,
     /// Bitmaps in a summary are indexed by [`NodeId`].
@@ -73,6 +75,7 @@ fn list_signers(bitmap: &Bitmap) -> impl Iterator<Item = NodeId> + '_ {
 #[derive(Clone, Default)]
 pub(crate) struct Knowledge {
     pub progress: Progress,
+    pub handover_count: u32,
     pub blocks: BTreeSet<BlockKey>,
     /// By [`NodeId`] and [`Phase`]. Every poll compares all votes, so this is no map.
     votes: Vec<[Position; 2]>,
@@ -97,6 +100,7 @@ impl From<&Summary> for Knowledge {
             .flat_map(|(complaint, signers)| list_signers(signers).map(|signer| (*complaint, signer)));
         let mut knowledge = Self {
             progress: summary.progress,
+            handover_count: summary.handover_count,
             blocks: summary.blocks.iter().copied().collect(),
             votes: Vec::new(),
             drained_vote_count: None,
@@ -160,6 +164,7 @@ impl Knowledge {
     pub fn record_message(&mut self, message: &Message) {
         match message {
             Message::Summary(_) | Message::Jump(_) | Message::Certificate(_) => {}
+            Message::Handover(handover) => self.handover_count = self.handover_count.max(handover.committee.epoch),
             Message::View(certificate) => self.record_view(certificate.complaint.target),
             Message::Block(signed) => {
                 self.drained_vote_count = None;

@@ -76,6 +76,10 @@ async fn handle_event(node: Arc<Node>, center: NodeId, event: PeerEvent) {
 fn handle_message(node: &Node, message: FromGateway) -> anyhow::Result<()> {
     let (log, input) = match message {
         FromGateway::Head(update) => return Ok(node.adopt_update(*update)?),
+        FromGateway::Revocation(signed) => {
+            node.adopt_revocation(&signed)?;
+            (node.get_newest_epoch().log, FinalityInput::Revocation(signed))
+        }
         FromGateway::Evidence(evidence) => (evidence.get_log(), FinalityInput::Evidence(evidence)),
         FromGateway::Certificate(certificate) => {
             (certificate.get_checkpoint().log, FinalityInput::Certificate(certificate))

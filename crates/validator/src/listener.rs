@@ -22,8 +22,7 @@ pub(crate) async fn accept_connections(node: Arc<Node>, listener: TcpListener) {
 }
 
 fn identify_caller(node: &Node, key: &PeerKey, service: Service) -> Result<Caller, String> {
-    let snapshot = node.get_snapshot();
-    let (registry, center) = (&snapshot.state.registry, node.config.center);
+    let (registry, center) = (&node.client_registry.borrow().clone(), node.config.center);
     match service {
         Service::Ledger => {
             find_client(registry, key).map(Caller::Client).ok_or(format!("key {key} is not registered or was revoked"))

@@ -3,10 +3,11 @@
 use crate::{ConnectionWrapper, epoch::Epoch, gateways::Gateways};
 use anyhow::ensure;
 use orbital_config::{MissionClock, ValidatorConfig};
+use orbital_finality::PendingOperations;
 use orbital_net::{Connection, Endpoint};
 use orbital_protocol::{
-    CertificateError, CryptoContext, LogId, RootSnapshot, RootUpdate, RootVerifier, SecretKeys, Signer, StandardScheme,
-    ValidatorId,
+    CertificateError, CryptoContext, GovernanceError, Hashed, LogId, Registry, RootSnapshot, RootUpdate, RootVerifier,
+    SecretKeys, SignedGovernance, Signer, StandardScheme, ValidatorId,
 };
 use orbital_storage::{Directory, archive::ObjectStore};
 use parking_lot::{Mutex, RwLock};
@@ -35,6 +36,10 @@ pub(crate) struct Node {
     pub runtime: tokio::runtime::Handle,
     /// The newest verified root head.
     pub snapshot: watch::Sender<Arc<RootSnapshot>>,
+    /// The registry that authorizes clients: that of the head, without the principals whose revocation is pending.
+    pub client_registry: watch::Sender<Hashed<Registry>>,
+    /// Outlives the epoch in which a revocation was learned.
+    revocations: Mutex<PendingOperations>,
     /// By epoch number, from 0. Closed epochs stay for reads.
     pub epochs: RwLock<Vec<Arc<Epoch>>>,
     pub gateways: Gateways,
@@ -68,6 +73,11 @@ impl Node {
         Ok(Self {
             archive: location.as_deref().map(orbital_archive::open_object_store).transpose()?,
             scrub_error_count: AtomicU64::new(0),
+            client_registry: watch::Sender::new(genesis.registry.clone()),
+            revocations: Mutex::new(PendingOperations::new(
+                verifier.get_context().clone(),
+                Arc::new(genesis.create_snapshot()),
+            )),
             identities: key_paths.map(read_identity).collect::<Result<_, _>>()?,
             clock: config.node.read_clock()?,
             config,
@@ -139,9 +149,28 @@ impl Node {
         let _guard = self.head_verification.lock();
         if snapshot.is_newer_than(&self.get_snapshot()) {
             self.verifier.verify_snapshot(&snapshot)?;
+            self.update_revocations(|revocations| revocations.set_head(snapshot.clone()));
             self.snapshot.send_replace(snapshot);
         }
         Ok(())
+    }
+
+    /// Refuses the principals that `signed` revokes from now on.
+    pub fn adopt_revocation(&self, signed: &SignedGovernance) -> Result<(), GovernanceError> {
+        let is_new = self.update_revocations(|revocations| revocations.insert_operation(signed))?;
+        if is_new {
+            tracing::info!(operation = %signed.operation.compute_id().hash, "adopted a pending revocation");
+        }
+        Ok(())
+    }
+
+    fn update_revocations<T>(&self, update: impl FnOnce(&mut PendingOperations) -> T) -> T {
+        let mut revocations = self.revocations.lock();
+        let result = update(&mut revocations);
+        if *self.client_registry.borrow() != *revocations.get_client_registry() {
+            self.client_registry.send_replace(revocations.get_client_registry().clone());
+        }
+        result
     }
 
     /// Stops the process with `error`, unless an earlier failure does.

@@ -20,7 +20,7 @@ pub enum ActionArguments {
         #[arg(long, required = true, value_delimiter = ',', value_parser = parse_role)]
         roles: Vec<Role>,
     },
-    /// Revoke a principal. Commands that it signed and that have not run lose its signature.
+    /// Revoke a principal. Validators refuse its key once the operation is logged. Commands that it signed and that have not run lose its signature.
     RevokePrincipal { id: PrincipalId },
     /// Add a satellite, or replace its key.
     SetSatellite { id: NodeId, key: PathBuf },
@@ -56,27 +56,38 @@ pub enum ActionArguments {
     },
     /// Replace the parameters with a TOML file that has every field of `parameters` in the registry.
     SetParameters { file: PathBuf },
+    /// Let satellites that lost their disks vote again, if too few others are left to finalize their rejoin.
+    ///
+    /// Draft it once every running satellite has been in contact with the ground since the loss.
+    ReadmitSatellites {
+        /// Go without the report of this center's gateway. May be repeated.
+        #[arg(long = "skip-center", value_name = "CENTER")]
+        skipped_centers: Vec<NodeId>,
+    },
 }
 
 impl ActionArguments {
     /// `registry` includes the earlier actions of the operation.
-    pub async fn create_action(
+    pub async fn create_actions(
         &self,
         session: &ClientSession,
         registry: &Registry,
-    ) -> anyhow::Result<GovernanceAction> {
+    ) -> anyhow::Result<Vec<GovernanceAction>> {
         let read_validators = |paths: &[PathBuf]| {
             anyhow::Ok(ValidatorSet {
                 members: paths.iter().map(|path| read_public_keys(path)).collect::<Result<_, _>>()?,
             })
         };
-        Ok(match *self {
+        Ok(vec![match *self {
             Self::SetPrincipal { id, ref key, ref name, ref roles } => {
                 let principal =
                     Principal { name: name.clone(), key: read_public_keys(key)?.ed25519, roles: roles.clone() };
                 GovernanceAction::SetPrincipal { id, principal }
             }
-            Self::RevokePrincipal { id } => GovernanceAction::RevokePrincipal { id },
+            Self::RevokePrincipal { id } => {
+                let key = registry.principals.get(&id).with_context(|| format!("principal {id} does not exist"))?.key;
+                return Ok(vec![GovernanceAction::RevokePrincipal { id }, GovernanceAction::RevokeKey { key }]);
+            }
             Self::SetSatellite { id, ref key } => GovernanceAction::SetSatellite { id, keys: read_public_keys(key)? },
             Self::RetireSatellite { id } => GovernanceAction::RetireSatellite { id },
             Self::SetGateway { id, ref key } => {
@@ -102,7 +113,10 @@ impl ActionArguments {
             Self::SetParameters { ref file } => {
                 GovernanceAction::SetParameters { parameters: orbital_config::read_toml(file)? }
             }
-        })
+            Self::ReadmitSatellites { ref skipped_centers } => GovernanceAction::ReadmitSatellites(
+                super::readmission::draft_readmission(session, skipped_centers).await?,
+            ),
+        }])
     }
 }
 

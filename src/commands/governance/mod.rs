@@ -1,20 +1,20 @@
 //! `orbital governance`: drafts, signs and submits changes to the registry.
 
 mod actions;
+mod readmission;
+mod submit;
 
 use super::client_session::{ClientArguments, ClientSession};
-use super::progress::start_spinner;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use orbital_protocol::{codec::Statement, *};
 use serde::{Deserialize, Serialize};
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 const FILE_FORMAT_VERSION: u32 = 1;
-const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Change keys, validators, satellites, the hazard table or the contact plan.
 #[derive(clap::Args)]
@@ -47,7 +47,7 @@ enum Step {
         #[arg(long)]
         genesis: PathBuf,
     },
-    /// Log a signed operation. It takes effect once the root has finalized it.
+    /// Log a signed operation. It takes effect once the root has finalized it. Any number may be pending.
     Submit {
         file: PathBuf,
         /// Wait until it has taken effect, which takes hours of mission time.
@@ -79,23 +79,37 @@ pub fn run_command(Arguments { step }: Arguments) -> anyhow::Result<()> {
         }
         Step::Sign { file, key, genesis } => sign_operation(&file, &key, &genesis),
         Step::Submit { file, wait, client } => {
-            client.run_session(async |session| submit_operation(session, &file, wait).await)
+            client.run_session(async |session| submit::submit_operation(session, &file, wait).await)
         }
     }
 }
 
 async fn draft_action(session: &ClientSession, path: &Path, action: &actions::ActionArguments) -> anyhow::Result<()> {
     let (context, head) = (session.client.get_session().get_context(), session.client.get_session().get_head());
-    let mut operation = GovernanceOperation { sequence: head.state.registry.governance_sequence, actions: Vec::new() };
+    let mut earlier_actions = Vec::new();
     if path.exists() {
         let governance = read_operation(path, context)?.governance;
         ensure!(governance.signatures.is_empty(), "{} is already signed; draft into a new file", path.display());
-        operation = governance.operation;
+        earlier_actions = governance.operation.actions;
     }
-    let state =
-        operation.compute_next_state(&*context.scheme, &head.state).context("the earlier actions no longer apply")?;
-    operation.actions.push(action.create_action(session, &state.registry).await?);
-    operation.compute_next_state(&*context.scheme, &head.state).context("the action does not apply")?;
+    let sequence = head.state.registry.governance_sequence;
+    let drafted_unix_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().try_into()?;
+    let extend_operation = async |state: &RootState| {
+        let mut operation = GovernanceOperation::create_queued(sequence, drafted_unix_ms, earlier_actions.clone());
+        let registry =
+            predict_state(context, &operation, state).context("the earlier actions no longer apply")?.registry;
+        operation.actions.extend(action.create_actions(session, &registry).await?);
+        let operation = GovernanceOperation::create_queued(sequence, drafted_unix_ms, operation.actions);
+        predict_state(context, &operation, state).context("the action does not apply")?;
+        anyhow::Ok(operation)
+    };
+    let operation = match extend_operation(&head.state).await {
+        Ok(operation) => operation,
+        Err(error) => match fetch_pending_state(session, None).await {
+            pending_state if pending_state.registry == head.state.registry => return Err(error),
+            pending_state => extend_operation(&pending_state).await?,
+        },
+    };
     let file = OperationFile {
         format_version: FILE_FORMAT_VERSION,
         genesis_hash: context.genesis_hash,
@@ -103,11 +117,36 @@ async fn draft_action(session: &ClientSession, path: &Path, action: &actions::Ac
         governance: SignedGovernance::create_unsigned(operation),
     };
     write_operation(path, &file)?;
-    let (action_count, threshold) = (file.governance.operation.actions.len(), file.governance_keys.threshold);
+    let is_implied = |action: &GovernanceAction| {
+        matches!(action, GovernanceAction::Queue { .. } | GovernanceAction::RevokeKey { .. })
+    };
+    let action_count = file.governance.operation.actions.iter().filter(|action| !is_implied(action)).count();
+    let threshold = file.governance_keys.threshold;
     session.print_result(
         &file.governance,
         format!("{}: action_count {action_count}; needs {threshold} signatures", path.display()),
     )
+}
+
+/// Returns the state after `operation`. Fails unless every action would take effect.
+fn predict_state(
+    context: &CryptoContext,
+    operation: &GovernanceOperation,
+    state: &RootState,
+) -> anyhow::Result<RootState> {
+    let state = operation.compute_next_state(&*context.scheme, state)?;
+    let record = state.registry.find_operation_record(operation.compute_hash());
+    ensure!(
+        record.is_none_or(|record| record.result == OperationResult::Applied),
+        "a later draft or a revocation overrides one of the actions"
+    );
+    Ok(state)
+}
+
+/// Returns the state after the pending operations, on which a new one may depend; without a gateway, that of the head.
+async fn fetch_pending_state(session: &ClientSession, excluded: Option<&GovernanceOperation>) -> RootState {
+    let result = session.client.get_pending_state(excluded).await;
+    result.unwrap_or_else(|_| session.client.get_session().get_head().state.clone())
 }
 
 fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path) -> anyhow::Result<()> {
@@ -131,42 +170,6 @@ fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path) -> anyhow::
         file.governance_keys.threshold
     );
     Ok(())
-}
-
-async fn submit_operation(session: &ClientSession, path: &Path, should_wait: bool) -> anyhow::Result<()> {
-    let client = &session.client;
-    let context = client.get_session().get_context();
-    let governance = read_operation(path, context)?.governance;
-    let mut expected_state = client.get_session().get_head().state.clone();
-    expected_state.apply_governance(context, &governance).context("the root would refuse this operation")?;
-    let submitter = client.open_submitter(session.center);
-    let entry = Entry::Governance(Box::new(governance));
-    let location = session.await_receipt(&submitter, submitter.submit_entries(vec![entry])).await?.get_location(0);
-    if should_wait {
-        let _spinner = start_spinner("waiting for the root to finalize the operation".into());
-        wait_for_registry(session, &expected_state.registry).await?;
-    }
-    let result = serde_json::json!({"log": location.log, "index": location.index, "is_effective": should_wait});
-    let effect = if should_wait { "It is in effect." } else { "It takes effect once it is root-final." };
-    session.print_result(&result, format!("Logged in {} at index {}. {effect}", location.log, location.index))
-}
-
-async fn wait_for_registry(session: &ClientSession, expected: &Hashed<Registry>) -> anyhow::Result<()> {
-    loop {
-        let registry = &session.client.get_session().get_head().state.registry;
-        if registry == expected {
-            return Ok(());
-        }
-        if registry.governance_sequence >= expected.governance_sequence {
-            bail!("another operation has changed the registry; compare with `orbital governance registry`");
-        }
-        tokio::time::sleep(HEAD_POLL_INTERVAL).await;
-        if let Err(error) = session.client.refresh_head(session.center).await
-            && !error.is_retryable()
-        {
-            return Err(error.into());
-        }
-    }
 }
 
 fn read_operation(path: &Path, context: &CryptoContext) -> anyhow::Result<OperationFile> {

@@ -2,9 +2,10 @@
 
 mod anchoring;
 mod branches;
+mod governance;
 
 use crate::{
-    CommandHistory, CommandIndex, Prover, RootKnowledge,
+    CommandHistory, CommandIndex, PendingOperations, Prover, RootKnowledge,
     anchor_pool::AnchorPool,
     commands::{BundleSource, CommandTracker},
     fork_detector::ForkDetector,
@@ -13,10 +14,7 @@ use anchoring::Round;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::MerkleError;
 use orbital_protocol::*;
-use std::{collections::BTreeMap, sync::Arc};
-
-/// Operations signed ahead of their turn.
-const MAX_PENDING_GOVERNANCE_COUNT: usize = 16;
+use std::sync::Arc;
 
 /// Between the validators of one log, over an authenticated channel.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,6 +22,7 @@ pub enum PeerMessage {
     Share { statement: AnchorStatement, signature: BlsSignature },
     Certificate(CheckpointCertificate),
     Evidence(Box<ForkEvidence>),
+    Revocation(SignedGovernance),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -55,6 +54,8 @@ pub enum FinalityError {
     Certificate(#[from] CertificateError),
     #[error(transparent)]
     Evidence(#[from] EvidenceError),
+    #[error(transparent)]
+    Governance(#[from] GovernanceError),
     /// The input is recorded, and the step that failed is retried with later inputs.
     #[error("cannot read the log: {0}")]
     Storage(#[from] MerkleError),
@@ -81,7 +82,7 @@ pub struct Finality {
     detector: ForkDetector,
     commands: CommandTracker,
     command_index: CommandIndex,
-    governance: BTreeMap<(u64, Hash), SignedGovernance>,
+    governance: PendingOperations,
     effects: Vec<Effect>,
 }
 
@@ -99,6 +100,7 @@ impl Finality {
         anchors.set_final_size(prover.log_state.get_size());
         Ok(Self {
             log,
+            governance: PendingOperations::new(verifier.get_context().clone(), prover.knowledge.snapshot.clone()),
             verifier,
             validator: prover.validators.find_validator(&signer.get_ed25519_key()),
             signer,
@@ -116,7 +118,6 @@ impl Finality {
             detector: ForkDetector::default(),
             commands: CommandTracker::default(),
             command_index: CommandIndex::default(),
-            governance: BTreeMap::new(),
             effects: Vec::new(),
         })
     }
@@ -228,6 +229,7 @@ impl Finality {
                 self.handle_certificate(view, certificate)?;
             }
             PeerMessage::Evidence(evidence) => self.handle_evidence(*evidence)?,
+            PeerMessage::Revocation(signed) => self.handle_revocation(&signed)?,
         }
         self.handle_timeout(view, now)
     }
@@ -250,9 +252,9 @@ impl Finality {
         let has_new_anchor = self.prover.log_state.get_size() > previous_size;
         self.branch_status = BranchStatus::Behind;
         let is_new_boundary = self.anchors.set_final_size(self.prover.log_state.get_size());
+        self.governance.set_head(Arc::clone(self.get_snapshot()));
         if has_new_registry {
-            self.governance.retain(|(sequence, _), _| *sequence >= registry.governance_sequence);
-            let pending = self.governance.values().cloned().map(ToGateway::Governance);
+            let pending = self.governance.list_operations().cloned().map(ToGateway::Governance);
             self.effects.extend(pending.map(Effect::SendToGateways));
             self.commands.reauthorize_commands(view, self.verifier.get_context(), &registry)?;
         }
@@ -290,6 +292,7 @@ impl Finality {
             }
             FromGateway::Evidence(evidence) => self.handle_evidence(*evidence),
             FromGateway::Certificate(certificate) => self.handle_certificate(view, certificate),
+            FromGateway::Revocation(signed) => Ok(self.handle_revocation(&signed)?),
         }
     }
 
@@ -301,13 +304,14 @@ impl Finality {
             .map(PeerMessage::Evidence)
             .into_iter()
             .chain(certificates.map(PeerMessage::Certificate))
+            .chain(self.governance.list_revocations().cloned().map(PeerMessage::Revocation))
             .collect()
     }
 
     /// Lists what a gateway that has just connected may have missed.
     pub fn list_gateway_messages(&self, view: &dyn LogView) -> Result<Vec<ToGateway>, FinalityError> {
         let mut messages: Vec<_> = self.get_pending_evidence().map(ToGateway::Evidence).into_iter().collect();
-        messages.extend(self.governance.values().cloned().map(ToGateway::Governance));
+        messages.extend(self.governance.list_operations().cloned().map(ToGateway::Governance));
         if self.is_anchoring() {
             for anchor in self.anchors.read_anchors(view, 0) {
                 messages.push(ToGateway::Anchor(anchor?));
@@ -371,20 +375,5 @@ impl Finality {
         self.effects
             .extend(bundles.into_iter().map(|bundle| Effect::SendToGateways(ToGateway::Command(Box::new(bundle)))));
         Ok(())
-    }
-
-    fn add_governance(&mut self, governance: &SignedGovernance) {
-        let registry = &self.get_snapshot().state.registry;
-        let sequence = governance.operation.sequence;
-        if sequence < registry.governance_sequence
-            || governance.verify(self.verifier.get_context(), &registry.governance_keys).is_err()
-        {
-            return;
-        }
-        self.governance.insert((sequence, codec::Statement::compute_hash(&governance.operation)), governance.clone());
-        if self.governance.len() > MAX_PENDING_GOVERNANCE_COUNT {
-            self.governance.pop_last();
-        }
-        self.effects.push(Effect::SendToGateways(ToGateway::Governance(governance.clone())));
     }
 }

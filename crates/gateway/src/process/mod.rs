@@ -176,6 +176,18 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             GatewayRequest::GetVoteProgress { log, index } => {
                 GatewayResponse::VoteProgress(self.node.get_vote_progress(now, log, index))
             }
+            GatewayRequest::GetPendingOperations => {
+                let replica = self.node.get_replica_mut();
+                let operations = replica.iter().flat_map(|replica| replica.list_pending_operations());
+                GatewayResponse::PendingOperations(operations.map(|(_, signed)| (**signed).clone()).collect())
+            }
+            GatewayRequest::GetRecoveryReport => match self.node.get_replica_mut() {
+                Some(replica) => GatewayResponse::RecoveryReport {
+                    head: Box::new((**replica.get_snapshot()).clone()),
+                    report: orbital_protocol::codec::encode(&replica.create_recovery_report()),
+                },
+                None => GatewayResponse::Refused("the gateway has no root replica".into()),
+            },
             GatewayRequest::GetPlan => match self.node.read_plan() {
                 Some(bytes) => GatewayResponse::Plan(bytes),
                 None => GatewayResponse::Refused("the contact plan has not reached this gateway yet".into()),

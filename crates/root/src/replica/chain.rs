@@ -19,8 +19,8 @@ impl Replica {
         } else {
             self.select_tip(Vec::new());
         }
-        // Evidence must reach its center, and the pool is where drivers look for it.
-        for item in node.signed.block.items.iter().filter(|item| matches!(item, Item::Evidence(_))) {
+        // Nodes act on evidence, revocations, readmissions and rejoins before finality, and find them in the pool.
+        for item in node.signed.block.items.iter().filter(|item| !matches!(item, Item::Anchor(_))) {
             self.pool.insert_item(&self.context, &self.tree, self.now, item, true);
         }
         if self.tree.list_nodes().len() as u64 > 2 * self.get_block_window() + SPARE_BLOCK_COUNT {

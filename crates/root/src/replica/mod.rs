@@ -1,9 +1,11 @@
 //! The replica's state and its inputs. The submodules hold one activity each.
 
+mod catch_up;
 mod chain;
 mod monitor;
 mod pacing;
 mod propose;
+mod readmit;
 mod receive;
 mod recover;
 mod send;
@@ -50,6 +52,8 @@ pub enum Standing {
     Starting,
     /// Waits for its rejoin request to become final.
     Rejoining,
+    /// Also waits for that, but governance lets it vote meanwhile.
+    Readmitted,
     Voting,
 }
 
@@ -107,6 +111,8 @@ pub struct Replica {
     pool: Pool,
     /// Submitted anchors that depend on a later final head, oldest first.
     early_items: VecDeque<Item>,
+    /// Verified committee changes that precede the jump to their head, in ascending order of epoch.
+    early_handovers: Vec<Handover>,
 
     sessions: BTreeMap<NodeId, Session>,
     /// Increases whenever there may be something new to send.
@@ -165,6 +171,7 @@ impl Replica {
             heartbeats: HeartbeatTable::default(),
             pool: Pool::default(),
             early_items: VecDeque::new(),
+            early_handovers: Vec::new(),
             sessions: BTreeMap::new(),
             revision: 0,
             needs_sync: false,
@@ -290,6 +297,7 @@ impl Replica {
         self.get_votes(phase).list_votes()
     }
 
+    /// False for a readmitted satellite too: its incarnation is still the one whose state it lost.
     pub fn is_voting(&self) -> bool {
         self.get_standing() == Standing::Voting
     }
@@ -325,6 +333,7 @@ impl Replica {
             self.check_deadlines();
             self.form_certificates();
             self.advance_rejoin();
+            self.advance_readmission();
             self.sign_report();
             self.run_proposer();
             self.cast_votes();
@@ -358,14 +367,15 @@ impl Replica {
     pub fn get_standing(&self) -> Standing {
         match () {
             () if self.signer.is_none() || !self.config.node.is_satellite() => Standing::Relaying,
-            () if self.vote_state.is_rejoining => Standing::Rejoining,
+            () if self.vote_state.is_suspended() => Standing::Rejoining,
+            () if self.vote_state.is_readmitted => Standing::Readmitted,
             () if !self.has_exchanged_state => Standing::Starting,
             () => Standing::Voting,
         }
     }
 
     fn get_voting_signer(&self) -> Option<Arc<dyn Signer>> {
-        self.signer.clone().filter(|_| self.is_voting())
+        self.signer.clone().filter(|_| matches!(self.get_standing(), Standing::Voting | Standing::Readmitted))
     }
 
     fn get_epoch(&self) -> u32 {

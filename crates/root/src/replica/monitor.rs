@@ -135,7 +135,7 @@ impl Replica {
         if !self.is_view_empty() && self.pool.find_oldest_arrival().is_none_or(|arrival| arrival > monitor.view_start) {
             monitor.backlog_height.get_or_insert(self.tree.get_tip().id.height);
         }
-        let signer = self.get_voting_signer();
+        let signer = self.get_complaint_signer();
         let targets = if signer.is_some() { self.list_targets(&mut monitor) } else { Vec::new() };
         monitor.is_complaining = !targets.is_empty();
         self.monitor = Some(monitor);
@@ -181,7 +181,7 @@ impl Replica {
             Proposer::Sequencer => self.is_silent(monitor, proposer),
             Proposer::Node(_) => self.is_heartbeat_overdue(monitor, proposer),
         };
-        if is_silent || self.equivocation.is_some() {
+        if is_silent || self.equivocation.is_some() || self.is_view_ended_by_readmission() {
             return true;
         }
         let tip = self.tree.get_tip();

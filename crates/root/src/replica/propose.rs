@@ -209,7 +209,8 @@ impl Replica {
     /// A proposer that may have lost its own blocks first catches up with a peer, or it would equivocate by accident.
     fn may_propose(&self) -> bool {
         let is_catching_up = self.now < self.schedule.catch_up_deadline && self.is_peer_ahead();
-        (self.is_voting() || (self.config.node.is_center() && self.has_exchanged_state)) && !is_catching_up
+        (self.get_voting_signer().is_some() || (self.config.node.is_center() && self.has_exchanged_state))
+            && !is_catching_up
     }
 
     fn is_block_needed(&self) -> bool {

@@ -149,6 +149,7 @@ impl Replica {
         let outcome = match message {
             Message::Summary(summary) => self.receive_summary(peer, summary),
             Message::View(certificate) => self.receive_view_certificate(certificate),
+            Message::Handover(handover) => self.receive_handover(handover),
             Message::Jump(update) => self.receive_jump(update),
             Message::Certificate(certificate) => self.receive_certificate(certificate),
             Message::Block(signed) => self.receive_block(signed),
@@ -255,7 +256,7 @@ impl Replica {
         Ok(Verdict::Accepted)
     }
 
-    fn receive_jump(&mut self, update: &RootUpdate) -> Outcome {
+    pub(super) fn receive_jump(&mut self, update: &RootUpdate) -> Outcome {
         let head = self.tree.get_root().id;
         if update.head.header.get_position() <= (head.committee_epoch, head.height) {
             return Ok(Verdict::Ignored);
@@ -268,6 +269,12 @@ impl Replica {
         } else if update.registry.is_none() && snapshot.state.compute_digest() != snapshot.head.header.state {
             // The sender took this node's registry for current. The next summary corrects it.
             return Ok(Verdict::Deferred);
+        }
+        if snapshot.handovers.len() < snapshot.state.registry.committee.epoch as usize {
+            let Some(handovers) = self.collect_handovers(snapshot.state.registry.committee.epoch) else {
+                return Ok(Verdict::Deferred);
+            };
+            snapshot.handovers = handovers;
         }
         self.verifier.verify_snapshot(&snapshot)?;
         if let Some(certificate) = &snapshot.head.certificate {
@@ -346,7 +353,8 @@ impl Replica {
                 return Ok(Verdict::Deferred);
             }
             if view == current
-                && report.incarnation == self.get_final_state().get_incarnation(*signer)
+                && (self.get_final_state().get_incarnation(*signer)..=self.get_certified_incarnation(*signer))
+                    .contains(&report.incarnation)
                 && self.reports.get(signer).is_none_or(|known| known.report.incarnation < report.incarnation)
             {
                 new_reports.push(*signed);

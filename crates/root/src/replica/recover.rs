@@ -1,7 +1,7 @@
 //! Restart, the detection of a rolled-back disk, and rejoining.
 
 use super::Replica;
-use crate::{DurableState, Item, RestoreError, SignedReport, item::ItemKey, tree::BlockTree};
+use crate::{DurableState, Item, RestoreError, SignedReport, tree::BlockTree};
 use orbital_protocol::{codec::Statement, *};
 use std::sync::Arc;
 
@@ -56,15 +56,15 @@ impl Replica {
         }
         tracing::warn!(node = %self.config.node, "the root vote state is lost or old; rejoining");
         let nonce = codec::hash_value("orbital/1/rejoin-nonce", &(self.config.entropy, self.now, self.rejoin_nonce));
-        self.rejoin_nonce = std::array::from_fn(|index| nonce.0[index]);
-        self.vote_state.is_rejoining = true;
+        self.rejoin_nonce = set_rejoin_counter(std::array::from_fn(|index| nonce.0[index]), None);
+        (self.vote_state.is_rejoining, self.vote_state.is_readmitted) = (true, false);
         self.needs_sync = true;
     }
 
     pub(super) fn advance_rejoin(&mut self) {
         let Some(signer) = self.signer.as_ref().filter(|_| self.vote_state.is_rejoining) else { return };
         let (satellite, nonce, state) = (self.config.node, self.rejoin_nonce, self.get_final_state());
-        if state.chain.rejoins.get(&satellite).is_some_and(|request| request.nonce == nonce) {
+        if state.chain.rejoins.get(&satellite).is_some_and(|request| is_same_rejoin(&request.nonce, &nonce)) {
             tracing::info!(node = %satellite, incarnation = state.get_incarnation(satellite), "rejoined the root committee");
             self.vote_state.resume_at(self.tree.get_root().id);
             self.needs_sync = true;
@@ -72,9 +72,14 @@ impl Replica {
             return;
         }
         let previous_incarnation = state.get_incarnation(satellite);
-        if !self.pool.list_keyed_items().any(|(key, _)| *key == ItemKey::Rejoin { satellite, previous_incarnation }) {
-            let request = RejoinRequest { satellite, previous_incarnation, nonce };
+        let pending_nonce = self.pool.find_rejoin_nonce(satellite);
+        if pending_nonce > Some(nonce) {
+            self.rejoin_nonce = set_rejoin_counter(nonce, pending_nonce);
+        }
+        if pending_nonce < Some(self.rejoin_nonce) {
+            let request = RejoinRequest { satellite, previous_incarnation, nonce: self.rejoin_nonce };
             let signature = self.context.sign_ed25519(&**signer, &request);
+            self.pool.remove_rejoin(satellite);
             self.receive_item(&Item::Rejoin(Arc::new(SignedRejoin { request, signature })));
         }
     }
@@ -105,7 +110,7 @@ impl Replica {
 
     /// Rejoins if the verified `certificate` holds a vote of this satellite that is newer than its disk.
     pub(super) fn check_certified_signatures(&mut self, certificate: &QuorumCertificate) {
-        if self.vote_state.is_rejoining || !self.config.node.is_satellite() {
+        if self.vote_state.is_suspended() || !self.config.node.is_satellite() {
             return;
         }
         let committee = match certificate.committee_epoch == self.get_epoch() {
@@ -125,7 +130,7 @@ impl Replica {
         statement: &impl Statement,
         signature: &BlsSignature,
     ) -> Result<(), CertificateError> {
-        if self.vote_state.is_rejoining {
+        if self.vote_state.is_suspended() {
             return Ok(());
         }
         let is_signer =

@@ -87,6 +87,7 @@ impl Replica {
         Summary {
             needs_reply,
             progress,
+            handover_count: self.count_handovers(),
             blocks: self.tree.list_nodes().map(|node| node.get_key()).collect(),
             votes: (votes.into_iter())
                 .map(|((phase, view), votes)| VoteHeights {
@@ -153,7 +154,17 @@ impl Replica {
             Some(certificate) if peer.has_block(&certificate.compute_block_id()) => {
                 Message::Certificate(Arc::new(certificate.clone()))
             }
-            _ => Message::Jump(Arc::new(snapshot.create_update(Some(peer.progress.registry_hash)))),
+            _ => {
+                let known_count = peer.handover_count.max(peer.progress.committee_epoch);
+                if let Some(handover) = snapshot.handovers.get(known_count as usize) {
+                    return Message::Handover(Arc::new(handover.clone()));
+                }
+                let mut update = snapshot.create_update(Some(peer.progress.registry_hash));
+                if let Some((_, handovers)) = &mut update.registry {
+                    handovers.clear();
+                }
+                Message::Jump(Arc::new(update))
+            }
         };
         peer.record_head(own);
         message

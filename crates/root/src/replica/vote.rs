@@ -48,19 +48,23 @@ impl Replica {
     /// Lists the reports whose signers have not rejoined since.
     pub(super) fn list_current_reports(&self) -> impl DoubleEndedIterator<Item = &SignedReport> + Clone {
         let state = self.get_final_state();
-        self.reports.values().filter(|signed| signed.report.incarnation == state.get_incarnation(signed.signer))
+        self.reports.values().filter(|signed| signed.report.incarnation >= state.get_incarnation(signed.signer))
     }
 
     pub(super) fn sign_report(&mut self) {
-        if !self.needs_reports() || self.list_current_reports().any(|report| report.signer == self.config.node) {
+        let Some(signer) = self.get_voting_signer().filter(|_| self.needs_reports()) else { return };
+        let incarnation = match self.vote_state.is_readmitted {
+            true => self.get_certified_incarnation(self.config.node),
+            false => self.get_final_state().get_incarnation(self.config.node),
+        };
+        if self.reports.get(&self.config.node).is_some_and(|signed| signed.report.incarnation >= incarnation) {
             return;
         }
-        let Some(signer) = self.get_voting_signer() else { return };
         let report = Report {
             committee_epoch: self.get_epoch(),
             view: self.view,
             lock: self.vote_state.get_lock(&self.tree).into(),
-            incarnation: self.get_final_state().get_incarnation(self.config.node),
+            incarnation,
         };
         self.vote_state.last_report = Some((report.committee_epoch, report.view));
         let signature = self.context.sign_bls(&*signer, &report);
@@ -71,7 +75,8 @@ impl Replica {
 
     /// Returns the last vote if a restart has lost its signature, which may never have left this node.
     fn find_forgotten_vote(&self, phase: Phase) -> Option<VoteStatement> {
-        let block = self.vote_state.get_last_vote(phase)?;
+        // The mark of an earlier view may come from a readmission, and then was never a vote.
+        let block = self.vote_state.get_last_vote(phase).filter(|block| block.view == self.view)?;
         let is_forgotten =
             self.get_votes(phase).get_vote(self.config.node).is_none() && self.tree.contains_block(&block);
         is_forgotten.then_some(VoteStatement { phase, block })

@@ -8,7 +8,6 @@ mod tree;
 pub(crate) use tree::TreeCache;
 
 use crate::{consensus::ConsensusHandle, epoch::Epoch, node::Node};
-use anyhow::ensure;
 use commits::Run;
 use orbital_ledger::{Outcome, Rejection, SharedSubmission};
 use orbital_net::{
@@ -33,6 +32,8 @@ const MAX_INPUT_WEIGHT: usize = 128 << 10;
 const MAX_ANSWERS_PER_WRITE: usize = 256;
 /// A client that does not read for this long is disconnected.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Lets a client that has revoked itself get the receipt. The ledger refuses its submissions at once.
+const REVOCATION_DRAIN_DELAY: std::time::Duration = std::time::Duration::from_millis(500);
 
 enum Answer {
     /// To one submission.
@@ -107,12 +108,14 @@ pub(crate) async fn serve_client(node: Arc<Node>, connection: Connection, client
 impl Session {
     /// Ends the connection when governance revokes or rotates the client's key.
     async fn watch_key(&self, key: PeerKey) -> anyhow::Result<()> {
-        let mut snapshots = self.node.snapshot.subscribe();
+        let mut registries = self.node.client_registry.subscribe();
         loop {
-            let registered_key =
-                snapshots.borrow_and_update().state.registry.get_client(self.client).map(|(key, _)| *key);
-            ensure!(registered_key == Some(key), "the key of client {} was revoked", self.client);
-            snapshots.changed().await?;
+            let registered_key = registries.borrow_and_update().get_client(self.client).map(|(key, _)| *key);
+            if registered_key != Some(key) {
+                tokio::time::sleep(REVOCATION_DRAIN_DELAY).await;
+                anyhow::bail!("the key of client {} was revoked", self.client);
+            }
+            registries.changed().await?;
         }
     }
 

@@ -52,7 +52,7 @@ pub(super) struct Driver {
 impl Driver {
     pub fn new(node: Arc<Node>, epoch: Arc<Epoch>, handle: ConsensusHandle) -> anyhow::Result<Self> {
         let snapshot = node.get_snapshot();
-        let registry = snapshot.state.registry.clone();
+        let registry = node.client_registry.borrow().clone();
         let validators = registry.get_validators(epoch.log).context("the registry lacks the log")?.clone();
         let (wal, records) = WalWriter::open(&node, &epoch, handle.events.clone())?;
         let log = StoredLog::new(epoch.writer.lock().take().context("the log's writer is in use")?);
@@ -116,6 +116,7 @@ impl Driver {
         events: &mut mpsc::UnboundedReceiver<Event>,
     ) -> anyhow::Result<()> {
         self.forward_changes(self.node.snapshot.subscribe(), |_| Event::RootChanged);
+        self.forward_changes(self.node.client_registry.subscribe(), |_| Event::RootChanged);
         self.forward_changes(self.epoch.log_sync.durable_size.subscribe(), |size| Event::LogSynced(*size));
         let timer = tokio::time::sleep(Duration::ZERO);
         tokio::pin!(timer);
@@ -196,9 +197,7 @@ impl Driver {
 
     fn follow_root(&mut self) {
         let snapshot = self.node.get_snapshot();
-        if snapshot.state.registry != self.snapshot.state.registry {
-            self.ledger.set_registry(snapshot.state.registry.clone());
-        }
+        self.ledger.set_registry(self.node.client_registry.borrow().clone());
         if snapshot.state.chain.logs.get(&self.epoch.log).is_some_and(|log| log.status == EpochStatus::Closing) {
             self.ledger.begin_closing();
         }

@@ -5,7 +5,7 @@ use crate::{consensus::PeerMessage, node::Node};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use orbital_finality::{CommandHistory, Effect, Finality, FinalityError};
 use orbital_protocol::{
-    CheckpointCertificate, CommandId, ForkEvidence, Leaf, MissionTime, NodeId, Receipt, ValidatorId,
+    CheckpointCertificate, CommandId, ForkEvidence, Leaf, MissionTime, NodeId, Receipt, SignedGovernance, ValidatorId,
 };
 use orbital_storage::{EntryLog, LogReader};
 use parking_lot::Mutex;
@@ -29,6 +29,7 @@ pub(crate) enum FinalityInput {
     GatewayUp(NodeId),
     Certificate(CheckpointCertificate),
     Evidence(Box<ForkEvidence>),
+    Revocation(SignedGovernance),
     FindCommand(CommandId, oneshot::Sender<CommandHistory>),
     FindGovernance {
         skip_count: usize,
@@ -192,6 +193,7 @@ impl Worker {
             }
             FinalityInput::Certificate(certificate) => self.machine.handle_certificate(view, certificate)?,
             FinalityInput::Evidence(evidence) => self.machine.handle_evidence(*evidence)?,
+            FinalityInput::Revocation(signed) => self.machine.handle_revocation(&signed)?,
             // An incomplete history would deny a committed command.
             FinalityInput::FindCommand(..) | FinalityInput::FindGovernance { .. } if self.replayed_size.is_some() => {}
             FinalityInput::FindCommand(command, reply) => {
@@ -206,6 +208,11 @@ impl Worker {
     }
 
     fn apply_effects(&mut self) {
+        for signed in self.machine.get_pending_operations().list_revocations() {
+            if let Err(error) = self.node.adopt_revocation(signed) {
+                tracing::debug!(%error, "a newer head has invalidated a pending revocation");
+            }
+        }
         for effect in self.machine.take_effects() {
             match effect {
                 Effect::Broadcast(message) => self.send_to_peers(None, message),

@@ -267,7 +267,7 @@ impl Process {
     /// Gives the ledger what the finality machine has learned from the root.
     fn follow_root(&mut self) {
         let Some(ledger) = &mut self.ledger else { return };
-        ledger.set_registry(self.finality.get_snapshot().state.registry.clone());
+        ledger.set_registry(self.finality.get_pending_operations().get_client_registry().clone());
         if self.finality.get_prover().get_record().record.status == EpochStatus::Closing {
             ledger.begin_closing();
         }
@@ -332,6 +332,7 @@ impl Process {
             if effects.is_empty() {
                 return Ok(());
             }
+            self.follow_root();
             for effect in effects {
                 outputs.push(match effect {
                     orbital_finality::Effect::Broadcast(message) => Output::Send(None, Message::Finality(message)),
@@ -341,7 +342,6 @@ impl Process {
                     orbital_finality::Effect::SendToGateways(message) => Output::SendToGateways(message),
                     orbital_finality::Effect::ProverChanged => {
                         disk.knowledge = self.finality.get_prover().get_knowledge().clone();
-                        self.follow_root();
                         Output::ProverChanged
                     }
                 });

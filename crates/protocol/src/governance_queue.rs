@@ -1,0 +1,315 @@
+//! Queued governance operations, which the root takes in any order, each at most once.
+//!
+//! Each part of the registry remembers the last drafted operation that wrote it, and an action of an earlier draft
+//! leaves that part alone (the Thomas write rule). A revocation takes effect even if the rest of its operation cannot.
+
+use crate::{codec::Statement, derive::*, governance::Draft, *};
+use std::collections::BTreeMap;
+
+/// Replaced governance keys can still revoke for this many blocks, the largest block window, so that a revocation that
+/// was pending during the replacement is not lost.
+pub const REVOCATION_GRACE_BLOCK_COUNT: u64 = 512;
+
+/// Identifies an operation. Identifiers ascend in order of drafting.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct OperationId {
+    pub order: DraftOrder,
+    pub hash: Hash,
+}
+
+/// The drafter's clock orders only operations that were drafted against the same registry.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct DraftOrder {
+    pub sequence: u64,
+    /// Absent unless the operation is queued.
+    pub drafted_unix_ms: Option<u64>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum OperationResult {
+    Applied,
+    /// A later draft or a revocation overrides at least one action. The other actions took effect.
+    Overridden,
+    /// Only the revocations took effect: another action was invalid, or the signers had been replaced.
+    Refused,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperationRecord {
+    /// The hash of the [`GovernanceOperation`].
+    pub hash: Hash,
+    /// The height of the root block that took the operation.
+    pub height: u64,
+    pub result: OperationResult,
+}
+
+/// What the registry remembers of past operations. It is empty until the first queued one.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GovernanceHistory {
+    /// The first queued operation and every later operation, in the root's order.
+    pub operations: Vec<OperationRecord>,
+    /// The last drafted operation that wrote each subject, in ascending order of subject.
+    versions: Vec<(Subject, DraftOrder)>,
+    /// The `governance_sequence` after each key's revocation. Only a draft from then on can register the key again.
+    revoked_keys: BTreeMap<Ed25519PublicKey, u64>,
+    /// The last replaced governance keys, and the height of their replacement.
+    previous_keys: Option<(GovernanceKeys, u64)>,
+}
+
+/// A part of the registry that actions replace as a whole.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "kebab-case")]
+enum Subject {
+    Principal(PrincipalId),
+    Node(NodeId),
+    Validators(NodeId),
+    /// A fleet-wide setting, named by the borsh tag of the action that sets it.
+    Setting(u8),
+}
+
+/// What the signatures of an operation allow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Authority {
+    Full,
+    RevocationsOnly,
+}
+
+impl OperationId {
+    /// Returns whether the root can no longer take the operation on top of `registry`.
+    pub fn is_superseded(&self, registry: &Registry) -> bool {
+        match self.order.drafted_unix_ms {
+            None => self.order.sequence < registry.governance_sequence,
+            Some(_) => registry.find_operation_record(self.hash).is_some(),
+        }
+    }
+}
+
+impl GovernanceHistory {
+    fn get_version(&self, subject: Subject) -> Option<DraftOrder> {
+        Some(self.versions[self.versions.binary_search_by_key(&subject, |version| version.0).ok()?].1)
+    }
+
+    fn set_version(&mut self, subject: Subject, order: DraftOrder) {
+        match self.versions.binary_search_by_key(&subject, |version| version.0) {
+            Ok(index) => self.versions[index].1 = order,
+            Err(index) => self.versions.insert(index, (subject, order)),
+        }
+    }
+
+    fn is_overridden(&self, action: &GovernanceAction, order: DraftOrder) -> bool {
+        let restores_revoked_key = matches!(action, GovernanceAction::SetPrincipal { principal, .. }
+            if self.revoked_keys.get(&principal.key) > Some(&order.sequence));
+        restores_revoked_key || action.get_subject().and_then(|subject| self.get_version(subject)) > Some(order)
+    }
+}
+
+impl Registry {
+    /// Returns the record of the operation that raised `governance_sequence` from `position`. Operations before the
+    /// first queued one have no record; their `sequence` is their position.
+    pub fn get_operation_record(&self, position: u64) -> Option<&OperationRecord> {
+        let later_count = self.governance_sequence.checked_sub(position)?.checked_sub(1)?;
+        self.extensions.governance.operations.iter().nth_back(later_count.try_into().ok()?)
+    }
+
+    pub fn find_operation_record(&self, hash: Hash) -> Option<&OperationRecord> {
+        self.extensions.governance.operations.iter().rfind(|record| record.hash == hash)
+    }
+
+    /// Removes the principals that the pending `operation` revokes, and changes nothing else.
+    pub fn remove_revoked_principals(&mut self, operation: &GovernanceOperation) {
+        let order = operation.get_order();
+        for action in &operation.actions {
+            if !self.extensions.governance.is_overridden(action, order) {
+                self.principals.retain(|id, principal| !action.revokes_principal(*id, principal));
+            }
+        }
+    }
+}
+
+impl GovernanceAction {
+    pub fn is_revocation(&self) -> bool {
+        matches!(self, Self::RevokePrincipal { .. } | Self::RevokeKey { .. })
+    }
+
+    fn revokes_principal(&self, id: PrincipalId, principal: &Principal) -> bool {
+        *self == Self::RevokePrincipal { id } || *self == Self::RevokeKey { key: principal.key }
+    }
+
+    fn get_subject(&self) -> Option<Subject> {
+        match *self {
+            Self::SetPrincipal { id, .. } | Self::RevokePrincipal { id } => Some(Subject::Principal(id)),
+            Self::SetSatellite { id, .. } | Self::RetireSatellite { id } | Self::SetGateway { center: id, .. } => {
+                Some(Subject::Node(id))
+            }
+            Self::ReplaceValidators { center, .. } => Some(Subject::Validators(center)),
+            Self::SetHazardTable { .. }
+            | Self::SetContactPlan { .. }
+            | Self::SetGovernanceKeys { .. }
+            | Self::SetParameters { .. }
+            | Self::SetRecoveryRules { .. } => Some(Subject::Setting(codec::encode(self)[0])),
+            Self::AddCenter { .. }
+            | Self::CloseEpoch { .. }
+            | Self::Queue { .. }
+            | Self::RevokeKey { .. }
+            | Self::ReadmitSatellites(_) => None,
+        }
+    }
+}
+
+impl SignedGovernance {
+    /// Checks the size and the signatures against the governance keys of `state`.
+    pub fn authorize(&self, context: &CryptoContext, state: &RootState) -> Result<Authority, GovernanceError> {
+        let Err(error) = self.verify(context, &state.registry.governance_keys) else { return Ok(Authority::Full) };
+        if let Some((keys, replacement_height)) = &state.registry.extensions.governance.previous_keys
+            && state.get_height() <= replacement_height + REVOCATION_GRACE_BLOCK_COUNT
+            && self.operation.is_queued()
+            && self.operation.has_revocation()
+            && self.verify(context, keys).is_ok()
+        {
+            return Ok(Authority::RevocationsOnly);
+        }
+        Err(error)
+    }
+}
+
+impl GovernanceOperation {
+    /// `sequence` is the `governance_sequence` of the newest registry that the drafter knows.
+    pub fn create_queued(sequence: u64, drafted_unix_ms: u64, mut actions: Vec<GovernanceAction>) -> Self {
+        actions.retain(|action| !matches!(action, GovernanceAction::Queue { .. }));
+        actions.push(GovernanceAction::Queue { drafted_unix_ms });
+        Self { sequence, actions }
+    }
+
+    pub fn compute_id(&self) -> OperationId {
+        OperationId { order: self.get_order(), hash: self.compute_hash() }
+    }
+
+    pub fn get_order(&self) -> DraftOrder {
+        let drafted_unix_ms = self.actions.iter().rev().find_map(|action| match action {
+            GovernanceAction::Queue { drafted_unix_ms } => Some(*drafted_unix_ms),
+            _ => None,
+        });
+        DraftOrder { sequence: self.sequence, drafted_unix_ms }
+    }
+
+    pub fn is_queued(&self) -> bool {
+        self.get_order().drafted_unix_ms.is_some()
+    }
+
+    pub fn has_revocation(&self) -> bool {
+        self.actions.iter().any(GovernanceAction::is_revocation)
+    }
+
+    /// Returns whether nodes act on the operation before it is root-final.
+    pub fn is_urgent(&self) -> bool {
+        self.has_revocation() || self.list_readmissions().next().is_some()
+    }
+
+    /// Repeats what the root did with this operation. `record` is its record in any later registry, if it has one.
+    pub fn replay(
+        &self,
+        scheme: &dyn SignatureScheme,
+        state: &RootState,
+        record: Option<&OperationRecord>,
+    ) -> Result<RootState, GovernanceError> {
+        let is_refused = record.is_some_and(|record| record.result == OperationResult::Refused);
+        let authority = if is_refused { Authority::RevocationsOnly } else { Authority::Full };
+        self.consume(scheme, state, authority, record.map_or(0, |record| record.height))
+    }
+
+    /// Returns the state after the block at `height` has taken this operation. A queued operation that does not apply
+    /// is recorded as refused, so that it cannot take effect at a later, unexpected time.
+    pub(crate) fn consume(
+        &self,
+        scheme: &dyn SignatureScheme,
+        state: &RootState,
+        authority: Authority,
+        height: u64,
+    ) -> Result<RootState, GovernanceError> {
+        match self.apply_actions(scheme, state, authority, height) {
+            Err(_) if self.is_queued() => self.apply_actions(scheme, state, Authority::RevocationsOnly, height),
+            result => result,
+        }
+    }
+
+    pub(crate) fn apply_actions(
+        &self,
+        scheme: &dyn SignatureScheme,
+        state: &RootState,
+        authority: Authority,
+        height: u64,
+    ) -> Result<RootState, GovernanceError> {
+        let OperationId { order, hash } = self.compute_id();
+        let expected_sequence = state.registry.governance_sequence;
+        if self.sequence > expected_sequence || (self.sequence < expected_sequence && !self.is_queued()) {
+            return Err(GovernanceError::WrongSequence { sequence: self.sequence, expected_sequence });
+        }
+        if let Some(record) = state.registry.find_operation_record(hash) {
+            return Err(GovernanceError::Repeated { height: record.height });
+        }
+        let mut draft = Draft::new(state);
+        if !self.is_queued() && state.registry.extensions.governance.operations.is_empty() {
+            self.actions.iter().try_for_each(|action| draft.apply_action(action.clone()))?;
+            return draft.finish_operation(scheme, state);
+        }
+        let mut result = OperationResult::Applied;
+        for action in self.actions.iter().filter(|action| authority == Authority::Full || action.is_revocation()) {
+            if draft.registry.extensions.governance.is_overridden(action, order) {
+                result = OperationResult::Overridden;
+            } else {
+                draft.apply_recorded_action(action.clone(), order)?;
+            }
+        }
+        if authority == Authority::RevocationsOnly {
+            result = OperationResult::Refused;
+        }
+        let history = &mut draft.registry.extensions.governance;
+        if draft.registry.governance_keys != state.registry.governance_keys {
+            history.previous_keys = Some((state.registry.governance_keys.clone(), height));
+        }
+        history.operations.push(OperationRecord { hash, height, result });
+        draft.finish_operation(scheme, state)
+    }
+}
+
+impl Draft {
+    fn apply_recorded_action(
+        &mut self,
+        mut action: GovernanceAction,
+        order: DraftOrder,
+    ) -> Result<(), GovernanceError> {
+        let Registry { principals, governance_sequence, extensions, .. } = &mut self.registry;
+        let history = &mut extensions.governance;
+        if let Some(subject) = action.get_subject() {
+            history.set_version(subject, order);
+        }
+        // The principal may be gone already, or exist only in an operation that is still pending.
+        if action.is_revocation() {
+            for (_, principal) in principals.extract_if(.., |id, principal| action.revokes_principal(*id, principal)) {
+                history.revoked_keys.insert(principal.key, *governance_sequence + 1);
+            }
+            if let GovernanceAction::RevokeKey { key } = action {
+                history.revoked_keys.insert(key, *governance_sequence + 1);
+            }
+            return Ok(());
+        }
+        // Another operation may have retired one of the proposers since this one was drafted.
+        if let GovernanceAction::SetContactPlan { proposers, .. } = &mut action {
+            let is_retired = |node: NodeId| {
+                node.is_satellite()
+                    && history.get_version(Subject::Node(node)).is_some()
+                    && self.members.iter().all(|member| member.id != node)
+            };
+            proposers.retain(|&node| !is_retired(node));
+        }
+        self.apply_action(action)
+    }
+}

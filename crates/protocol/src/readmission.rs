@@ -1,0 +1,54 @@
+//! The governance decision that lets satellites vote again although no quorum is left to finalize their rejoin.
+
+use crate::{derive::*, *};
+
+/// The leading bytes of a rejoin nonce are a big-endian counter, and the others are random.
+const NONCE_COUNTER_SIZE: usize = 4;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Readmission {
+    /// The highest certified block that any node reported. It replaces the lost locks.
+    pub base: BlockId,
+    /// The highest view that any node reported. The satellites may have voted in it, so they vote only in later ones.
+    pub view: View,
+    pub requests: Vec<ReadmittedRequest>,
+}
+
+/// The nonce ties the decision to one loss of state: a satellite draws a new one at each start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReadmittedRequest {
+    pub satellite: NodeId,
+    #[serde(with = "hex", rename = "nonce_hex")]
+    pub nonce: [u8; 16],
+}
+
+impl Readmission {
+    pub fn has_request(&self, satellite: NodeId, nonce: &[u8; 16]) -> bool {
+        self.requests.iter().any(|request| request.satellite == satellite && is_same_rejoin(&request.nonce, nonce))
+    }
+}
+
+impl GovernanceOperation {
+    pub fn list_readmissions(&self) -> impl Iterator<Item = &Readmission> {
+        self.actions.iter().filter_map(|action| match action {
+            GovernanceAction::ReadmitSatellites(readmission) => Some(readmission),
+            _ => None,
+        })
+    }
+}
+
+/// Returns whether two rejoin nonces differ at most in their counters.
+pub fn is_same_rejoin(left: &[u8; 16], right: &[u8; 16]) -> bool {
+    left[NONCE_COUNTER_SIZE..] == right[NONCE_COUNTER_SIZE..]
+}
+
+/// Returns `nonce` with the counter that follows the one of `previous`, or with 0. Nodes relay only a satellite's
+/// greatest nonce, so this replaces a pending request from an earlier start.
+pub fn set_rejoin_counter(mut nonce: [u8; 16], previous: Option<[u8; 16]>) -> [u8; 16] {
+    let read_counter = |previous: [u8; 16]| u32::from_be_bytes(std::array::from_fn(|index| previous[index]));
+    let counter = previous.map_or(0, |previous| read_counter(previous).saturating_add(1));
+    nonce[..NONCE_COUNTER_SIZE].copy_from_slice(&counter.to_be_bytes());
+    nonce
+}

@@ -1,0 +1,77 @@
+//! Acts on a readmission while it is pending, since the root cannot finalize it before.
+
+use super::Replica;
+use crate::{Item, Position, RecoveryReport};
+use orbital_protocol::*;
+use std::sync::Arc;
+
+impl Replica {
+    pub fn create_recovery_report(&self) -> RecoveryReport {
+        let rejoins = self.pool.list_keyed_items().filter_map(|(_, item)| match item {
+            Item::Rejoin(signed) => Some(SignedRejoin::clone(signed)),
+            _ => None,
+        });
+        RecoveryReport {
+            prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| (**certificate).clone()),
+            view_certificate: self.view_certificate.as_deref().cloned(),
+            rejoins: rejoins.collect(),
+        }
+    }
+
+    /// Lists the governance operations that are not final yet, in order of drafting.
+    pub fn list_pending_operations(&self) -> impl Iterator<Item = (OperationId, &Arc<SignedGovernance>)> {
+        self.pool.list_operations()
+    }
+
+    /// Resumes voting once the readmission's view has ended and its base has arrived.
+    pub(super) fn advance_readmission(&mut self) {
+        if !self.vote_state.is_suspended() {
+            return;
+        }
+        let certified = self.get_certified(Phase::Prepare);
+        let is_due = |readmission: &Readmission| {
+            self.is_named_in(readmission)
+                && self.view > readmission.view
+                && (certified == readmission.base || Position::from(certified) > readmission.base.into())
+        };
+        let Some(view) = self.find_readmission(is_due).map(|readmission| readmission.view) else { return };
+        let own_vote = self.get_votes(Phase::Commit).get_vote(self.config.node);
+        let lock = own_vote.map_or(certified, |vote| vote.statement.block.max(certified));
+        tracing::warn!(node = %self.config.node, lock_height = lock.height, %view, "readmitted by governance");
+        self.vote_state.readmit_at(lock, view);
+        self.needs_sync = true;
+        self.revision += 1;
+    }
+
+    /// Returns whether readmitted satellites wait for the end of the current view.
+    pub(super) fn is_view_ended_by_readmission(&self) -> bool {
+        self.find_readmission(|readmission| readmission.view == self.view).is_some()
+    }
+
+    /// A complaint binds nothing, so a satellite may sign one as soon as a readmission names it.
+    pub(super) fn get_complaint_signer(&self) -> Option<Arc<dyn Signer>> {
+        let is_named = || self.find_readmission(|readmission| self.is_named_in(readmission)).is_some();
+        self.get_voting_signer().or_else(|| self.signer.clone().filter(|_| is_named()))
+    }
+
+    /// Returns the incarnation of `satellite` in the certified block. It is ahead of the final one if the root stopped
+    /// after it had certified the satellite's rejoin request.
+    pub(super) fn get_certified_incarnation(&self, satellite: NodeId) -> u32 {
+        let base = self.tree.get_parent(&self.get_certified(Phase::Prepare).hash);
+        base.expect("the tree keeps the certified block").state.get_incarnation(satellite)
+    }
+
+    fn is_named_in(&self, readmission: &Readmission) -> bool {
+        self.vote_state.is_rejoining && readmission.has_request(self.config.node, &self.rejoin_nonce)
+    }
+
+    fn find_readmission(&self, is_selected: impl Fn(&Readmission) -> bool) -> Option<&Readmission> {
+        let keys = &self.get_final_state().registry.governance_keys;
+        self.pool.list_operations().find_map(|(_, signed)| {
+            let readmission = (signed.operation.list_readmissions())
+                .find(|readmission| readmission.base.committee_epoch == self.get_epoch() && is_selected(readmission))?;
+            // The pool also holds operations of replaced governance keys, for their revocations.
+            signed.verify(&self.context, keys).is_ok().then_some(readmission)
+        })
+    }
+}

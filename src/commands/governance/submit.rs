@@ -1,0 +1,82 @@
+//! `orbital governance submit`.
+
+use super::{fetch_pending_state, predict_state, read_operation};
+use crate::commands::{client_session::ClientSession, progress::start_spinner};
+use anyhow::{Context, bail, ensure};
+use orbital_protocol::*;
+use std::{path::Path, time::Duration};
+
+const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+pub async fn submit_operation(session: &ClientSession, path: &Path, should_wait: bool) -> anyhow::Result<()> {
+    let client = &session.client;
+    let (context, head) = (client.get_session().get_context(), client.get_session().get_head());
+    let governance = read_operation(path, context)?.governance;
+    let mut expected_state = head.state.clone();
+    governance.verify(context, &head.state.registry.governance_keys).context("the root would refuse this operation")?;
+    expected_state.apply_governance(context, &governance).context("the root would refuse this operation")?;
+    let operation = &governance.operation;
+    if let Err(error) = predict_state(context, operation, &head.state)
+        && predict_state(context, operation, &fetch_pending_state(session, Some(operation)).await).is_err()
+    {
+        if !operation.has_revocation() {
+            return Err(error.context("the root would refuse this operation"));
+        }
+        eprintln!("warning: only a part of this operation will take effect: {error:#}");
+    }
+    ensure!(
+        !should_wait || expected_state.registry.get_client(client.get_principal()?).is_some(),
+        "this operation revokes the profile's own key, so it cannot wait; omit --wait, or use --as or --profile"
+    );
+    let submitter = client.open_submitter(session.center);
+    let entry = Entry::Governance(Box::new(governance.clone()));
+    let location = session.await_receipt(&submitter, submitter.submit_entries(vec![entry])).await?.get_location(0);
+    if should_wait {
+        let _spinner = start_spinner("waiting for the root to finalize the operation".into());
+        wait_for_effect(session, &governance, &expected_state.registry).await?;
+    }
+    let result = serde_json::json!({
+        "log": location.log, "index": location.index, "is_effective": should_wait, "hash": operation.compute_id().hash,
+    });
+    let effect = match (should_wait, operation.has_revocation()) {
+        (true, _) => "It is in effect.",
+        (false, true) => "It takes effect once it is root-final. Validators refuse the revoked keys from now on.",
+        (false, false) => "It takes effect once it is root-final.",
+    };
+    session.print_result(&result, format!("Logged in {} at index {}. {effect}", location.log, location.index))
+}
+
+/// An operation that is not queued may leave no record. It is in effect if the registry becomes `expected_registry`.
+async fn wait_for_effect(
+    session: &ClientSession,
+    governance: &SignedGovernance,
+    expected_registry: &Hashed<Registry>,
+) -> anyhow::Result<()> {
+    let (id, client) = (governance.operation.compute_id(), &session.client);
+    loop {
+        let state = &client.get_session().get_head().state;
+        match state.registry.find_operation_record(id.hash).map(|record| record.result) {
+            Some(OperationResult::Applied) => return Ok(()),
+            Some(OperationResult::Overridden) => bail!(
+                "a later draft or a revocation overrides some actions, and the others are in effect; compare with `orbital governance registry`"
+            ),
+            Some(OperationResult::Refused) => bail!(
+                "the root refused the operation, which conflicts with an earlier one; only its revocations, if any, are in effect"
+            ),
+            None if state.registry == *expected_registry => return Ok(()),
+            None if id.is_superseded(&state.registry) => {
+                bail!("another operation has changed the registry; compare with `orbital governance registry`")
+            }
+            None => {}
+        }
+        governance
+            .authorize(client.get_session().get_context(), state)
+            .context("the governance keys were replaced first; draft the operation again, for the new keys")?;
+        tokio::time::sleep(HEAD_POLL_INTERVAL).await;
+        if let Err(error) = client.refresh_head(session.center).await
+            && !error.is_retryable()
+        {
+            return Err(error.into());
+        }
+    }
+}
