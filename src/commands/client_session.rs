@@ -84,6 +84,9 @@ impl ClientArguments {
                 error => error.into(),
             })?;
             let result = run_action(&session).await;
+            for log in session.client.get_session().list_mirrored_logs() {
+                eprintln!("warning: the validators of {log} are unreachable; a mirror answered, which may lack the newest entries");
+            }
             for log in session.client.audit_certificates().await {
                 eprintln!("warning: {log} has forked; the evidence was sent to every center that is reachable");
             }

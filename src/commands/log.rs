@@ -1,8 +1,8 @@
 //! `orbital log`: prints verified entries in order.
 
-use super::client_session::ClientArguments;
-use orbital_client::{ClientError, EntryLocation, VerifiedBatch};
-use orbital_protocol::EntryStatus;
+use super::client_session::{ClientArguments, ClientSession};
+use orbital_client::{ClientError, EntryLocation, Refusal};
+use orbital_protocol::{EpochStatus, Leaf};
 use std::io::{BufWriter, Write};
 
 /// Print a center's entries in order, one per line, each verified. With --json, each line is a JSON object.
@@ -36,6 +36,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             };
             let mut batch = match result {
                 Err(ClientError::EntryNotFound(_)) => break,
+                Err(error @ ClientError::MirrorEnded(_)) if !arguments.follow => {
+                    eprintln!("warning: {error}");
+                    break;
+                }
+                Err(ClientError::Refused(Refusal::Unavailable))
+                    if let Some(anchor_size) = find_closing_size(session, location).filter(|_| !arguments.follow) =>
+                {
+                    eprintln!("warning: entries {}..{anchor_size} of {} are root-final, but are lost or can no longer be proven", location.index, location.log);
+                    break;
+                }
                 Err(error)
                     if arguments.follow
                         && (error.is_retryable() || matches!(error, ClientError::SubscriptionRewound(_))) =>
@@ -46,23 +56,70 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 result => result?,
             };
             batch.leaves.truncate(remaining_count.try_into().unwrap_or(usize::MAX));
-            print_batch(&batch, session.is_json)?;
+            let get_status = |index| if index < batch.root_final_size { "root-final" } else { "ground-final" };
+            print_leaves(batch.start, &batch.leaves, get_status, session.is_json)?;
             remaining_count -= batch.leaves.len() as u64;
             location.index += batch.leaves.len() as u64;
         }
-        Ok(())
+        print_non_final_entries(session, location, remaining_count).await
     })
 }
 
-fn print_batch(batch: &VerifiedBatch, is_json: bool) -> anyhow::Result<()> {
+/// Returns the size of the last anchor, if the root has closed the log without a fork.
+fn find_closing_size(session: &ClientSession, location: EntryLocation) -> Option<u64> {
+    let head = session.client.get_session().get_head();
+    head.state
+        .chain
+        .logs
+        .get(&location.log)
+        .filter(|state| state.status == EpochStatus::Closed)
+        .map(|state| state.get_size())
+}
+
+/// Prints the entries that were ground-final when governance closed the epoch.
+async fn print_non_final_entries(
+    session: &ClientSession,
+    mut location: EntryLocation,
+    mut remaining_count: u64,
+) -> anyhow::Result<()> {
+    let Some(anchor_size) = find_closing_size(session, location) else { return Ok(()) };
+    while remaining_count > 0 {
+        let leaves =
+            match session.client.read_non_final_entries(location, remaining_count.try_into().unwrap_or(u32::MAX)).await
+            {
+                Ok(leaves) if leaves.is_empty() => break,
+                Err(error @ ClientError::MirrorEnded(_)) => {
+                    eprintln!("warning: {error}");
+                    break;
+                }
+                result => result?,
+            };
+        print_leaves(
+            location,
+            &leaves,
+            |index| if index < anchor_size { "unproven" } else { "orphaned" },
+            session.is_json,
+        )?;
+        remaining_count -= leaves.len() as u64;
+        location.index += leaves.len() as u64;
+    }
+    Ok(())
+}
+
+fn print_leaves(
+    start: EntryLocation,
+    leaves: &[Leaf],
+    get_status: impl Fn(u64) -> &'static str,
+    is_json: bool,
+) -> anyhow::Result<()> {
     let mut output = BufWriter::new(std::io::stdout().lock());
-    for (leaf, index) in batch.leaves.iter().zip(batch.start.index..) {
-        let status = if index < batch.root_final_size { EntryStatus::RootFinal } else { EntryStatus::GroundFinal };
+    for (leaf, index) in leaves.iter().zip(start.index..) {
+        let status = get_status(index);
         if is_json {
             writeln!(
                 output,
                 "{}",
-                serde_json::json!({"log": batch.start.log, "index": index, "status": status, "leaf": leaf})
+                serde_json::json!({"log": start.log, "index": index, "status": status, "leaf": leaf})
             )?;
         } else {
             writeln!(

@@ -5,8 +5,8 @@ use orbital_client::EntryLocation;
 use orbital_net::ledger::{Refusal, Request, Response};
 use orbital_net::{Endpoint, Service};
 use orbital_protocol::*;
-use orbital_storage::transfer::{LogRequest, LogResponse};
 use orbital_storage::{Directory, EntryLog, LogOptions, LogReader, LogRecord};
+use orbital_transfer::{ChunkRequest, LogRequest, LogResponse};
 use std::{fs, os::unix::fs::FileExt, path::PathBuf};
 
 pub fn get_log_path(center: &TestCenter, number: u8) -> PathBuf {
@@ -207,7 +207,7 @@ async fn serve_log_data_to_validators_only() {
     assert!(connect_peer(KeyOwner::Principal(CLIENTS[0])).await.is_err());
     let mut connection = connect_peer(KeyOwner::Validator(LOG, ValidatorId(2))).await.unwrap();
     for (epoch, is_available) in [(0, true), (1, false)] {
-        let request = (LogId { epoch, ..LOG }, LogRequest::Records { from_index: 0, tree_size: 1 });
+        let request = (LogId { epoch, ..LOG }, LogRequest::Records(ChunkRequest { from_index: 0, tree_size: 1 }));
         connection.writer.write_message(&request).await.unwrap();
         let response: LogResponse = connection.reader.read_message().await.unwrap();
         assert_eq!(response != LogResponse::Unavailable, is_available);

@@ -3,6 +3,7 @@
 use crate::ClientError;
 use orbital_net::ledger::{ClientMessage, Refusal, Request, Response, ServerMessage};
 use orbital_net::{Connection, Frame, FrameReader, FrameSender, NetError, PeerKey};
+use orbital_protocol::LogId;
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -27,13 +28,16 @@ macro_rules! expect_response {
 }
 pub(crate) use expect_response;
 
+#[derive(Clone)]
 pub(crate) struct Channel {
     pub key: PeerKey,
     /// Held while the head is fetched through this channel, so that concurrent clients fetch it once.
-    pub head_lock: tokio::sync::Mutex<()>,
+    pub head_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The log whose mirror the requests are for.
+    mirrored_log: Option<LogId>,
     sender: FrameSender,
     requests: Arc<Mutex<Requests>>,
-    _task: AbortOnDropHandle<()>,
+    _task: Arc<AbortOnDropHandle<()>>,
 }
 
 #[derive(Default)]
@@ -62,11 +66,19 @@ impl Channel {
         Self {
             key: connection.peer_key,
             head_lock: Default::default(),
+            mirrored_log: None,
             sender,
             // A failed write also fails the next read, which reports it.
-            _task: AbortOnDropHandle::new(tokio::spawn(async { drop(tokio::join!(write_frames, read_frames)) })),
+            _task: Arc::new(AbortOnDropHandle::new(tokio::spawn(async {
+                drop(tokio::join!(write_frames, read_frames))
+            }))),
             requests,
         }
+    }
+
+    /// Returns a channel on the same connection whose requests go to the validator's mirror of `log`.
+    pub fn select_mirror(&self, log: LogId) -> Arc<Self> {
+        Arc::new(Self { mirrored_log: Some(log), ..self.clone() })
     }
 
     pub fn is_usable(&self) -> bool {
@@ -89,7 +101,10 @@ impl Channel {
             id
         };
         let _guard = WaiterGuard(&self.requests, id);
-        let frame = Frame::encode_message(&ClientMessage::Request { id, request });
+        let frame = Frame::encode_message(&match self.mirrored_log {
+            Some(log) => ClientMessage::MirrorRequest { id, log, request },
+            None => ClientMessage::Request { id, request },
+        });
         self.sender.send_frame(frame).await.map_err(|_| NetError::Closed)?;
         match response.await {
             Ok(result) => Ok(result?),

@@ -48,6 +48,9 @@ pub enum ClientError {
     CommandExpired(CommandId),
     #[error("center {center} gave no verifiable answer within {timeout_ms} ms ({failures})")]
     Timeout { center: NodeId, timeout_ms: u128, failures: String },
+    /// The log's own validators may hold more.
+    #[error("center {} is unreachable, and its mirrors have no further entries of {}", .0.center, .0)]
+    MirrorEnded(LogId),
     #[error("no validator of center {center} accepts a connection ({failures})")]
     Unreachable { center: NodeId, failures: String },
     #[error("center {0} is not in the registry, or the client has no address for it")]
@@ -80,7 +83,14 @@ pub enum ClientError {
 impl ClientError {
     /// Returns whether the same call may succeed later, and has had no effect.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Overloaded { .. } | Self::Timeout { .. } | Self::Unreachable { .. } | Self::Connection(_))
+        matches!(
+            self,
+            Self::Overloaded { .. }
+                | Self::Timeout { .. }
+                | Self::MirrorEnded(_)
+                | Self::Unreachable { .. }
+                | Self::Connection(_)
+        )
     }
 
     /// Returns whether the error is a verified fact about an entry, and not a failure of the validator that answered.

@@ -33,6 +33,7 @@
 //! 3. Certificates are compared with each other and with the anchor. Evidence of a fork goes to every center.
 //! 4. An answer without a proof counts only from enough validators: absence from 5 of 7, a refusal from 3 of 7.
 //! 5. A signed submission is repeated unchanged until its result is known, so it is logged at most once.
+//! 6. While a center is down, its mirrors answer reads. They prove entries, and never an absence.
 
 mod channel;
 mod client;
@@ -40,6 +41,8 @@ mod command;
 mod error;
 mod gateway;
 mod governance;
+mod mirror;
+mod mirror_report;
 mod monitor;
 mod note;
 mod proof;
@@ -56,9 +59,10 @@ mod trust;
 pub use client::Client;
 pub use command::{CommandFollower, CommandReport, CommandStage, OrderOptions, UnreadLog};
 pub use error::ClientError;
+pub use mirror_report::MirrorReport;
 pub use note::SignedNote;
 pub use orbital_forecast::{Estimate, Forecast, WindowWarning};
-pub use orbital_net::ledger::{EntryLocation, Refusal, ValidatorStatus};
+pub use orbital_net::ledger::{EntryLocation, MirrorStatus, Refusal, ValidatorStatus};
 pub use proof::ProvenEntry;
 pub use read::VerifiedBatch;
 pub use session::{Session, SessionOptions, SessionStatistics, Timeouts};

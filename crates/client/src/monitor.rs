@@ -1,5 +1,6 @@
 //! Keeps the root head fresh, compares certificates and spreads fork evidence.
 
+use crate::channel::Channel;
 use crate::client::ClientState;
 use crate::query::{Agreement, Query};
 use crate::session::ValidatorSlot;
@@ -39,22 +40,28 @@ pub(crate) async fn run_monitor(client: Weak<ClientState>, interval: Duration) {
     }
 }
 
+fn create_head_query(center: NodeId) -> Query {
+    Query { center, log: None, agreement: Agreement::OneHonest, server_wait: Duration::ZERO, asks_all: false }
+}
+
 impl Client {
-    /// Takes the newest root head from `center` and from every other center that responds promptly.
+    /// Takes the newest root head from `center` and from every other center that responds promptly. While `center` is
+    /// down, any other center suffices.
     pub async fn refresh_head(&self, center: NodeId) -> Result<(), ClientError> {
         let other_centers = self.get_session().0.validators.keys().filter(|other| **other != center);
         let other_timeout = self.get_timeouts().failover * 20;
         let refresh_others =
             join_all(other_centers.map(|other| timeout(other_timeout, self.refresh_head_from(*other))));
-        let (result, other_results) = tokio::join!(self.refresh_head_from(center), refresh_others);
+        let fetch_head = |channel: Arc<Channel>| async move { self.fetch_head(&channel).await };
+        let (result, other_results) =
+            tokio::join!(self.query_with_mirrors(create_head_query(center), fetch_head, || true), refresh_others);
         let mut other_errors = other_results.into_iter().flatten().filter_map(Result::err);
-        other_errors.find(|error| matches!(error, ClientError::ConflictingHeads { .. })).map_or(result, Err)
+        other_errors.find(|error| matches!(error, ClientError::ConflictingHeads { .. })).map_or(result.map(drop), Err)
     }
 
     /// Takes the newest root head that an honest validator of `center` has.
     pub(crate) async fn refresh_head_from(&self, center: NodeId) -> Result<(), ClientError> {
-        let query =
-            Query { center, log: None, agreement: Agreement::OneHonest, server_wait: Duration::ZERO, asks_all: false };
+        let query = create_head_query(center);
         self.query_validators(query, |channel| async move { self.fetch_head(&channel).await }).await.map(drop)
     }
 
@@ -106,15 +113,14 @@ impl Client {
         certificates.dedup_by_key(|certificate| *certificate.get_checkpoint());
         let Some(largest) = certificates.pop() else { return };
         let compare_with_largest = |certificate| {
-            self.query_any(log, {
-                let largest = &*largest;
-                move |channel| async move {
-                    match self.compare_certificates(certificate, largest, None, ready(Ok(channel))).await {
-                        Err(ClientError::Forked(_)) => Ok(()),
-                        result => result,
-                    }
+            let largest = &*largest;
+            let compare_certificates = move |channel| async move {
+                match self.compare_certificates(certificate, largest, None, ready(Ok(channel))).await {
+                    Err(ClientError::Forked(_)) => Ok(()),
+                    result => result,
                 }
-            })
+            };
+            self.query_with_mirrors(Query::new(log, Agreement::One), compare_certificates, || true)
         };
         let comparisons = join_all(certificates.iter().map(|certificate| compare_with_largest(certificate)));
         let results = timeout(self.get_timeouts().failover * 20, comparisons).await;

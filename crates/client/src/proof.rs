@@ -50,8 +50,9 @@ impl Client {
                 is_uncertified.fetch_or(matches!(result, Err(ClientError::Refused(Refusal::Pending))), Relaxed);
                 result
             };
-            let answers =
-                self.query_validators(Query { asks_all, ..Query::new(log, Agreement::One) }, fetch_entry).await;
+            let answers = self
+                .query_with_mirrors(Query { asks_all, ..Query::new(log, Agreement::One) }, fetch_entry, || true)
+                .await;
             answers.map(|mut answers| answers.swap_remove(0))
         };
         let get_log_state = || self.get_session().get_head().state.chain.logs.get(&log).cloned();
@@ -94,7 +95,7 @@ impl Client {
                     return result;
                 }
                 Ok(answer) => leaf_hash = Some(hash_leaf(&answer.proof.leaf_bytes)),
-                Err(ClientError::Timeout { .. }) => {}
+                Err(ClientError::Timeout { .. } | ClientError::MirrorEnded(_)) => {}
                 Err(ClientError::Refused(Refusal::Unavailable))
                     if unavailable_since.get_or_insert_with(Instant::now).elapsed() < WINNER_FETCH_TIMEOUT =>
                 {

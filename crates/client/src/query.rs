@@ -137,18 +137,6 @@ impl Client {
         *self.0.preferred_validators.lock().entry(center).or_insert_with(get_home)
     }
 
-    /// Returns the first result of `attempt` that succeeds. `attempt` must verify the answer.
-    pub(crate) async fn query_any<T, Attempt>(
-        &self,
-        log: LogId,
-        attempt: impl Fn(Arc<Channel>) -> Attempt,
-    ) -> Result<T, ClientError>
-    where
-        Attempt: Future<Output = Result<T, ClientError>>,
-    {
-        Ok(self.query_validators(Query::new(log, Agreement::One), attempt).await?.swap_remove(0))
-    }
-
     /// Runs `attempt` once against every validator of a forked center, and returns the first success. A validator that
     /// holds another branch fails, and is not at fault.
     pub(crate) async fn query_any_branch<T, Attempt>(

@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use orbital_merkle::{CompactRange, hash_leaf};
 use orbital_net::ledger::{
-    EntryLocation, MAX_BATCH_ENTRY_COUNT, MAX_LOCATION_COUNT, Refusal, Request, ValidatorStatus,
+    EntryBatch, EntryLocation, MAX_BATCH_ENTRY_COUNT, MAX_LOCATION_COUNT, Refusal, Request, ValidatorStatus,
 };
 use orbital_protocol::{CheckpointCertificate, Leaf, LogId, NodeId, PrincipalId, ValidatorId, codec};
 use parking_lot::Mutex;
@@ -59,7 +59,27 @@ impl Client {
                 result => result.map(Ok),
             }
         };
-        self.query_validators(query, fetch_entries).await?.swap_remove(0)
+        self.query_with_mirrors(query, fetch_entries, || true).await?.swap_remove(0)
+    }
+
+    /// Reads up to `max_count` entries of a closed epoch that have a receipt and that [`Self::read_entries`] does not
+    /// return. Those above the root's last anchor are orphaned. Those below it cannot be compared with that anchor,
+    /// because later entries are lost. The result is empty at the end of them.
+    pub async fn read_non_final_entries(&self, start: EntryLocation, max_count: u32) -> Result<Vec<Leaf>, ClientError> {
+        let (log, max_count) = (start.log, max_count.clamp(1, MAX_BATCH_ENTRY_COUNT));
+        let fetch_leaves = |channel: Arc<Channel>| async move {
+            let request = Request::ReadNonFinalEntries { log, start_index: start.index, max_count };
+            let batch = *expect_response!(channel, request, Entries);
+            check_batch_range(&batch, start, max_count)?;
+            let tree = *self.get_trust().verify_certificate(&batch.tree.certificate)?.certificate.get_checkpoint();
+            let leaf_hashes = batch.leaves.iter().map(|bytes| hash_leaf(bytes));
+            batch.proof.verify(leaf_hashes, tree.size, tree.root).map_err(ClientError::from_invalid_answer)?;
+            batch.leaves.iter().map(|bytes| codec::decode(bytes).map_err(ClientError::from_invalid_answer)).collect()
+        };
+        match self.query_with_mirrors(Query::new(log, Agreement::One), fetch_leaves, || true).await {
+            Err(ClientError::Refused(Refusal::NotFound)) => Ok(Vec::new()),
+            result => Ok(result?.swap_remove(0)),
+        }
     }
 
     pub(crate) fn is_anchored(&self, location: EntryLocation) -> bool {
@@ -97,11 +117,12 @@ impl Client {
             wait_ms: wait.as_millis() as u32,
         };
         let batch = *expect_response!(channel, request, Entries);
-        if batch.proof.get_first_index() != start.index || !(1..=max_count as usize).contains(&batch.leaves.len()) {
-            return Err(ClientError::from_invalid_answer("the batch is not the requested range"));
-        }
+        check_batch_range(&batch, start, max_count)?;
         let checkpoint = *batch.tree.certificate.get_checkpoint();
-        let tree = self.accept_tree(start.log, &batch.tree, channel.key, ready(Ok(channel))).await?;
+        let tree = match &batch.root_record {
+            Some(root_record) => self.accept_older_anchor(&batch.tree.certificate, root_record, &channel).await?,
+            None => self.accept_tree(start.log, &batch.tree, channel.key, ready(Ok(channel))).await?,
+        };
         let leaf_hashes: Vec<_> = batch.leaves.iter().map(|bytes| hash_leaf(bytes)).collect();
         let final_count = leaf_hashes.len().min(tree.final_size.saturating_sub(start.index) as usize);
         let mut frontier = batch.proof.before.clone();
@@ -231,7 +252,8 @@ impl Client {
                 .try_for_each_concurrent(MAX_CONCURRENT_PROOF_COUNT, |location| prove_entry(channel.clone(), location))
                 .await
         };
-        self.query_validators(Query::new(log, Agreement::Quorum), fetch_entries).await?;
+        self.query_with_mirrors(Query::new(log, Agreement::Quorum), fetch_entries, || !entries.lock().is_empty())
+            .await?;
         Ok(std::mem::take(&mut *entries.lock()).into_iter().collect())
     }
 
@@ -248,6 +270,13 @@ impl Client {
         });
         Ok(join_all(fetch_statuses).await)
     }
+}
+
+fn check_batch_range(batch: &EntryBatch, start: EntryLocation, max_count: u32) -> Result<(), ClientError> {
+    let first =
+        EntryLocation { log: batch.tree.certificate.get_checkpoint().log, index: batch.proof.get_first_index() };
+    let is_requested = first == start && (1..=max_count as usize).contains(&batch.leaves.len());
+    is_requested.then_some(()).ok_or_else(|| ClientError::from_invalid_answer("the batch is not the requested range"))
 }
 
 pub(crate) async fn limit_request<T>(

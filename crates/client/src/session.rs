@@ -1,6 +1,7 @@
 //! The state that all clients of one process share.
 
 use crate::channel::Channel;
+use crate::mirror::Outages;
 use crate::trust::TrustStore;
 use crate::{Client, ClientError};
 use orbital_config::{GatewayAddress, ValidatorAddress};
@@ -73,6 +74,7 @@ pub(crate) struct SessionState {
     /// Per center, held by the task that polls for a newer head on behalf of all waiters.
     pub head_pollers: BTreeMap<NodeId, tokio::sync::Mutex<()>>,
     pub gateways: Vec<GatewayAddress>,
+    pub outages: Outages,
     pub statistics: Mutex<SessionStatistics>,
     pub next_monitor_time: Mutex<Instant>,
 }
@@ -97,6 +99,7 @@ impl Session {
             head_pollers: validators.keys().map(|center| (*center, Default::default())).collect(),
             validators,
             gateways: options.gateways,
+            outages: Outages::default(),
             statistics: Mutex::default(),
             next_monitor_time: Mutex::new(Instant::now()),
         }))

@@ -5,7 +5,7 @@ use crate::{Client, ClientError};
 use orbital_merkle::PrefixProof;
 use orbital_net::PeerKey;
 use orbital_net::ledger::{CertifiedTree, EntryLocation, Request};
-use orbital_protocol::{Checkpoint, CheckpointCertificate, Hash, LogId, RootSnapshot};
+use orbital_protocol::{Checkpoint, CheckpointCertificate, Hash, LogId, RecordProof, RootSnapshot};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -83,6 +83,26 @@ impl Client {
             final_size,
             is_active,
         })
+    }
+
+    /// Verifies that the tree of `certificate` was once the root's anchor. Root finality is never reverted, so it needs
+    /// no comparison with the newest anchor, whose entries may be lost.
+    pub(crate) async fn accept_older_anchor(
+        &self,
+        certificate: &CheckpointCertificate,
+        root_record: &RecordProof,
+        channel: &Channel,
+    ) -> Result<AcceptedTree, ClientError> {
+        let (trust, anchor) = (self.get_trust(), root_record.record.checkpoint);
+        if *certificate.get_checkpoint() != anchor {
+            return Err(ClientError::from_invalid_answer("the root record is for another tree"));
+        }
+        let position = root_record.head.header.get_position();
+        self.fetch_head_unless(channel, |head| head.head.header.get_position() >= position).await?;
+        root_record.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
+        crate::trust::check_same_block(&trust.get_head(), &root_record.head.header)?;
+        let certificate = trust.verify_certificate(certificate)?.certificate.clone();
+        Ok(AcceptedTree { certificate, root_final_size: anchor.size, final_size: anchor.size, is_active: false })
     }
 
     /// Checks that the smaller of two verified trees is a prefix of the larger one. If it is not, records the evidence

@@ -236,6 +236,7 @@ impl ClusterWriter<'_> {
                     propose_early: false,
                     node,
                     archive: None,
+                    mirror: Default::default(),
                     validators,
                     gateways,
                 }

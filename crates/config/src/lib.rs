@@ -28,6 +28,6 @@ pub use files::{ConfigFile, FormatVersion, read_contact_plan, read_genesis, read
 pub use keys::{KeySeed, read_key_file, read_public_keys, read_secret_keys, write_key_file};
 pub use logging::initialize_logging;
 pub use nodes::{
-    ArchiveConfig, ClientProfile, EmulatorConfig, GatewayAddress, GatewayConfig, LinkConditions, NodeFiles,
-    RadioAddress, RadioConfig, SatelliteConfig, ValidatorAddress, ValidatorConfig,
+    ArchiveConfig, ClientProfile, EmulatorConfig, GatewayAddress, GatewayConfig, LinkConditions, MirrorConfig,
+    NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, ValidatorAddress, ValidatorConfig,
 };

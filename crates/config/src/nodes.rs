@@ -101,6 +101,8 @@ pub struct ValidatorConfig {
     /// Off by default, because it needs a location. It bounds the local disk and allows the center to be restored at
     /// another site, so set it on every validator in production. See `journal/retention.md`.
     pub archive: Option<ArchiveConfig>,
+    #[serde(default, skip_serializing_if = "MirrorConfig::is_default")]
+    pub mirror: MirrorConfig,
     /// The other validators of the center.
     #[serde(default)]
     pub validators: Vec<ValidatorAddress>,
@@ -123,6 +125,32 @@ pub struct ArchiveConfig {
 impl ArchiveConfig {
     fn get_default_retained_bytes() -> u64 {
         32 << 30
+    }
+}
+
+/// The `[mirror]` table: this validator's copies of other centers' logs. A fleet without a WAN has none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct MirrorConfig {
+    /// Without it, this validator copies nothing, and still serves the mirrors of its own center.
+    pub enabled: bool,
+    /// Centers to copy in full, besides the one whose number precedes this center's.
+    pub centers: Vec<NodeId>,
+    /// Below this much free disk space the copies stop growing, so that the center's own log can use it.
+    pub min_free_bytes: u64,
+    /// Validators of other centers. These addresses replace those that the gateways announce.
+    pub validators: Vec<ValidatorAddress>,
+}
+
+impl Default for MirrorConfig {
+    fn default() -> Self {
+        Self { enabled: true, centers: Vec::new(), min_free_bytes: 1 << 30, validators: Vec::new() }
+    }
+}
+
+impl MirrorConfig {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
     }
 }
 

@@ -1,7 +1,8 @@
 //! What a ledger asks of its driver.
 
-use crate::{AppendedBatch, ChunkRequest, Message, SharedSubmission, SyncId, VerificationJob, WalRecord};
+use crate::{AppendedBatch, Message, SharedSubmission, SyncId, VerificationJob, WalRecord};
 use orbital_protocol::{MissionTime, Receipt, SubmissionError, ValidatorId};
+use orbital_transfer::ChunkRequest;
 use std::sync::Arc;
 
 /// An action for the driver. Process effects in order. `Ticket` tells the driver where a reply goes.

@@ -28,11 +28,10 @@ mod tip;
 mod verification;
 
 pub use batch::{Batch, SharedSubmission, ValidatorMask};
-pub use catch_up::{Chunk, ChunkRequest};
 pub use config::{LedgerConfig, Limits};
 pub use effect::{Effect, Outcome, Placement, Rejection, Reply};
 pub use ledger::{Ledger, LedgerError, LedgerStatus, compute_consensus_instance};
-pub use log::{AppendedBatch, LedgerLog, RecordSource};
+pub use log::{AppendedBatch, LedgerLog};
 pub use message::{Message, Share};
 pub use orbital_bft::{Mode, SyncId};
 pub use verification::{VerificationJob, VerificationResult};

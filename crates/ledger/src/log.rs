@@ -1,8 +1,9 @@
 //! The storage that a ledger writes to.
 
 use crate::SharedSubmission;
-use orbital_merkle::SourceError;
-use orbital_protocol::{Hash, Leaf, LogView, MissionTime, PrincipalId, SignedSubmission};
+use orbital_merkle::{CompactRange, SourceError};
+use orbital_protocol::{Hash, Leaf, LogView, MissionTime, PrincipalId};
+use orbital_transfer::LogRecord;
 
 /// The state of a log after an append.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -37,21 +38,11 @@ pub trait LedgerLog {
         submissions: &[SharedSubmission],
     ) -> Result<AppendedBatch, SourceError>;
 
-    /// Returns the submissions in the output of a peer's [`RecordSource::read_records`], if it is well formed.
-    fn decode_records(records: &[u8]) -> Option<Vec<SignedSubmission>>;
-
-    /// Appends the output of a peer's [`RecordSource::read_records`], if it is well formed and `is_expected` accepts
-    /// the resulting size and root. Otherwise returns `None` and leaves the log unchanged.
+    /// Appends a peer's records, if they continue the log and `is_expected` accepts the resulting frontier. Otherwise
+    /// returns `None` and leaves the log unchanged.
     fn append_records(
         &mut self,
-        records: &[u8],
-        is_expected: &dyn Fn(u64, Hash) -> bool,
+        records: &[LogRecord],
+        is_expected: &dyn Fn(&CompactRange) -> bool,
     ) -> Result<Option<AppendedBatch>, SourceError>;
-}
-
-/// Supplies a log's records to validators that catch up.
-pub trait RecordSource: LogView {
-    /// Returns at least one whole submission from `first_index`, and the index after the last one. The records have
-    /// about `max_bytes` and end at or before `end_index`. Both indexes are boundaries between submissions.
-    fn read_records(&self, first_index: u64, end_index: u64, max_bytes: usize) -> Result<(Vec<u8>, u64), SourceError>;
 }

@@ -1,8 +1,9 @@
 //! Messages between the validators of one log.
 
-use crate::{Batch, Chunk, ChunkRequest, SharedSubmission};
+use crate::{Batch, SharedSubmission};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{Ed25519Signature, Hash, Receipt};
+use orbital_transfer::{ChunkRequest, RecordChunk};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -16,7 +17,7 @@ pub enum Message {
     },
     Receipt(Receipt),
     ChunkRequest(ChunkRequest),
-    Chunk(Box<Chunk>),
+    Chunk(Box<RecordChunk>),
 }
 
 /// The sender's signature on a checkpoint of its committed, durable log.

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// The version of the framing and of every ground message.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKE_FRAME_BYTES: usize = 4096;
 /// Further connections wait in the listen backlog.
@@ -29,7 +29,7 @@ pub enum Service {
     Ledger,
     /// Validator to validator: latency-critical messages.
     Consensus,
-    /// Validator to validator: bulk transfers, on their own connection so that they do not delay votes.
+    /// Validator to validator of any center: bulk transfers, on their own connection so that they do not delay votes.
     CatchUp,
     /// Validator to gateway.
     Anchoring,
@@ -267,7 +267,7 @@ mod tests {
     #[test]
     fn reject_hello_of_another_wire_version() {
         let endpoint = Endpoint::new(&SecretKeys::from_seed([1; 32]), Hash::default());
-        let result = endpoint.parse_hello::<Service>(&[2, 0, 0xff]);
-        assert!(matches!(result, Err(NetError::VersionMismatch { local_version: 1, peer_version: 2 })));
+        let result = endpoint.parse_hello::<Service>(&[1, 0, 0xff]);
+        assert!(matches!(result, Err(NetError::VersionMismatch { local_version: 2, peer_version: 1 })));
     }
 }

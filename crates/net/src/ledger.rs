@@ -6,10 +6,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{PrefixProof, RangeProof};
 use orbital_protocol::{
-    CheckpointCertificate, CommandId, Ed25519Signature, EntryProof, ForkEvidence, Hash, LogId, MissionTime,
-    PrincipalId, RootUpdate, SignedSubmission, ValidatorId,
+    CheckpointCertificate, CommandId, Ed25519Signature, EntryProof, ForkEvidence, Hash, LogId, MissionTime, NodeId,
+    PrincipalId, RecordProof, Registry, RootUpdate, SignedSubmission, ValidatorId,
 };
 use serde::Serialize;
+use std::sync::Arc;
 
 pub use orbital_protocol::EntryLocation;
 
@@ -29,6 +30,10 @@ pub enum ClientMessage {
     Submit(SignedSubmission),
     /// Answered by a [`ServerMessage::Response`] with the same `id`.
     Request { id: u64, request: Request },
+    /// Like [`Self::Request`], for the validator's copy of `log` and of its center's earlier logs. A copy can lack the
+    /// newest entries. [`Refusal::NotFound`] means that there is no such copy, and [`Refusal::Unavailable`] that it ends
+    /// before the requested entry.
+    MirrorRequest { id: u64, log: LogId, request: Request },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -101,6 +106,8 @@ pub enum Request {
     /// Answered by [`Response::Locations`]: the distinct governance entries of `log` in the validator's own order, after
     /// the first `skip_count`.
     FindGovernance { log: LogId, skip_count: u32 },
+    /// Like [`Self::ReadEntries`], from the tree of the newest receipt of a closed epoch.
+    ReadNonFinalEntries { log: LogId, start_index: u64, max_count: u32 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -125,6 +132,8 @@ pub struct EntryBatch {
     pub leaves: Vec<Vec<u8>>,
     pub proof: RangeProof,
     pub tree: CertifiedTree,
+    /// Proves that `tree` was the log's root-final anchor. Sent by a validator that lacks the newest anchor.
+    pub root_record: Option<Arc<RecordProof>>,
 }
 
 /// A validator's own account of its state. Nothing in it is proven.
@@ -149,6 +158,30 @@ pub struct ValidatorStatus {
     pub is_forked: bool,
     /// The free space of the file system that holds its data directory.
     pub available_disk_bytes: Option<u64>,
+    pub mirrors: Vec<MirrorStatus>,
+}
+
+/// A validator's copy of another center's log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct MirrorStatus {
+    pub log: LogId,
+    /// The copy is complete below this index.
+    pub size: u64,
+    /// An upper bound on the age of the oldest ground-final entry that the copy lacks, in wall time. `None` for a copy
+    /// of the control entries only.
+    pub lag_ms: Option<u64>,
+}
+
+impl MirrorStatus {
+    pub fn is_full_copy(&self) -> bool {
+        self.lag_ms.is_some()
+    }
+}
+
+/// Lists the centers other than `center`, cyclically from the next number. The first one mirrors its logs in full.
+pub fn list_mirror_centers(registry: &Registry, center: NodeId) -> Vec<NodeId> {
+    let centers = || registry.centers.keys().copied();
+    centers().filter(|other| *other > center).chain(centers().filter(|other| *other < center)).collect()
 }
 
 /// Why a validator did not do what a client asked.

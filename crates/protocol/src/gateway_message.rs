@@ -23,6 +23,8 @@ pub enum FromGateway {
     Certificate(CheckpointCertificate),
     /// An operation from any center that revokes a principal and is not final yet.
     Revocation(SignedGovernance),
+    /// Sent on connection: where the gateway reaches each validator, by center and number. It is only a hint.
+    ValidatorAddresses(Vec<(NodeId, ValidatorId, std::net::SocketAddr)>),
 }
 
 /// A gateway's unproven account of the root's votes on one entry.

@@ -5,6 +5,7 @@
 //! | [`StateStore`] | one small value in three checksummed copies, replaced atomically |
 //! | [`Wal`] | consensus records in preallocated, recycled files with group commit |
 //! | [`EntryLog`] | the committed submissions of one center and epoch, with their Merkle tree and indexes |
+//! | [`ItemFile`] | checksummed items that can be fetched again |
 //!
 //! Their I/O goes through the [`disk::Disk`] trait, so that tests can inject faults. [`durable_file`] writes plain files.
 
@@ -14,15 +15,15 @@ mod directory;
 pub mod disk;
 pub mod durable_file;
 mod error;
-pub mod fork;
+mod item_file;
 mod lock;
 pub mod log;
 mod state_store;
-pub mod transfer;
 pub mod wal;
 
 pub use directory::Directory;
 pub use error::{RecordError, StorageError};
+pub use item_file::ItemFile;
 pub use lock::DirectoryLock;
 pub use log::{AppendedBatch, DurablePosition, EntryLog, LogOptions, LogReader, LogRecord, LogSyncer};
 pub use state_store::{StateCopies, StateStore, StoredState};

@@ -62,7 +62,7 @@ async fn handle_event(node: Arc<Node>, center: NodeId, event: PeerEvent) {
             node.list_epochs().iter().for_each(|epoch| epoch.finality.send_input(FinalityInput::GatewayUp(center)));
             Ok(())
         }
-        PeerEvent::Received(payload) => handle_message(&node, orbital_net::decode_message(&payload)?),
+        PeerEvent::Received(payload) => handle_message(&node, center, orbital_net::decode_message(&payload)?),
         PeerEvent::Down(error) => {
             tracing::info!(%center, %error, "lost the connection to a gateway");
             Ok(())
@@ -73,12 +73,16 @@ async fn handle_event(node: Arc<Node>, center: NodeId, event: PeerEvent) {
     }
 }
 
-fn handle_message(node: &Node, message: FromGateway) -> anyhow::Result<()> {
+fn handle_message(node: &Node, gateway: NodeId, message: FromGateway) -> anyhow::Result<()> {
     let (log, input) = match message {
         FromGateway::Head(update) => return Ok(node.adopt_update(*update)?),
         FromGateway::Revocation(signed) => {
             node.adopt_revocation(&signed)?;
             (node.get_newest_epoch().log, FinalityInput::Revocation(signed))
+        }
+        FromGateway::ValidatorAddresses(addresses) => {
+            node.addresses.replace_addresses(gateway, addresses);
+            return Ok(());
         }
         FromGateway::Evidence(evidence) => (evidence.get_log(), FinalityInput::Evidence(evidence)),
         FromGateway::Certificate(certificate) => {

@@ -8,9 +8,10 @@
 //! | `wal` | 1 per active epoch | group commit of the write-ahead log |
 //! | `log-sync` | 1 per epoch | syncs the entry log and stores the root head |
 //! | `finality` | 1 per epoch | anchors, fork detection, command bundles |
-//! | `maintenance` | 1 per epoch | scrubs, repairs and archives the entry log; fetches the anchored branch of a closed epoch |
+//! | `maintenance` | 1 per epoch | scrubs, repairs and archives the entry log |
+//! | `transfer` | 1 per epoch | fetches what consensus does not write: repairs, closed epochs and mirrors |
 //!
-//! `docs/ground-ledger.md` describes the behavior.
+//! The mirror of another center's log counts as an epoch. `docs/ground-ledger.md` describes the behavior.
 
 mod clients;
 mod consensus;
@@ -19,10 +20,13 @@ mod gateways;
 mod lifecycle;
 mod listener;
 mod maintenance;
+mod mirror;
 mod node;
+mod transfer;
 
 pub use consensus::{Heartbeat, Hello, PeerMessage};
-pub use epoch::{get_log_directory, read_stored_head, write_stored_head};
+pub use epoch::{get_log_directory, read_matching_head, read_stored_head, write_matching_head, write_stored_head};
+pub use mirror::{ControlItem, get_mirror_directory};
 
 use anyhow::Context;
 use node::Node;
@@ -91,6 +95,9 @@ fn run_node(
 async fn serve_center(node: &Arc<Node>, listener: tokio::net::TcpListener) -> anyhow::Result<()> {
     lifecycle::open_stored_epochs(node)?;
     tokio::spawn(listener::accept_connections(node.clone(), listener));
+    if node.config.mirror.enabled {
+        tokio::spawn(mirror::follow_root(node.clone()));
+    }
     lifecycle::follow_root(node).await
 }
 

@@ -28,6 +28,7 @@ pub(crate) async fn follow_root(node: &Arc<Node>) -> anyhow::Result<()> {
 pub(crate) fn stop_epochs(node: &Node) {
     *node.is_stopped.lock() = true;
     node.list_epochs().iter().for_each(|epoch| epoch.stop_threads());
+    node.mirrors.list_epochs().iter().for_each(|epoch| epoch.stop_threads());
     node.gateways.close_connections();
 }
 
@@ -38,6 +39,7 @@ fn apply_snapshot(node: &Arc<Node>, snapshot: &RootSnapshot) -> anyhow::Result<(
     }
     while open_next_epoch(node, snapshot)? {}
     gateways::update_dialers(node);
+    node.mirrors.list_epochs().iter().for_each(|epoch| epoch.finality.wake_worker());
     for epoch in node.list_epochs() {
         epoch.finality.wake_worker();
         match snapshot.state.get_active_validators(epoch.log) {
@@ -54,7 +56,7 @@ fn open_next_epoch(node: &Arc<Node>, snapshot: &RootSnapshot) -> anyhow::Result<
     if snapshot.state.registry.get_validators(log).is_none() {
         return Ok(false);
     }
-    let epoch = Epoch::open(node, log)?;
+    let epoch = Epoch::open(node, log, &node.directory, node.archive.clone())?;
     node.epochs.write().push(epoch);
     Ok(true)
 }

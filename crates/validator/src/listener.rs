@@ -1,6 +1,6 @@
 //! Maps each incoming connection's key to a role and hands the connection to its service.
 
-use crate::{clients, consensus, maintenance, node::Node};
+use crate::{clients, consensus, node::Node, transfer};
 use orbital_net::{Connection, Endpoint, PeerKey, Service};
 use orbital_protocol::{PrincipalId, Registry};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use tokio::net::TcpListener;
 
 enum Caller {
     Client(PrincipalId),
-    /// A member of one of the center's validator sets. Its first message names the epoch.
+    /// A member of a validator set. Its first message names the epoch.
     Validator,
 }
 
@@ -27,8 +27,13 @@ fn identify_caller(node: &Node, key: &PeerKey, service: Service) -> Result<Calle
         Service::Ledger => {
             find_client(registry, key).map(Caller::Client).ok_or(format!("key {key} is not registered or was revoked"))
         }
-        Service::Consensus | Service::CatchUp => {
-            let is_member = maintenance::identify_validator(node, key).is_some();
+        Service::CatchUp => {
+            let is_member =
+                registry.centers.keys().any(|center| transfer::identify_validator(node, *center, key).is_some());
+            is_member.then_some(Caller::Validator).ok_or(format!("key {key} is not a validator of any center"))
+        }
+        Service::Consensus => {
+            let is_member = transfer::identify_validator(node, center, key).is_some();
             is_member.then_some(Caller::Validator).ok_or(format!("key {key} is not a validator of center {center}"))
         }
         _ => Err(format!("a validator does not offer the service {service:?}")),
@@ -47,7 +52,7 @@ async fn serve_connection(node: Arc<Node>, connection: Connection, caller: Calle
     let result = match (node.wrap_connection(connection).await, caller) {
         (Ok(connection), Caller::Client(client)) => clients::serve_client(node, connection, client).await,
         (Ok(connection), Caller::Validator) if service == Service::CatchUp => {
-            maintenance::serve_peer(node, connection).await
+            transfer::serve_peer(node, connection).await
         }
         (Ok(connection), Caller::Validator) => consensus::accept_peer(&node, connection).await,
         (Err(error), _) => Err(error),

@@ -1,6 +1,6 @@
 //! The state that all threads of a validator share.
 
-use crate::{ConnectionWrapper, epoch::Epoch, gateways::Gateways};
+use crate::{ConnectionWrapper, epoch::Epoch, gateways::Gateways, mirror::Mirrors, transfer::AddressBook};
 use anyhow::ensure;
 use orbital_config::{MissionClock, ValidatorConfig};
 use orbital_finality::PendingOperations;
@@ -42,7 +42,9 @@ pub(crate) struct Node {
     revocations: Mutex<PendingOperations>,
     /// By epoch number, from 0. Closed epochs stay for reads.
     pub epochs: RwLock<Vec<Arc<Epoch>>>,
+    pub mirrors: Mirrors,
     pub gateways: Gateways,
+    pub addresses: AddressBook,
     /// Where root-final records are copied, if anywhere.
     pub archive: Option<Arc<dyn ObjectStore>>,
     pub scrub_error_count: AtomicU64,
@@ -87,7 +89,9 @@ impl Node {
             runtime: tokio::runtime::Handle::current(),
             snapshot: watch::Sender::new(Arc::new(genesis.create_snapshot())),
             epochs: RwLock::default(),
+            mirrors: Mirrors::default(),
             gateways: Gateways::default(),
+            addresses: AddressBook::default(),
             is_stopped: Mutex::new(false),
             head_verification: Mutex::default(),
             failure: Mutex::default(),
@@ -130,6 +134,20 @@ impl Node {
 
     pub fn get_epoch(&self, log: LogId) -> Option<Arc<Epoch>> {
         self.epochs.read().get(log.epoch as usize).filter(|epoch| epoch.log == log).cloned()
+    }
+
+    /// Returns the center's own epoch, or the full mirror of another center's.
+    pub fn find_log_copy(&self, log: LogId) -> Option<Arc<Epoch>> {
+        self.get_epoch(log).or_else(|| self.mirrors.get_epoch(log))
+    }
+
+    /// Returns the newest epoch that this process is a validator of, or else the newest one.
+    pub fn get_own_epoch(&self) -> Arc<Epoch> {
+        self.list_epochs().into_iter().rfind(|epoch| epoch.own_id.is_some()).unwrap_or_else(|| self.get_newest_epoch())
+    }
+
+    pub fn measure_available_disk_bytes(&self) -> Option<u64> {
+        rustix::fs::statvfs(self.directory.get_path()).ok().map(|disk| disk.f_bavail * disk.f_frsize)
     }
 
     pub fn list_epochs(&self) -> Vec<Arc<Epoch>> {

@@ -104,7 +104,11 @@ impl PeerFaults {
                 let checkpoint = Checkpoint { log: self.log, size: share.size, root: share.root };
                 share.signature = self.adversary.context.sign_ed25519(&*self.adversary.signer, &checkpoint);
             }
-            Message::Chunk(chunk) => flip_last_bit(&mut chunk.records),
+            Message::Chunk(chunk) => {
+                if let Some(record) = chunk.records.last_mut() {
+                    flip_last_bit(&mut record.signed.signature.0);
+                }
+            }
             _ => {}
         }
         vec![message]

@@ -8,7 +8,7 @@ mod samples;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_link::modem::{FromModem, ModemPacket, ToModem};
 use orbital_protocol::*;
-use orbital_storage::{StateCopies, transfer};
+use orbital_storage::StateCopies;
 use samples::SAMPLES;
 
 pub struct Target {
@@ -44,8 +44,8 @@ pub const TARGETS: &[Target] = &[
     define_borsh_target::<orbital_net::gateway::GatewayResponse>("gateway-response"),
     define_borsh_target::<orbital_validator::Hello>("validator-hello"),
     define_borsh_target::<orbital_validator::PeerMessage>("validator-message"),
-    define_borsh_target::<transfer::LogRequest>("log-request"),
-    define_borsh_target::<transfer::LogResponse>("log-response"),
+    define_borsh_target::<orbital_transfer::LogRequest>("log-request"),
+    define_borsh_target::<orbital_transfer::LogResponse>("log-response"),
     define_borsh_target::<orbital_gateway::WanMessage>("wan-message"),
     define_target("to-gateway", check_gateway_input),
     define_target("from-gateway", check_gateway_output),
@@ -59,6 +59,7 @@ pub const TARGETS: &[Target] = &[
     define_target("wal-frames", |bytes| drop(orbital_storage::wal::decode_frames(0, bytes))),
     define_borsh_target::<orbital_ledger::WalRecord>("wal-record"),
     define_target("log-records", |bytes| drop(orbital_storage::log::decode_records(bytes, 0))),
+    define_borsh_target::<orbital_validator::ControlItem>("control-item"),
     define_target("state-copies", load_state_copies),
     define_borsh_target::<orbital_finality::RootKnowledge>("root-knowledge"),
     define_borsh_target::<(orbital_root::StoredState, orbital_command::GateState)>("vote-and-gate-state"),

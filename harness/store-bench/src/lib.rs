@@ -7,11 +7,9 @@ use anyhow::{Context, Result, ensure};
 use generator::{BranchGenerator, append_with_syncer};
 use hdrhistogram::Histogram;
 use indicatif::{ProgressBar, ProgressStyle};
-use orbital_fixtures::TestFleet;
+use orbital_fixtures::{TestFleet, find_first_difference, request_chunk};
 use orbital_merkle::prove_inclusion;
 use orbital_protocol::{Checkpoint, LogView};
-use orbital_storage::fork::find_first_difference;
-use orbital_storage::transfer::{append_chunk, request_chunk};
 use orbital_storage::{Directory, EntryLog, LogOptions, LogReader};
 use peer::LoopbackPeer;
 use rand::{RngExt, SeedableRng};
@@ -157,7 +155,9 @@ fn fetch_branch(log: &mut EntryLog, peer: &mut LoopbackPeer, winner: &Checkpoint
     let progress = create_progress_bar("fetching", winner.size);
     append_with_syncer(log, |log, request_sync| {
         while log.get_size() < winner.size {
-            append_chunk(log, &request_chunk(peer, log.get_size(), winner.size)?, winner, &[])?;
+            let chunk = request_chunk(peer, log.get_size(), winner.size)?;
+            let expected = chunk.extend_frontier(log.get_frontier(), winner)?;
+            log.append_records(&chunk.records, &[], |frontier| *frontier == expected)?;
             progress.set_position(log.get_size());
             request_sync(log);
         }

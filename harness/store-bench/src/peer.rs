@@ -1,9 +1,10 @@
 //! Serves a log over a loopback TCP connection and counts the bytes.
 
 use borsh::BorshDeserialize;
+use orbital_fixtures::LogPeer;
 use orbital_protocol::codec;
 use orbital_storage::LogReader;
-use orbital_storage::transfer::{LogPeer, LogRequest, LogResponse, serve_request};
+use orbital_transfer::{LogRequest, LogResponse, serve_tree_request};
 use std::io::{self, BufReader, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::thread;
@@ -26,7 +27,7 @@ impl LoopbackPeer {
         thread::spawn(move || -> io::Result<()> {
             loop {
                 let request = LogRequest::try_from_slice(&Vec::<u8>::deserialize_reader(&mut server)?)?;
-                server.get_mut().write_all(&codec::encode(&codec::encode(&serve_request(&reader, &request))))?;
+                server.get_mut().write_all(&codec::encode(&codec::encode(&serve_tree_request(&reader, &request))))?;
             }
         });
         Ok(Self { stream: BufReader::new(client), exchanged_bytes: 0, request_count: 0 })

@@ -45,6 +45,9 @@ impl Wan {
             match id {
                 ProcessId::Validator { center, .. } => ValidatorConfig::update_file(&path, |config| {
                     wan.redirect_addresses(center, &mut config.validators, &mut config.gateways);
+                    // Another center's gateway would announce addresses that bypass the proxies.
+                    config.mirror.validators.clone_from(&context.profile.validators);
+                    wan.redirect_addresses(center, &mut config.mirror.validators, &mut []);
                 })?,
                 ProcessId::Gateway(center) => GatewayConfig::update_file(&path, |config| {
                     wan.redirect_addresses(center, &mut config.validators, &mut config.gateways);

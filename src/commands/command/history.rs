@@ -100,13 +100,15 @@ pub async fn print_history(
         eprintln!("warning: a governance operation was not found, so former keys and names may be missing");
     }
     print_reports(session, &reports, arguments.csv.as_deref())?;
-    let is_partial = unread_logs.iter().any(|unread| center.is_none_or(|center| center == unread.log.center));
+    let is_partial = unread_logs
+        .iter()
+        .any(|unread| !unread.is_remainder_read && center.is_none_or(|center| center == unread.log.center));
     ensure!(!is_partial, "the list is incomplete, because not every log could be read");
     Ok(())
 }
 
 fn warn_of_unread_logs(unread_logs: &[UnreadLog]) {
-    for UnreadLog { log, reason } in unread_logs {
+    for UnreadLog { log, reason, .. } in unread_logs {
         eprintln!("warning: entries of {log} may be missing: {reason}");
     }
 }

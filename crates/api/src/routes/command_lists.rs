@@ -216,7 +216,7 @@ pub(super) async fn prove_history(
     let permit = state.history_permits.try_acquire();
     let _permit = permit.map_err(|_| ApiError::from_temporary_failure("too many history proofs are being built"))?;
     let (proof, unread_logs) = state.client.prove_history(HistoryQuery { satellite, from, to }).await?;
-    for UnreadLog { log, reason } in unread_logs {
+    for UnreadLog { log, reason, .. } in unread_logs {
         tracing::warn!(%log, reason, "built a history proof without all entries of a log");
     }
     Ok(Json(proof))

@@ -16,6 +16,9 @@ pub struct UnreadLog {
     #[serde(flatten)]
     pub log: LogId,
     pub reason: String,
+    /// Whether every entry that survives was read: the log's mirror, or the part of the log that is not lost.
+    #[serde(skip)]
+    pub is_remainder_read: bool,
 }
 
 /// A [`CommandCatalog`] of every log, with the position up to which each has been read. Clones share both.
@@ -75,13 +78,18 @@ impl CommandFollower {
                 };
                 tokio::spawn(read).await
             };
-            let reason = match tokio::time::timeout(timeout, read_in_task).await {
+            let result = tokio::time::timeout(timeout, read_in_task).await;
+            let is_remainder_read = matches!(
+                result,
+                Ok(Ok(Err(ClientError::MirrorEnded(_) | ClientError::Refused(crate::Refusal::Unavailable))))
+            );
+            let reason = match result {
                 Ok(Ok(Ok(()))) => return None,
                 Ok(Ok(Err(error))) => error.to_string(),
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => format!("the read has not finished within {} ms", timeout.as_millis()),
             };
-            Some(UnreadLog { log, reason })
+            Some(UnreadLog { log, reason, is_remainder_read })
         };
         let logs: Vec<_> = self.client.get_session().get_head().state.chain.logs.keys().copied().collect();
         join_all(logs.into_iter().map(read_log)).await.into_iter().flatten().collect()

@@ -44,7 +44,11 @@ impl Client {
         for LoggedEntry { location, .. } in self.find_governance_entries(&self.list_centers()).await {
             match self.get_entry(location, None).await {
                 Ok(proven) => evidence.push(proven),
-                Err(error) => unread_logs.push(UnreadLog { log: location.log, reason: error.to_string() }),
+                Err(error) => unread_logs.push(UnreadLog {
+                    log: location.log,
+                    reason: error.to_string(),
+                    is_remainder_read: false,
+                }),
             }
         }
         let client = self.clone();
@@ -77,7 +81,9 @@ impl Client {
         while start.index < anchor_size {
             let page = match self.collect_control_entries(start).await {
                 Ok(page) => page,
-                Err(error) => return (evidence, Some(UnreadLog { log, reason: error.to_string() })),
+                Err(error) => {
+                    return (evidence, Some(UnreadLog { log, reason: error.to_string(), is_remainder_read: false }));
+                }
             };
             start.index = page.last().map_or(anchor_size, |(last, _)| last.index + 1);
             let entries = page.into_iter().map(|(_, proven)| proven);

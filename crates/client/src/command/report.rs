@@ -24,13 +24,15 @@ impl Client {
         let mut lookup = Lookup { client: self, home: center, centers, catalog: Default::default(), home_error: None };
         lookup.add_commands(&[id]).await?;
         lookup.add_commands(&Vec::from_iter(lookup.catalog.list_requests(&id))).await?;
-        let registries = self.fetch_registry_history(&lookup.centers).await;
+        let registries = self.fetch_registry_history(&self.list_centers()).await;
         let keys = FleetKeys { verifier: &self.get_trust().verifier, registries: &registries };
         let Some(mut report) = lookup.catalog.create_report(keys, id) else {
             return Err(lookup.home_error.unwrap_or(ClientError::CommandNotFound { center, command: id }));
         };
         report.unread_centers = self.list_centers();
-        report.unread_centers.retain(|center| !lookup.centers.contains(center));
+        let mirrored_logs = self.get_session().list_mirrored_logs();
+        let is_mirrored = |center: &NodeId| mirrored_logs.iter().any(|log| log.center == *center);
+        report.unread_centers.retain(|center| !lookup.centers.contains(center) || is_mirrored(center));
         Ok(report)
     }
 

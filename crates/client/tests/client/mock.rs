@@ -222,6 +222,9 @@ impl World {
                     vec![ServerMessage::Refused { log: submission.log, sequence: submission.sequence, refusal }]
                 })
             }
+            ClientMessage::MirrorRequest { id, .. } => {
+                vec![ServerMessage::Response { id: *id, result: Err(Refusal::NotFound) }]
+            }
             ClientMessage::Request { id, request } => {
                 vec![ServerMessage::Response { id: *id, result: self.answer_request(center, &validator, request) }]
             }
@@ -302,7 +305,12 @@ impl World {
                 }
                 let leaves = indexes.clone().map(|index| codec::encode(&view.read_leaf(index).unwrap())).collect();
                 let proof = RangeProof::read(view, indexes, view.get_size()).unwrap();
-                Response::Entries(Box::new(EntryBatch { leaves, proof, tree: certify_tree(validator, *log, view) }))
+                Response::Entries(Box::new(EntryBatch {
+                    leaves,
+                    proof,
+                    tree: certify_tree(validator, *log, view),
+                    root_record: None,
+                }))
             }
             // The client filters by command, as it must for a faulty validator.
             Request::FindCommand { .. } => Response::Locations(

@@ -293,6 +293,7 @@ impl Finality {
             FromGateway::Evidence(evidence) => self.handle_evidence(*evidence),
             FromGateway::Certificate(certificate) => self.handle_certificate(view, certificate),
             FromGateway::Revocation(signed) => Ok(self.handle_revocation(&signed)?),
+            FromGateway::ValidatorAddresses(_) => Ok(()),
         }
     }
 

@@ -2,11 +2,12 @@
 
 use super::{Ledger, LedgerError};
 use crate::{
-    Chunk, ChunkRequest, Effect, LedgerLog, Message,
+    Effect, LedgerLog, Message,
     catch_up::{DeferredChunk, Transfer},
 };
 use orbital_bft::Certificate;
-use orbital_protocol::{CryptoContext, Hash, Registry, SignedSubmission, ValidatorId, compute_quorum_size};
+use orbital_protocol::{Checkpoint, ValidatorId, codec};
+use orbital_transfer::{ChunkRequest, CopyTally, CopyVerdict, RecordChunk};
 use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -89,29 +90,33 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
 
     fn request_chunk(&mut self, transfer: &mut Transfer, first_index: u64) {
         if transfer.request.is_none() && transfer.unsynced_bytes < MAX_UNSYNCED_BYTES {
-            let request = ChunkRequest { first_index, target_size: transfer.get_target_size() };
+            let request = ChunkRequest { from_index: first_index, tree_size: transfer.get_target_size() };
             (transfer.request, transfer.retry_at) = (Some(request), self.now + RETRY_INTERVAL);
             self.send_message(transfer.source, Message::ChunkRequest(request));
         }
     }
 
     pub(super) fn handle_chunk_request(&mut self, sender: ValidatorId, request: ChunkRequest) {
-        if request.first_index < request.target_size && request.target_size <= self.get_size() {
+        if request.from_index < request.tree_size && request.tree_size <= self.get_size() {
             self.effects.push_back(Effect::ServeChunk { recipient: sender, request });
         }
     }
 
     /// Accepts the chunk from any peer, so that a reply that outlasts [`RETRY_INTERVAL`] still counts.
-    pub(super) fn handle_chunk(&mut self, sender: ValidatorId, chunk: Box<Chunk>) {
+    pub(super) fn handle_chunk(&mut self, sender: ValidatorId, chunk: Box<RecordChunk>) {
         self.append_deferred_chunk();
         let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.request == Some(chunk.request)) else {
             return;
         };
-        let Some(end @ (end_index, _)) = transfer.target_root.and_then(|root| chunk.verify_end(root)) else { return };
-        let next_request = ChunkRequest { first_index: end_index, ..chunk.request };
-        let is_requested = end_index < next_request.target_size && transfer.unsynced_bytes < MAX_UNSYNCED_BYTES;
+        let next_request = ChunkRequest { from_index: chunk.get_end_index(), ..chunk.request };
+        // The target is the end of a block, so no record extends beyond it.
+        if chunk.records.is_empty() || next_request.from_index > next_request.tree_size {
+            return;
+        }
+        let is_requested =
+            next_request.from_index < next_request.tree_size && transfer.unsynced_bytes < MAX_UNSYNCED_BYTES;
         let (next_request, append_at) = (is_requested.then_some(next_request), self.now + APPEND_DELAY);
-        transfer.deferred_chunk = Some(DeferredChunk { sender, chunk, end, next_request, append_at });
+        transfer.deferred_chunk = Some(DeferredChunk { sender, chunk, next_request, append_at });
         if let Some(request) = next_request {
             self.send_message(sender, Message::ChunkRequest(request));
         }
@@ -125,29 +130,31 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     }
 
     fn append_chunk(&mut self, deferred: DeferredChunk) -> Result<(), LedgerError> {
-        let DeferredChunk { sender, chunk, end, next_request, .. } = deferred;
+        let DeferredChunk { sender, chunk, next_request, .. } = deferred;
         let (size, next_peer) = (self.get_size(), self.get_next_peer(sender));
-        let Some(transfer) = self.transfer.as_mut().filter(|_| chunk.request.first_index == size) else {
+        let Some(transfer) = self.transfer.as_mut().filter(|_| chunk.request.from_index == size) else {
             return Ok(());
         };
-        if !verify_signatures(&self.context, &self.registry, Log::decode_records(&chunk.records)) {
-            let hash = Hash::compute(&chunk.records);
-            let is_first_copy = transfer.unverified_copies.insert(sender, hash).is_none();
-            let copy_count = transfer.unverified_copies.values().filter(|other| **other == hash).count();
-            if copy_count <= self.validator_count - compute_quorum_size(self.validator_count) {
-                if is_first_copy {
-                    (transfer.request, transfer.source) = (None, next_peer);
-                }
+        let root = transfer.target_root.expect("a chunk is requested only for an attested root");
+        let target = Checkpoint { log: self.log_id, size: transfer.get_target_size(), root };
+        let validators = self.registry.get_validators(self.log_id).expect("the registry keeps every validator set");
+        let key = validators.get_keys(sender).expect("handle_message has checked the sender").ed25519;
+        let is_first_copy = !transfer.tally.has_copy_from(&key);
+        match transfer.tally.add_copy(&self.context, &self.registry, self.log_id, key, &chunk.records, false) {
+            Ok(CopyVerdict::Confirmed | CopyVerdict::Signed) => {}
+            Ok(CopyVerdict::Unconfirmed) if is_first_copy => {
+                (transfer.request, transfer.source) = (None, next_peer);
                 return Ok(());
             }
+            Ok(CopyVerdict::Unconfirmed) | Err(_) => return Ok(()),
         }
-        let appended = self.log.append_records(&chunk.records, &|size, root| (size, root) == end)?;
+        let appended = self.log.append_records(&chunk.records, &|frontier| chunk.is_prefix_of(frontier, &target))?;
         // The next peer is asked at the retry time. After a fork no peer's chunk may fit, for hours.
         let Some(appended) = appended else { return Ok(()) };
         (transfer.request, transfer.progress_at, transfer.retry_at) =
             (next_request, self.now, self.now + RETRY_INTERVAL);
-        transfer.unverified_copies.clear();
-        transfer.unsynced_bytes += chunk.records.len();
+        transfer.tally = CopyTally::default();
+        transfer.unsynced_bytes += codec::get_encoded_size(&chunk.records);
         for client in self.mempool.list_clients().chain(self.admission.list_clients()).collect::<Vec<_>>() {
             let next_sequence = self.log.get_next_sequence(client);
             self.mempool.remove_committed(self.now, client, next_sequence, true);
@@ -161,15 +168,4 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         let next = ValidatorId::from_index(usize::from(peer.0) % self.validator_count);
         if next == self.own_id { self.get_next_peer(next) } else { next }
     }
-}
-
-/// Returns whether the records were well formed and each submission has a signature of its client's current key.
-fn verify_signatures(context: &CryptoContext, registry: &Registry, submissions: Option<Vec<SignedSubmission>>) -> bool {
-    let create_claim = |signed: &SignedSubmission| {
-        let (key, _) = registry.get_client(signed.submission.client)?;
-        Some(context.create_claim(key, &signed.submission, &signed.signature))
-    };
-    let Some(submissions) = submissions else { return false };
-    let claims: Option<Vec<_>> = submissions.iter().filter(|signed| !signed.is_closing()).map(create_claim).collect();
-    claims.is_some_and(|claims| context.scheme.verify_ed25519(&claims))
 }

@@ -2,7 +2,7 @@
 
 use crate::network::*;
 use orbital_ledger::{Outcome, *};
-use orbital_merkle::RangeProof;
+use orbital_merkle::CompactRange;
 use orbital_protocol::*;
 use rand::RngExt;
 use std::{cell::Cell, rc::Rc, time::Duration};
@@ -141,21 +141,20 @@ fn catch_up_despite_altered_and_truncated_chunks() {
         if let Message::Chunk(chunk) = &mut message
             && altered_count < 2
             // The successor of a refused chunk is requested ahead and then ignored, so altering it would test nothing.
-            && chunk.request.first_index == 0
+            && chunk.request.from_index == 0
         {
             altered_count += 1;
-            let (time, submission) =
-                codec::decode::<Vec<(MissionTime, SignedSubmission)>>(&chunk.records).unwrap().remove(0);
-            let mut submission: SignedSubmission = submission;
-            let end_index = chunk.request.first_index + if altered_count == 1 { 4 } else { 3 };
+            chunk.records.truncate(1);
+            let mut submission = chunk.records[0].signed.clone();
+            let end_index = if altered_count == 1 { 4 } else { 3 };
             match altered_count {
                 1 => submission.submission.entries[0] = Entry::OperatorAction { bytes: Vec::new() },
                 // These three leaves are a true prefix of the log.
                 _ => submission.submission.entries.truncate(3),
             }
-            chunk.records = codec::encode(&vec![(time, submission.submission.sign(&context, &*signer))]);
-            let proof = RangeProof::read(&log, end_index..end_index + 1, chunk.request.target_size).unwrap();
-            chunk.successor = Some((log.read_leaf(end_index).unwrap(), proof));
+            chunk.records[0].signed = submission.submission.sign(&context, &*signer);
+            chunk.successor = Some(log.read_leaf(end_index).unwrap());
+            chunk.suffix = CompactRange::read(&log, end_index + 1, chunk.request.tree_size).unwrap();
         }
         Some(message)
     });
@@ -170,8 +169,7 @@ fn store_original_signatures_despite_two_peers_and_revoked_client() {
     let mut network = start_center_with_long_log();
     network.filter = Box::new(|sender, _, mut message| {
         if let (2 | 3, Message::Chunk(chunk)) = (sender.0, &mut message) {
-            // The last byte belongs to the last submission's signature.
-            *chunk.records.last_mut().unwrap() ^= 1;
+            chunk.records.last_mut().unwrap().signed.signature.0[63] ^= 1;
         }
         Some(message)
     });

@@ -3,7 +3,7 @@
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{CompactRange, Hash};
-use orbital_protocol::{Leaf, MissionTime, SignedSubmission};
+pub use orbital_transfer::LogRecord;
 use std::ops::Range;
 
 /// Tree nodes are stored from this level up. Lower nodes are recomputed from the records of one *group*.
@@ -86,26 +86,6 @@ impl Mark {
         let hashes = self.hashes[..leaf_count.count_ones() as usize].to_vec();
         CompactRange::from_hashes(self.index - leaf_count, self.index, hashes)
             .expect("one subtree per bit of leaf_count")
-    }
-}
-
-/// One committed submission and its position in the log.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LogRecord {
-    pub first_index: u64,
-    pub time: MissionTime,
-    pub signed: SignedSubmission,
-}
-
-impl LogRecord {
-    /// The indexes of the record's entries.
-    pub fn get_indexes(&self) -> Range<u64> {
-        self.first_index..self.first_index.saturating_add(self.signed.submission.entries.len() as u64)
-    }
-
-    /// Returns the leaf at log index `index`, if this record holds it.
-    pub fn create_leaf(&self, index: u64) -> Option<Leaf> {
-        self.signed.submission.create_leaf(self.time, index.checked_sub(self.first_index)?.try_into().ok()?)
     }
 }
 

@@ -5,6 +5,7 @@ use super::format::{CONTROL_ITEM_BYTES, GROUP_LEVEL, LogRecord, StreamKind};
 use crate::StorageError;
 use orbital_merkle::{Hash, NodeSource, SourceError};
 use orbital_protocol::{Checkpoint, Leaf, LogId, LogView, MissionTime, PrincipalId};
+use orbital_transfer::RecordSource;
 use std::sync::Arc;
 
 /// Bytes per read when a lookup scans a span.
@@ -77,13 +78,17 @@ impl LogReader {
     /// Returns the first `max_count` [control entries](orbital_protocol::Entry::is_control) at or after `from_index`,
     /// with their indexes. The cost does not depend on the number of other entries.
     pub fn read_control_leaves(&self, from_index: u64, max_count: usize) -> Result<Vec<(u64, Leaf)>, StorageError> {
+        let indexes = self.read_control_indexes(from_index, max_count)?;
+        indexes.into_iter().map(|index| Ok((index, self.load_leaf(index)?))).collect()
+    }
+
+    /// Returns the indexes of [`Self::read_control_leaves`], without reading a record.
+    pub fn read_control_indexes(&self, from_index: u64, max_count: usize) -> Result<Vec<u64>, StorageError> {
         let numbers =
             self.branch.search_items(StreamKind::Control, CONTROL_ITEM_BYTES, |index: &u64| *index < from_index)?;
-        let read_leaf = |number| {
-            let index = self.branch.read_item(StreamKind::Control, number * CONTROL_ITEM_BYTES, CONTROL_ITEM_BYTES)?;
-            Ok((index, self.load_leaf(index)?))
-        };
-        numbers.take(max_count).map(read_leaf).collect()
+        let read_index =
+            |number| self.branch.read_item(StreamKind::Control, number * CONTROL_ITEM_BYTES, CONTROL_ITEM_BYTES);
+        numbers.take(max_count).map(read_index).collect()
     }
 
     fn search_submission(&self, client: PrincipalId, sequence: u64) -> Result<u64, StorageError> {
@@ -145,5 +150,11 @@ impl LogView for LogReader {
 
     fn read_time(&self, index: u64) -> Result<MissionTime, SourceError> {
         Ok(self.branch.load_page(index)?.get_record(index).time)
+    }
+}
+
+impl RecordSource for LogReader {
+    fn read_chunk_records(&self, from_index: u64, max_bytes: usize) -> Result<Vec<LogRecord>, SourceError> {
+        Ok(self.read_records(from_index, max_bytes)?)
     }
 }

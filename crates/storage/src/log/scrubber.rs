@@ -11,6 +11,7 @@ use super::format::{LogRecord, StreamKind, decode_records};
 use super::span::Span;
 use super::syncer::SharedLog;
 use crate::StorageError;
+use orbital_merkle::CompactRange;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -33,6 +34,11 @@ impl Damage {
     /// The entries to fetch. Both ends are record boundaries.
     pub fn get_indexes(&self) -> Range<u64> {
         self.0.get_indexes()
+    }
+
+    /// The tree before the span and the tree after it, against which a peer's records are verified.
+    pub fn get_frontiers(&self) -> [&CompactRange; 2] {
+        self.0.get_frontiers()
     }
 }
 

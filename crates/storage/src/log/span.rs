@@ -4,6 +4,7 @@ use super::branch::Branch;
 use super::encoder::{Increment, LogFormat, LogState};
 use super::format::{LogRecord, StreamKind};
 use crate::{RecordError, StorageError};
+use orbital_merkle::CompactRange;
 use std::ops::Range;
 
 /// Corrupt snapshots merge adjacent spans. A merged span is held in memory up to this size.
@@ -20,6 +21,10 @@ pub(super) struct Span {
 impl Span {
     pub fn get_indexes(&self) -> Range<u64> {
         self.start.position.get_size()..self.end.position.get_size()
+    }
+
+    pub fn get_frontiers(&self) -> [&CompactRange; 2] {
+        [&self.start.position.frontier, &self.end.position.frontier]
     }
 
     pub fn get_range(&self, kind: StreamKind) -> Range<u64> {

@@ -1,12 +1,18 @@
 use crate::model::*;
 use orbital_faulty_disk::FaultyDisk;
+use orbital_fixtures::request_chunk;
 use orbital_merkle::{prove_inclusion, verify_inclusion};
 use orbital_protocol::*;
 use orbital_storage::log::ScrubOutcome;
-use orbital_storage::transfer::request_span;
-use orbital_storage::{EntryLog, RecordError, StorageError};
+use orbital_storage::{EntryLog, LogRecord, RecordError, StorageError};
 use rand::RngExt;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+
+/// A span of [`OPTIONS`] fits in one chunk.
+fn request_span(peer: &mut HonestPeer, indexes: Range<u64>) -> Option<Vec<LogRecord>> {
+    Some(request_chunk(peer, indexes.start, indexes.end).ok()?.records)
+}
 
 /// Runs one pass, repairs from `peer`, and returns the number of spans that were not intact.
 pub fn scrub_log(log: &EntryLog, peer: &mut HonestPeer) -> Result<usize, StorageError> {

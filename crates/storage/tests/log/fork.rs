@@ -1,10 +1,10 @@
 use crate::model::*;
 use orbital_faulty_disk::FaultyDisk;
+use orbital_fixtures::{LogPeer, find_first_difference, request_chunk};
 use orbital_merkle::CompactRange;
 use orbital_protocol::*;
 use orbital_storage::EntryLog;
-use orbital_storage::fork::find_first_difference;
-use orbital_storage::transfer::*;
+use orbital_transfer::*;
 use rand::RngExt;
 
 /// Returns a log that first differs from `original` at `fork_index`, and has at least `min_size` entries.
@@ -20,7 +20,9 @@ pub fn create_fork(original: &Model, fork_index: u64, min_size: u64) -> Model {
 
 pub fn fetch_branch(log: &mut EntryLog, peer: &mut impl LogPeer, winner: &Checkpoint) -> Result<(), TransferError> {
     while log.get_size() < winner.size {
-        append_chunk(log, &request_chunk(peer, log.get_size(), winner.size)?, winner, b"")?;
+        let chunk = request_chunk(peer, log.get_size(), winner.size)?;
+        let expected = chunk.extend_frontier(log.get_frontier(), winner)?;
+        log.append_records(&chunk.records, b"", |frontier| *frontier == expected).unwrap();
     }
     Ok(())
 }
@@ -111,14 +113,14 @@ fn reject_lying_peer_at_every_step() {
     let mut log = create_log(&FaultyDisk::new(0), &loser);
     for honest_count in 0..4 {
         let result = find_first_difference(&log.get_reader(), &mut create_lying_peer(honest_count), &checkpoint);
-        assert!(matches!(result, Err(TransferError::InvalidResponse)), "{result:?}");
+        assert!(matches!(result, Err(TransferError::Source(SourceFault::TreeMismatch { .. }))), "{result:?}");
     }
     log.set_branch_aside(1233).unwrap();
     let size = log.get_size();
     for checkpoint in [checkpoint, winner.compute_checkpoint(1234)] {
         assert!(matches!(
             fetch_branch(&mut log, &mut create_lying_peer(0), &checkpoint),
-            Err(TransferError::InvalidResponse)
+            Err(TransferError::Source(SourceFault::TreeMismatch { .. }))
         ));
         assert!(log.get_size() <= 1233 && log.get_size() >= size);
     }
@@ -135,13 +137,13 @@ fn reject_chunk_with_truncated_last_submission() {
     let mut records = winner.records[..=last].to_vec();
     records[last].signed.submission.entries.pop();
     let end_index = records[last].get_indexes().end;
-    let mut log = open_log(&FaultyDisk::new(0));
+    let request = ChunkRequest { from_index: 0, tree_size: checkpoint.size };
     for (successor, suffix_start) in [(None, end_index), (reader.read_leaf(end_index).ok(), end_index + 1)] {
         let suffix = CompactRange::read(&reader, suffix_start, checkpoint.size).unwrap();
-        let chunk = RecordChunk { records: records.clone(), successor, suffix };
-        assert!(append_chunk(&mut log, &chunk, &checkpoint, b"").is_err());
+        let chunk = RecordChunk { request, records: records.clone(), successor, suffix };
+        let expected = SourceFault::TreeMismatch { tree_size: checkpoint.size };
+        assert_eq!(chunk.extend_frontier(&CompactRange::default(), &checkpoint), Err(expected));
     }
-    assert_eq!(log.get_size(), 0);
 }
 
 #[test]
@@ -157,7 +159,7 @@ fn report_withheld_winner_as_unavailable() {
     let loser = Model::create_with_size(7, 1000);
     let checkpoint = create_fork(&loser, 500, 1000).compute_checkpoint(900);
     let result = find_first_difference(&create_peer(&loser).0, &mut create_peer(&Model::new(0)), &checkpoint);
-    assert!(matches!(result, Err(TransferError::Unavailable)));
+    assert!(matches!(result, Err(TransferError::Source(SourceFault::Unavailable))));
 }
 
 #[test]
@@ -168,8 +170,8 @@ fn answer_out_of_range_requests_as_unavailable() {
         LogRequest::Prefix { prefix_size: 1, tree_size: u64::MAX },
         LogRequest::Nodes { level: 255, first_index: 0, count: 1 },
         LogRequest::Nodes { level: 63, first_index: u64::MAX - 1, count: u16::MAX },
-        LogRequest::Records { from_index: 5, tree_size: 5 },
-        LogRequest::Records { from_index: 0, tree_size: u64::MAX },
+        LogRequest::Records(ChunkRequest { from_index: 5, tree_size: 5 }),
+        LogRequest::Records(ChunkRequest { from_index: 0, tree_size: u64::MAX }),
     ] {
         assert_eq!(peer.send_request(&request), LogResponse::Unavailable, "{request:?}");
     }

@@ -1,10 +1,11 @@
 //! A log in plain vectors, with the recursive tree definition of RFC 6962 section 2.1.
 
 use orbital_faulty_disk::FaultyDisk;
+use orbital_fixtures::LogPeer;
 use orbital_merkle::{compute_root, prove_inclusion, verify_inclusion};
 use orbital_protocol::*;
-use orbital_storage::transfer::{LogPeer, LogRequest, LogResponse, serve_request};
 use orbital_storage::{EntryLog, LogOptions, LogReader, LogRecord};
+use orbital_transfer::{LogRequest, LogResponse, serve_tree_request};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sha2::{Digest, Sha256};
@@ -42,7 +43,7 @@ pub struct HonestPeer(pub LogReader);
 
 impl LogPeer for HonestPeer {
     fn send_request(&mut self, request: &LogRequest) -> LogResponse {
-        serve_request(&self.0, request)
+        serve_tree_request(&self.0, request)
     }
 }
 

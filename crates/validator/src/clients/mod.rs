@@ -1,10 +1,14 @@
 //! Serves [`orbital_net::Service::Ledger`]. One task per connection reads requests and another writes the answers.
 
+mod batches;
 mod commits;
+mod freshness;
+mod mirror_reads;
 mod note;
 mod reads;
 mod tree;
 
+pub(crate) use reads::prove_entry;
 pub(crate) use tree::TreeCache;
 
 use crate::{consensus::ConsensusHandle, epoch::Epoch, node::Node};
@@ -12,7 +16,7 @@ use commits::Run;
 use orbital_ledger::{Outcome, Rejection, SharedSubmission};
 use orbital_net::{
     Connection, Frame, FrameReader, FrameWriter, PeerKey,
-    ledger::{ClientMessage, Refusal, ServerMessage},
+    ledger::{ClientMessage, Refusal, Request, ServerMessage},
 };
 use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES, PrincipalId, Role, SignedSubmission};
 use std::{
@@ -130,14 +134,9 @@ impl Session {
                         weight += submission.get_weight();
                         submissions.push(submission);
                     }
-                    ClientMessage::Request { id, request } => {
-                        let permit = self.request_permits.clone().acquire_owned().await?;
-                        let (node, ticket) = (self.node.clone(), self.ticket.clone());
-                        tokio::spawn(async move {
-                            let result = reads::answer_request(node, request).await;
-                            let frame = Frame::encode_message(&ServerMessage::Response { id, result });
-                            ticket.send_answer(Answer::Response(frame, permit));
-                        });
+                    ClientMessage::Request { id, request } => self.start_request(id, None, request).await?,
+                    ClientMessage::MirrorRequest { id, log, request } => {
+                        self.start_request(id, Some(log), request).await?
                     }
                 }
                 next_payload = if weight < MAX_INPUT_WEIGHT { reader.take_buffered_frame()? } else { None };
@@ -145,6 +144,20 @@ impl Session {
             self.submission_permits.acquire_many(submissions.len() as u32).await?.forget();
             self.route_submissions(submissions).await;
         }
+    }
+
+    async fn start_request(&self, id: u64, mirrored_log: Option<LogId>, request: Request) -> anyhow::Result<()> {
+        let permit = self.request_permits.clone().acquire_owned().await?;
+        let (node, ticket) = (self.node.clone(), self.ticket.clone());
+        tokio::spawn(async move {
+            let result = match mirrored_log {
+                Some(log) => mirror_reads::answer_request(node, log, request).await,
+                None => reads::answer_request(node, request).await,
+            };
+            let frame = Frame::encode_message(&ServerMessage::Response { id, result });
+            ticket.send_answer(Answer::Response(frame, permit));
+        });
+        Ok(())
     }
 
     async fn route_submissions(&self, mut submissions: Vec<SharedSubmission>) {

@@ -6,13 +6,14 @@ use super::{
 };
 use crate::{
     clients::Ticket,
-    epoch::{Epoch, FinalityInput, RecordReader, StoredLog},
+    epoch::{Epoch, FinalityInput, StoredLog},
     node::Node,
 };
 use anyhow::{Context, ensure};
-use orbital_ledger::{ChunkRequest, Effect, Ledger, LedgerConfig, LedgerError, Limits, Message, VerificationJob};
+use orbital_ledger::{Effect, Ledger, LedgerConfig, LedgerError, Limits, Message, VerificationJob};
 use orbital_net::Frame;
 use orbital_protocol::{CheckpointCertificate, EpochStatus, RootSnapshot, ValidatorId, compute_quorum_size};
+use orbital_transfer::ChunkRequest;
 use std::{
     collections::BTreeSet,
     sync::Arc,
@@ -348,7 +349,7 @@ impl Driver {
     }
 
     fn serve_chunk(&mut self, peer: ValidatorId, request: ChunkRequest) {
-        let source = RecordReader(self.epoch.get_active_branch().reader);
+        let source = self.epoch.get_active_branch().reader;
         self.serve_peer(peer, move |_| {
             let chunk = request.read_chunk(&source).inspect_err(|error| tracing::warn!(%error, "cannot read a chunk"));
             Some(Frame::encode_message(&PeerMessage::Ledger(Message::Chunk(Box::new(chunk.ok()?)))))

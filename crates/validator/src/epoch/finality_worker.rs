@@ -1,11 +1,12 @@
 //! Drives one [`Finality`] machine on its own thread, because its BLS operations and disk reads take milliseconds.
 
 use super::Epoch;
-use crate::{consensus::PeerMessage, node::Node};
+use crate::{consensus::PeerMessage, node::Node, transfer::TransferInput};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use orbital_finality::{CommandHistory, Effect, Finality, FinalityError};
+use orbital_finality::{BranchStatus, CommandHistory, Effect, Finality, FinalityError};
 use orbital_protocol::{
-    CheckpointCertificate, CommandId, ForkEvidence, Leaf, MissionTime, NodeId, Receipt, SignedGovernance, ValidatorId,
+    CheckpointCertificate, CommandId, ForkEvidence, Leaf, MissionTime, NodeId, Receipt, SignedGovernance, ToGateway,
+    ValidatorId,
 };
 use orbital_storage::{EntryLog, LogReader};
 use parking_lot::Mutex;
@@ -36,8 +37,8 @@ pub(crate) enum FinalityInput {
         max_count: usize,
         reply: oneshot::Sender<Vec<u64>>,
     },
-    /// Start again on another branch.
-    Restart(LogStart),
+    /// Start again on another branch, and then drop the sender.
+    Restart(LogStart, Sender<()>),
     Stop,
 }
 
@@ -134,7 +135,7 @@ impl Worker {
             };
             input = match timeout.map_or_else(|| Ok(inputs.recv()?), |timeout| inputs.recv_timeout(timeout)) {
                 Ok(FinalityInput::Stop) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
-                Ok(FinalityInput::Restart(start)) => {
+                Ok(FinalityInput::Restart(start, _restart_signal)) => {
                     *self.epoch.finality.progress.lock() = Progress::default();
                     self = Self::new(self.node, self.epoch, start)?;
                     FinalityInput::Wake
@@ -179,7 +180,7 @@ impl Worker {
     fn handle_input(&mut self, input: FinalityInput) -> Result<(), FinalityError> {
         let (view, now) = (&self.start.reader, self.node.clock.get_time());
         match input {
-            FinalityInput::Wake | FinalityInput::Restart(_) | FinalityInput::Stop => {}
+            FinalityInput::Wake | FinalityInput::Restart(..) | FinalityInput::Stop => {}
             FinalityInput::Peer(sender, message) => self.machine.handle_peer_message(view, now, sender, message)?,
             FinalityInput::PeerUp(peer) => {
                 self.machine
@@ -213,12 +214,21 @@ impl Worker {
                 tracing::debug!(%error, "a newer head has invalidated a pending revocation");
             }
         }
+        if self.machine.get_branch_status() == BranchStatus::Matching {
+            self.epoch.matching_head.adopt_head(self.machine.get_snapshot().clone());
+        }
         for effect in self.machine.take_effects() {
             match effect {
                 Effect::Broadcast(message) => self.send_to_peers(None, message),
                 Effect::Send(recipient, message) => self.send_to_peers(Some(recipient), message),
+                // A mirror does not speak for the log's center, except to expose a fork.
+                Effect::SendToGateways(message)
+                    if self.epoch.is_mirror && !matches!(message, ToGateway::Evidence(_)) => {}
                 Effect::SendToGateways(message) => self.node.gateways.send_message(None, &message),
-                Effect::ProverChanged => drop(self.epoch.prover.send_replace(self.machine.get_prover().clone())),
+                Effect::ProverChanged => {
+                    self.epoch.prover.send_replace(self.machine.get_prover().clone());
+                    self.epoch.transfer.send_input(TransferInput::Wake);
+                }
             }
         }
         self.epoch.anchored_size.store(self.machine.get_anchored_size(), Ordering::Relaxed);

@@ -18,6 +18,8 @@ use tokio::sync::watch;
 
 /// The interval is drawn from this range, so that validators that share a disk do not sync together.
 const SYNC_INTERVAL_MS: std::ops::Range<u64> = 1_500..2_500;
+/// Each sync delays the write-ahead log on the same disk, and a mirror can fetch its unsynced entries again.
+const MIRROR_SYNC_INTERVAL_MS: std::ops::Range<u64> = 3_000..4_000;
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct LogSync {
@@ -68,7 +70,9 @@ impl LogSync {
         // The state is read first, so that the synced log covers it.
         let state =
             EpochState { knowledge: epoch.get_prover().get_knowledge().clone(), receipts: epoch.list_receipts() };
+        let matching_prover = epoch.matching_head.get_prover();
         self.durable_size.send_replace(self.syncer.sync_log()?.size);
+        epoch.matching_head.store_head(matching_prover, &state.knowledge.snapshot)?;
         if written.as_ref() != Some(&state) {
             store.write_state(&codec::encode_versioned(STATE_FORMAT_VERSION, &state))?;
             *written = Some(state);
@@ -83,7 +87,8 @@ pub(super) fn spawn_worker(
     requests: Receiver<()>,
 ) -> std::io::Result<JoinHandle<()>> {
     let epoch = epoch.clone();
-    let draw_interval = || Duration::from_millis(rand::random_range(SYNC_INTERVAL_MS));
+    let interval_ms = if epoch.is_mirror { MIRROR_SYNC_INTERVAL_MS } else { SYNC_INTERVAL_MS };
+    let draw_interval = move || Duration::from_millis(rand::random_range(interval_ms.clone()));
     node.spawn_thread("log-sync", move || {
         let log_sync = &epoch.log_sync;
         let (mut sync_at, mut is_disk_full) = (Instant::now() + draw_interval(), false);

@@ -1,25 +1,30 @@
-//! One log of the center: its storage, its threads and what they publish to readers.
+//! One log of the center, or the mirror of another center's: its storage, its threads and what they publish to readers.
 
 mod finality_worker;
 mod log_sync;
+mod matching_head;
 mod store;
 mod stored_head;
 
 pub(crate) use finality_worker::{FinalityHandle, FinalityInput};
 pub(crate) use log_sync::LogSync;
-pub(crate) use store::{RecordReader, StoredLog};
+pub use matching_head::{read_matching_head, write_matching_head};
+pub(crate) use store::StoredLog;
 pub use stored_head::{read_stored_head, write_stored_head};
 
 use crate::{
     clients::TreeCache,
     consensus::ConsensusHandle,
     node::{Identity, Node},
+    transfer::{TransferHandle, TransferInput},
 };
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
+use matching_head::MatchingHead;
 use orbital_finality::{BranchStatus, Prover, RootKnowledge};
 use orbital_ledger::LedgerStatus;
 use orbital_protocol::{Checkpoint, LogId, Receipt, ValidatorId, codec};
+use orbital_storage::archive::ObjectStore;
 use orbital_storage::{Directory, EntryLog, LogOptions, LogReader, StateStore, StoredState};
 use parking_lot::{Mutex, RwLock};
 use std::{
@@ -36,6 +41,8 @@ use tokio_util::sync::CancellationToken;
 
 const STATE_FORMAT_VERSION: u8 = 1;
 const STATE_NAME: &str = "root";
+/// A mirror is rarely read, so it keeps less of its log in memory.
+const MIRROR_CACHE_DIVISOR: usize = 8;
 const LOG_DIRECTORY_NAME: &str = "log";
 
 /// Returns where a validator with `data_directory` keeps the entries of `log`.
@@ -86,12 +93,19 @@ pub(crate) struct Epoch {
     pub own_id: Option<ValidatorId>,
     /// The key with `own_id`, or else any.
     pub identity: Identity,
+    /// Whether the log is another center's.
+    pub is_mirror: bool,
     pub directory: Directory,
+    /// Where root-final records are copied, if anywhere.
+    pub archive: Option<Arc<dyn ObjectStore>>,
     /// The log's writer. Consensus holds it while it runs.
     pub writer: Mutex<Option<EntryLog>>,
     pub active_branch: watch::Sender<Branch>,
     /// The branches that lost a fork, oldest first.
     pub orphaned_branches: RwLock<Vec<Branch>>,
+    /// Held while the active branch is scrubbed, archived or set aside.
+    pub branch_lock: Mutex<()>,
+    pub matching_head: MatchingHead,
     pub prover: watch::Sender<Arc<Prover>>,
     pub branch_status: watch::Sender<BranchStatus>,
     /// The size of the newest certified anchor, final or not.
@@ -105,10 +119,12 @@ pub(crate) struct Epoch {
     pub tree_cache: TreeCache,
     pub finality: FinalityHandle,
     pub log_sync: LogSync,
+    pub transfer: TransferHandle,
     /// Once stopped, consensus does not start again.
     consensus: RwLock<Option<ConsensusHandle>>,
     consensus_thread: Mutex<ConsensusThread>,
     maintenance_stop_signal: CancellationToken,
+    transfer_thread: Mutex<Option<JoinHandle<()>>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -120,12 +136,22 @@ enum ConsensusThread {
 
 impl Epoch {
     /// Opens or creates the stores of `log`, adopts the root head in them, and starts every thread but consensus.
-    pub fn open(node: &Arc<Node>, log: LogId) -> anyhow::Result<Arc<Self>> {
-        let directory = node.directory.open_subdirectory(&get_epoch_directory_name(log))?;
+    pub fn open(
+        node: &Arc<Node>,
+        log: LogId,
+        parent_directory: &Directory,
+        archive: Option<Arc<dyn ObjectStore>>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let directory = parent_directory.open_subdirectory(&get_epoch_directory_name(log))?;
         // The write-ahead log and the transfer bound the unwritten bytes, so the appender never has to write.
-        let options = LogOptions { max_unwritten_bytes: u64::MAX, ..LogOptions::default() };
+        let mut options = LogOptions { max_unwritten_bytes: u64::MAX, ..LogOptions::default() };
+        let is_mirror = log.center != node.config.center;
+        if is_mirror {
+            options.recent_leaf_count /= MIRROR_CACHE_DIVISOR;
+            options.recent_record_bytes /= MIRROR_CACHE_DIVISOR as u64;
+        }
         let writer = EntryLog::open(&directory.open_subdirectory(LOG_DIRECTORY_NAME)?, log, options)?;
-        if let Some(objects) = node.archive.clone() {
+        if let Some(objects) = archive.clone() {
             writer.get_reader().attach_archive(orbital_storage::archive::LogArchive::new(objects, log.epoch));
         }
         let (state_store, stored) = StateStore::open(&directory, STATE_NAME)?;
@@ -137,6 +163,8 @@ impl Epoch {
         };
         node.adopt_snapshot(knowledge.snapshot.clone())
             .with_context(|| format!("the root head in {} is not from this genesis", directory.get_path().display()))?;
+        let matching_head =
+            MatchingHead::open(&directory, &node.verifier, &writer.get_reader(), knowledge.snapshot.clone())?;
         let knowledge = RootKnowledge { snapshot: node.get_snapshot(), ..knowledge };
         let member = node.find_member(log);
         let (own_id, identity) = (member.map(|member| member.0), member.map_or(&node.identities[0], |member| member.1));
@@ -147,16 +175,21 @@ impl Epoch {
 
         let (finality, finality_inputs) = FinalityHandle::new();
         let (log_sync, sync_requests) = LogSync::new(&writer, state_store);
+        let (transfer, transfer_inputs) = TransferHandle::new();
         let finality_start = finality_worker::LogStart::new(&writer);
         let syncer = writer.get_syncer();
         let epoch = Arc::new(Self {
             log,
             own_id,
             identity: identity.clone(),
+            is_mirror,
             directory,
+            archive,
             writer: Mutex::new(Some(writer)),
             active_branch: watch::Sender::new(active_branch),
             orphaned_branches: RwLock::new(orphaned_branches),
+            branch_lock: Mutex::default(),
+            matching_head,
             prover: watch::Sender::new(Arc::new(prover)),
             branch_status: watch::Sender::new(BranchStatus::Behind),
             anchored_size: AtomicU64::new(0),
@@ -166,9 +199,11 @@ impl Epoch {
             tree_cache: TreeCache::default(),
             finality,
             log_sync,
+            transfer,
             consensus: RwLock::new(None),
             consensus_thread: Mutex::new(ConsensusThread::NotStarted),
             maintenance_stop_signal: CancellationToken::new(),
+            transfer_thread: Mutex::default(),
             threads: Mutex::default(),
         });
         *epoch.threads.lock() = vec![
@@ -176,6 +211,7 @@ impl Epoch {
             log_sync::spawn_worker(node, &epoch, sync_requests)?,
             crate::maintenance::spawn_worker(node, &epoch, syncer, epoch.maintenance_stop_signal.clone())?,
         ];
+        *epoch.transfer_thread.lock() = Some(crate::transfer::spawn_worker(node, &epoch, transfer_inputs)?);
         Ok(epoch)
     }
 
@@ -223,12 +259,17 @@ impl Epoch {
         let (active_branch, orphaned_branches) = list_branches(writer, &self.list_receipts());
         *self.orphaned_branches.write() = orphaned_branches;
         self.active_branch.send_replace(active_branch);
-        self.finality.send_input(FinalityInput::Restart(finality_worker::LogStart::new(writer)));
+        let (restart_signal, restarted) = crossbeam_channel::bounded(0);
+        self.finality.send_input(FinalityInput::Restart(finality_worker::LogStart::new(writer), restart_signal));
+        // The restart discards the reported progress, so nothing may be appended before it.
+        let _disconnected = restarted.recv();
     }
 
     pub fn stop_threads(&self) {
         self.maintenance_stop_signal.cancel();
+        self.transfer.send_input(TransferInput::Stop);
         self.stop_consensus();
+        self.transfer_thread.lock().take().into_iter().for_each(join_thread);
         self.finality.send_input(FinalityInput::Stop);
         self.log_sync.request_stop();
         std::mem::take(&mut *self.threads.lock()).into_iter().for_each(join_thread);

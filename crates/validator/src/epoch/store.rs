@@ -1,8 +1,8 @@
 //! Adapts the on-disk entry log to the ledger's interfaces.
 
-use orbital_ledger::{AppendedBatch, LedgerLog, RecordSource, SharedSubmission};
-use orbital_merkle::{CompactRange, NodeSource, SourceError};
-use orbital_protocol::{Hash, Leaf, LogView, MissionTime, PrincipalId, SignedSubmission, codec};
+use orbital_ledger::{AppendedBatch, LedgerLog, SharedSubmission};
+use orbital_merkle::{CompactRange, SourceError};
+use orbital_protocol::{LogView, MissionTime, PrincipalId};
 use orbital_storage::{EntryLog, LogReader, LogRecord, StorageError};
 
 pub(crate) struct StoredLog {
@@ -43,48 +43,15 @@ impl LedgerLog for StoredLog {
         Ok(self.describe_append(appended))
     }
 
-    fn decode_records(records: &[u8]) -> Option<Vec<SignedSubmission>> {
-        Some(codec::decode::<Vec<LogRecord>>(records).ok()?.into_iter().map(|record| record.signed).collect())
-    }
-
     fn append_records(
         &mut self,
-        records: &[u8],
-        is_expected: &dyn Fn(u64, Hash) -> bool,
+        records: &[LogRecord],
+        is_expected: &dyn Fn(&CompactRange) -> bool,
     ) -> Result<Option<AppendedBatch>, SourceError> {
-        let Ok(records) = codec::decode::<Vec<LogRecord>>(records) else { return Ok(None) };
-        let is_trusted =
-            |frontier: &CompactRange| frontier.compute_root().is_ok_and(|root| is_expected(frontier.get_end(), root));
-        match self.writer.append_records(&records, &[], is_trusted) {
+        match self.writer.append_records(records, &[], is_expected) {
             Ok(appended) => Ok(Some(self.describe_append(appended))),
             Err(StorageError::InvalidRecords(_)) => Ok(None),
             Err(error) => Err(error.into()),
         }
-    }
-}
-
-pub(crate) struct RecordReader(pub LogReader);
-
-impl RecordSource for RecordReader {
-    fn read_records(&self, first_index: u64, end_index: u64, max_bytes: usize) -> Result<(Vec<u8>, u64), SourceError> {
-        let mut records = self.0.read_records(first_index, max_bytes)?;
-        records.retain(|record| record.get_indexes().end <= end_index);
-        Ok((codec::encode(&records), records.last().map_or(first_index, |record| record.get_indexes().end)))
-    }
-}
-
-impl NodeSource for RecordReader {
-    fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash, SourceError> {
-        self.0.get_subtree_hash(level, index)
-    }
-}
-
-impl LogView for RecordReader {
-    fn get_size(&self) -> u64 {
-        self.0.get_size()
-    }
-
-    fn read_leaf(&self, index: u64) -> Result<Leaf, SourceError> {
-        self.0.read_leaf(index)
     }
 }

@@ -21,7 +21,7 @@ pub(super) struct RetentionTask {
 
 impl RetentionTask {
     pub fn new(node: &Node, epoch: &Epoch, syncer: LogSyncer) -> Option<Self> {
-        let archive = LogArchive::new(node.archive.clone()?, epoch.log.epoch);
+        let archive = LogArchive::new(epoch.archive.clone()?, epoch.log.epoch);
         let retained_bytes = node.config.archive.as_ref()?.retained_bytes;
         Some(Self { syncer, archive, retained_bytes, archiver: None, run_at: Instant::now() })
     }

@@ -1,11 +1,10 @@
 //! Paces the scrubber and repairs what it finds with records from peers.
 
-use super::peers::Peers;
-use crate::node::Node;
-use orbital_protocol::LogId;
+use crate::{epoch::Epoch, node::Node, transfer::TransferInput};
+use crossbeam_channel::Receiver;
+use orbital_protocol::{Checkpoint, LogId};
 use orbital_storage::log::{Damage, ScrubOutcome, Scrubber};
-use orbital_storage::transfer::request_span;
-use orbital_storage::{LogSyncer, StorageError};
+use orbital_storage::{LogRecord, LogSyncer, StorageError};
 use std::collections::VecDeque;
 use std::sync::{Arc, atomic::Ordering};
 use std::time::{Duration, Instant};
@@ -13,6 +12,8 @@ use std::time::{Duration, Instant};
 /// Keeps a short log from being read continuously.
 const PASS_PAUSE: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// After this time the next damaged span has its turn.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
 /// Further damaged spans are found again by the next pass.
 const MAX_DAMAGE_COUNT: usize = 64;
 /// Bounds the time until the thread checks its stop signal.
@@ -24,22 +25,24 @@ pub(super) struct ScrubTask {
     scrubber: Option<Scrubber>,
     scrub_at: Instant,
     damages: VecDeque<Box<Damage>>,
-    repair_at: Instant,
+    /// Where the records of the first damaged span arrive, and until when they are awaited.
+    repair: Option<(Receiver<Vec<LogRecord>>, Instant)>,
 }
 
 impl ScrubTask {
     pub fn new(node: Arc<Node>, syncer: LogSyncer) -> Self {
-        let now = Instant::now();
-        Self { node, syncer, scrubber: None, scrub_at: now, damages: VecDeque::new(), repair_at: now }
+        Self { node, syncer, scrubber: None, scrub_at: Instant::now(), damages: VecDeque::new(), repair: None }
     }
 
     /// Continues on the branch that is active now.
     pub fn restart_pass(&mut self) {
         self.scrubber = None;
+        self.repair = None;
         self.damages.clear();
     }
 
-    pub fn scrub_due_spans(&mut self, log: LogId, peers: &mut Peers) {
+    pub fn scrub_due_spans(&mut self, epoch: &Epoch) {
+        let log = epoch.log;
         for _ in 0..MAX_SPANS_PER_CALL {
             // Failed reads take priority over the pace, except while no peer can repair what they hit.
             let is_urgent = self.damages.is_empty() && self.scrubber.as_ref().is_some_and(Scrubber::has_suspects);
@@ -50,9 +53,8 @@ impl ScrubTask {
                 tracing::error!(%log, %error, "cannot scrub the log");
                 self.scrub_at = Instant::now() + RETRY_DELAY;
             }
-            self.repair_damages(log, peers);
         }
-        self.repair_damages(log, peers);
+        self.repair_damages(epoch);
     }
 
     fn scrub_span(&mut self, log: LogId) -> Result<(), StorageError> {
@@ -90,27 +92,36 @@ impl ScrubTask {
         Ok(())
     }
 
-    fn repair_damages(&mut self, log: LogId, peers: &mut Peers) {
-        let Some(scrubber) = &self.scrubber else { return };
-        while Instant::now() >= self.repair_at
-            && let Some(damage) = self.damages.pop_front()
-        {
-            let indexes = damage.get_indexes();
-            let result = peers.fetch_records(
-                |peer| request_span(peer, indexes.clone()),
-                Vec::as_slice,
-                |records| Ok(scrubber.repair_damage(&damage, records)?),
-            );
-            match result {
-                Ok(()) => tracing::warn!(%log, ?indexes, "repaired corrupt entries from a peer"),
-                Err(error) => {
-                    tracing::error!(%log, ?indexes, %error, "cannot repair corrupt entries yet");
-                    self.node.scrub_error_count.fetch_add(1, Ordering::Relaxed);
-                    self.damages.push_back(damage);
-                    self.repair_at = Instant::now() + RETRY_DELAY;
-                }
+    /// Collects the result of the requested repair, and requests the next one.
+    fn repair_damages(&mut self, epoch: &Epoch) {
+        if let Some((reply, deadline)) = &self.repair {
+            let records = reply.try_recv().ok();
+            if records.is_none() && Instant::now() < *deadline {
+                return;
+            }
+            self.finish_repair(epoch.log, records);
+        }
+        self.repair = None;
+        if let Some(damage) = self.damages.front() {
+            let ([start, end], (reply, records)) = (damage.get_frontiers(), crossbeam_channel::bounded(1));
+            let root = end.compute_root().expect("a frontier starts at index 0");
+            let end = Checkpoint { log: epoch.log, size: end.get_end(), root };
+            epoch.transfer.send_input(TransferInput::Repair { start: start.clone(), end, reply });
+            self.repair = Some((records, Instant::now() + REPAIR_TIMEOUT));
+        }
+    }
+
+    fn finish_repair(&mut self, log: LogId, records: Option<Vec<LogRecord>>) {
+        let (Some(scrubber), Some(damage)) = (&self.scrubber, self.damages.pop_front()) else { return };
+        let indexes = damage.get_indexes();
+        let records = records.ok_or_else(|| anyhow::anyhow!("no peer has supplied a trusted copy"));
+        match records.and_then(|records| Ok(scrubber.repair_damage(&damage, &records)?)) {
+            Ok(()) => tracing::warn!(%log, ?indexes, "repaired corrupt entries from a peer"),
+            Err(error) => {
+                tracing::error!(%log, ?indexes, %error, "cannot repair corrupt entries yet");
+                self.node.scrub_error_count.fetch_add(1, Ordering::Relaxed);
+                self.damages.push_back(damage);
             }
         }
-        peers.close_connections();
     }
 }

@@ -1,0 +1,63 @@
+//! An append-only file of checksummed items, for data that can be fetched again.
+//!
+//! An item is `length: u32`, that many bytes, and a checksum that is seeded with the item's offset. Nothing is synced:
+//! opening the file keeps the items before the first damaged one, so a crash leaves a prefix of them.
+
+use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
+use crate::directory::File;
+use crate::disk::Caching;
+use crate::{Directory, StorageError};
+
+const LENGTH_BYTES: usize = 4;
+/// Bounds the read that a damaged length can cause.
+const MAX_ITEM_BYTES: usize = 32 << 20;
+
+pub struct ItemFile {
+    file: File,
+    end_offset: u64,
+}
+
+impl ItemFile {
+    /// Opens or creates the file, and passes each intact item to `visit_item` with its offset.
+    pub fn open(
+        directory: &Directory,
+        name: &str,
+        mut visit_item: impl FnMut(u64, &[u8]),
+    ) -> Result<Self, StorageError> {
+        let mut items = Self { file: directory.create_file(name, Caching::Buffered)?, end_offset: 0 };
+        while let Some(payload) = items.read_item(items.end_offset)? {
+            visit_item(items.end_offset, &payload);
+            items.end_offset += (LENGTH_BYTES + payload.len() + CHECKSUM_BYTES) as u64;
+        }
+        if !items.file.read_at(items.end_offset, 1)?.is_empty() {
+            // Otherwise a later crash could bring back the items after the damaged one.
+            items.file.set_length(items.end_offset)?;
+            items.file.sync_data()?;
+        }
+        Ok(items)
+    }
+
+    /// Returns the item's offset.
+    pub fn append_item(&mut self, payload: &[u8]) -> Result<u64, StorageError> {
+        if payload.len() > MAX_ITEM_BYTES {
+            return Err(StorageError::RecordTooLarge { record_bytes: payload.len(), max_bytes: MAX_ITEM_BYTES });
+        }
+        let offset = self.end_offset;
+        let mut item = [&(payload.len() as u32).to_le_bytes(), payload].concat();
+        append_checksum(&mut item, 0, offset);
+        self.file.write_at(offset, &item)?;
+        self.end_offset += item.len() as u64;
+        Ok(offset)
+    }
+
+    /// Returns `None` if no intact item starts at `offset`.
+    pub fn read_item(&self, offset: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        let length = self.file.read_at(offset, LENGTH_BYTES)?.try_into().map(u32::from_le_bytes);
+        let Some(length) = length.ok().map(|length| length as usize).filter(|length| *length <= MAX_ITEM_BYTES) else {
+            return Ok(None);
+        };
+        let item = self.file.read_at(offset, LENGTH_BYTES + length + CHECKSUM_BYTES)?;
+        let body = strip_checksum(&item, offset).filter(|body| body.len() == LENGTH_BYTES + length);
+        Ok(body.map(|body| body[LENGTH_BYTES..].to_vec()))
+    }
+}

@@ -1,0 +1,29 @@
+use orbital_storage::{Directory, ItemFile};
+
+fn open_items(directory: &Directory) -> (ItemFile, Vec<Vec<u8>>) {
+    let mut payloads = Vec::new();
+    (ItemFile::open(directory, "items", |_, payload| payloads.push(payload.to_vec())).unwrap(), payloads)
+}
+
+#[test]
+fn keep_exactly_the_items_before_any_flipped_bit_or_truncation() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, path) = (Directory::open(temporary.path()).unwrap(), temporary.path().join("items"));
+    let payloads = [b"ab".to_vec(), b"cd".to_vec(), b"ef".to_vec()];
+    let mut items = open_items(&directory).0;
+    assert_eq!(payloads.each_ref().map(|payload| items.append_item(payload).unwrap()), [0, 10, 20]);
+    let intact = std::fs::read(&path).unwrap();
+    assert_eq!(intact[..10], [2, 0, 0, 0, b'a', b'b', 215, 124, 138, 210]);
+    for offset in 0..intact.len() {
+        let mut flipped = intact.clone();
+        flipped[offset] ^= 0x40;
+        for damaged in [&flipped[..], &intact[..offset]] {
+            std::fs::write(&path, damaged).unwrap();
+            let (mut items, mut expected) = open_items(&directory);
+            assert_eq!(expected, payloads[..offset / 10]);
+            items.append_item(b"gh").unwrap();
+            expected.push(b"gh".to_vec());
+            assert_eq!(open_items(&directory).1, expected);
+        }
+    }
+}

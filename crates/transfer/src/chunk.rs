@@ -1,0 +1,115 @@
+//! Consecutive records, and the proof that they belong to a tree.
+
+use crate::SourceFault;
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_merkle::{CompactRange, MerkleError, SourceError};
+use orbital_protocol::{Checkpoint, Leaf, LogView, MissionTime, SignedSubmission};
+use std::ops::Range;
+
+/// About 20,000 telemetry entries. With its successor leaf, a chunk fits in a frame of 1 MiB.
+const CHUNK_BYTES: usize = 768 << 10;
+
+/// One committed submission and its position in the log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogRecord {
+    pub first_index: u64,
+    pub time: MissionTime,
+    pub signed: SignedSubmission,
+}
+
+impl LogRecord {
+    /// The indexes of the record's entries.
+    pub fn get_indexes(&self) -> Range<u64> {
+        self.first_index..self.first_index.saturating_add(self.signed.submission.entries.len() as u64)
+    }
+
+    /// Returns the leaf at log index `index`, if this record holds it.
+    pub fn create_leaf(&self, index: u64) -> Option<Leaf> {
+        self.signed.submission.create_leaf(self.time, index.checked_sub(self.first_index)?.try_into().ok()?)
+    }
+}
+
+/// Supplies a log's records to other validators.
+pub trait RecordSource: LogView {
+    /// Returns consecutive records of about `max_bytes`, at least the one that holds the entry at `from_index`.
+    fn read_chunk_records(&self, from_index: u64, max_bytes: usize) -> Result<Vec<LogRecord>, SourceError>;
+}
+
+/// Requests the records from the one that holds `from_index`, toward `tree_size`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkRequest {
+    pub from_index: u64,
+    pub tree_size: u64,
+}
+
+impl ChunkRequest {
+    /// Reads the answer, which is the same at every honest source. It may wait for the disk.
+    pub fn read_chunk(self, source: &impl RecordSource) -> Result<RecordChunk, MerkleError> {
+        let Self { from_index, tree_size } = self;
+        if from_index >= tree_size || tree_size > source.get_size() {
+            return Err(MerkleError::InvalidRange { start: from_index, end: tree_size });
+        }
+        let mut records = source.read_chunk_records(from_index, CHUNK_BYTES)?;
+        records.truncate(records.partition_point(|record| record.get_indexes().end <= tree_size).max(1));
+        let end_index = records.last().map_or(from_index, |record| record.get_indexes().end);
+        let successor = (end_index < tree_size).then(|| source.read_leaf(end_index)).transpose()?;
+        let suffix = CompactRange::read(source, tree_size.min(end_index + 1), tree_size)?;
+        Ok(RecordChunk { request: self, records, successor, suffix })
+    }
+}
+
+/// Consecutive records, and the hashes that extend them to the requested tree size.
+///
+/// An anchor may end inside a submission. That record comes in a chunk of its own, with an empty `suffix`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordChunk {
+    pub request: ChunkRequest,
+    pub records: Vec<LogRecord>,
+    /// The leaf after the records, unless they reach the tree size.
+    pub successor: Option<Leaf>,
+    /// Covers the leaves after `successor`.
+    pub suffix: CompactRange,
+}
+
+impl RecordChunk {
+    /// Returns the index after the last record, as the source states it.
+    pub fn get_end_index(&self) -> u64 {
+        self.records.last().map_or(self.request.from_index, |record| record.get_indexes().end)
+    }
+
+    /// Returns whether `frontier`, the tree after the records, is a prefix of `target` that ends with a whole submission.
+    ///
+    /// A consistency proof alone would accept a truncated last submission, whose remainder could never be appended.
+    pub fn is_prefix_of(&self, frontier: &CompactRange, target: &Checkpoint) -> bool {
+        let Some(successor) = &self.successor else { return is_tree_of(frontier, target) };
+        let mut frontier = frontier.clone();
+        frontier.append_leaf(successor.compute_hash());
+        let extension = frontier.append_range(&self.suffix);
+        successor.position == 0 && extension.is_ok() && is_tree_of(&frontier, target)
+    }
+
+    /// Hashes the records onto `frontier`, and returns the result if they continue it within `target`.
+    pub fn extend_frontier(&self, frontier: &CompactRange, target: &Checkpoint) -> Result<CompactRange, SourceFault> {
+        let mut leaf_hashes = Vec::new();
+        for LogRecord { first_index, time, signed } in &self.records {
+            let is_next = *first_index == frontier.get_end() + leaf_hashes.len() as u64 && *first_index < target.size;
+            if !is_next || signed.submission.log != target.log || signed.submission.check_limits().is_err() {
+                return Err(SourceFault::UnexpectedResponse);
+            }
+            leaf_hashes.extend(signed.submission.hash_leaves(*time));
+        }
+        let covered_count = (leaf_hashes.len() as u64).min(target.size.saturating_sub(frontier.get_end()));
+        let (covered, uncovered) = leaf_hashes.split_at(covered_count as usize);
+        let mut frontier = frontier.clone();
+        frontier.append_leaves(covered, |_, _| {});
+        if covered.is_empty() || !self.is_prefix_of(&frontier, target) {
+            return Err(SourceFault::TreeMismatch { tree_size: target.size });
+        }
+        frontier.append_leaves(uncovered, |_, _| {});
+        Ok(frontier)
+    }
+}
+
+fn is_tree_of(frontier: &CompactRange, target: &Checkpoint) -> bool {
+    frontier.get_end() == target.size && frontier.compute_root() == Ok(target.root)
+}

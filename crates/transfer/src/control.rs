@@ -1,0 +1,195 @@
+//! Copies the control entries of a log, each with its proof, without the rest of the log.
+//!
+//! A proof shows that an entry is in the log, but none shows that a list of entries is complete. So the log's
+//! validators are asked in turn, and a range counts as complete once more of them than can be faulty have listed it.
+//! An entry is stored as soon as one of them proves it, and is proven again after each anchor until the root has ruled.
+//!
+//! The driver contract is that of [`crate::Replicator`].
+
+use crate::*;
+use orbital_protocol::*;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+#[must_use]
+pub struct ControlEffects {
+    pub requests: Vec<(SourceId, LogRequest)>,
+    /// Verified proofs to store. Each replaces an earlier one of its index. If that fails, create a new follower.
+    pub proofs: Vec<EntryProof>,
+    pub source_faults: Vec<(SourceId, SourceFault)>,
+}
+
+/// An unanswered request.
+struct Exchange {
+    /// The root's record of the log when the indexes were requested.
+    record: EpochRecord,
+    /// Set while proofs are requested: the indexes that need one, and the end of the source's page.
+    unproven_page: Option<ControlPage>,
+}
+
+pub struct ControlFollower {
+    verifier: RootVerifier,
+    head: Arc<RootSnapshot>,
+    record: EpochRecord,
+    /// The complete, root-final size at the start.
+    stored_size: u64,
+    /// By validator key: the index below which every entry that the validator listed is stored under `record`.
+    listed_sizes: BTreeMap<Ed25519PublicKey, u64>,
+    /// The entries above the final size that are stored under `record`, with whether the root has ruled on each.
+    proven_indexes: BTreeMap<u64, bool>,
+    exchanges: BTreeMap<SourceId, Exchange>,
+    next_source_index: usize,
+    poll_at: Duration,
+    effects: ControlEffects,
+}
+
+impl ControlFollower {
+    /// `head` is verified and names `log`. `stored_size` is an earlier [`Self::get_final_size`]. Followers with
+    /// different values of `first_source_index` spread their requests.
+    pub fn new(
+        verifier: RootVerifier,
+        head: Arc<RootSnapshot>,
+        log: LogId,
+        stored_size: u64,
+        first_source_index: usize,
+    ) -> Self {
+        Self {
+            verifier,
+            record: head.state.get_record(log).expect("the head names the log"),
+            head,
+            stored_size,
+            listed_sizes: BTreeMap::new(),
+            proven_indexes: BTreeMap::new(),
+            exchanges: BTreeMap::new(),
+            next_source_index: first_source_index,
+            poll_at: Duration::ZERO,
+            effects: ControlEffects::default(),
+        }
+    }
+
+    pub fn handle_head(&mut self, head: Arc<RootSnapshot>) {
+        let record = head.state.get_record(self.get_log()).expect("a newer head names every earlier log");
+        self.head = head;
+        if record != self.record {
+            let (final_size, anchor_size) = (self.get_final_size(), self.record.checkpoint.size);
+            self.listed_sizes.values_mut().for_each(|size| *size = anchor_size.min(*size));
+            self.proven_indexes.retain(|index, is_ruled| *is_ruled && *index >= final_size);
+            self.record = record;
+        }
+    }
+
+    /// Takes the answer to the source's request. `None` reports a timeout or a transport error.
+    pub fn handle_reply(&mut self, now: Duration, source: SourceId, reply: Option<SourceReply>) {
+        let (Some(exchange), Some(reply)) = (self.exchanges.remove(&source), reply) else { return };
+        if let Err(fault) = self.continue_exchange(now, source, exchange, reply) {
+            self.effects.source_faults.push((source, fault));
+        }
+    }
+
+    pub fn poll_effects(&mut self, now: Duration) -> ControlEffects {
+        if self.get_deadline().is_some_and(|deadline| deadline <= now) {
+            self.poll_at = now + POLL_INTERVAL;
+            self.request_indexes();
+        }
+        std::mem::take(&mut self.effects)
+    }
+
+    /// Returns `None` once the root has closed the log and every root-final control entry is stored.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let has_honest_list = self.listed_sizes.len() > self.get_fault_count();
+        let is_complete = has_honest_list && self.get_final_size() >= self.record.checkpoint.size;
+        (self.record.status.is_active() || !is_complete).then_some(self.poll_at)
+    }
+
+    /// Returns the index below which every control entry is stored.
+    pub fn get_complete_size(&self) -> u64 {
+        let mut sizes: Vec<_> = self.listed_sizes.values().copied().collect();
+        sizes.sort_by(|left, right| right.cmp(left));
+        self.stored_size.max(sizes.get(self.get_fault_count()).copied().unwrap_or(0))
+    }
+
+    /// Returns the index below which every control entry is stored with a root-final proof.
+    pub fn get_final_size(&self) -> u64 {
+        self.stored_size.max(self.get_complete_size().min(self.record.checkpoint.size))
+    }
+
+    fn get_log(&self) -> LogId {
+        self.record.checkpoint.log
+    }
+
+    /// Returns the set that runs at the center's addresses.
+    fn get_validators(&self) -> &ValidatorSet {
+        self.head.state.registry.centers[&self.get_log().center].epochs.last().expect("a center has an epoch")
+    }
+
+    fn get_fault_count(&self) -> usize {
+        self.get_validators().members.len() - self.get_validators().get_quorum_size()
+    }
+
+    fn request_indexes(&mut self) {
+        let (center, source_count) = (self.get_log().center, self.get_validators().members.len());
+        let indexes = (0..source_count).map(|offset| (self.next_source_index + offset) % source_count);
+        let mut sources = indexes.map(|index| SourceId { center, number: ValidatorId::from_index(index) });
+        let Some(source) = sources.find(|source| !self.exchanges.contains_key(source)) else { return };
+        self.next_source_index = source.number.get_index() + 1;
+        let (from_index, anchor_size) = (self.get_complete_size(), self.record.checkpoint.size);
+        self.exchanges.insert(source, Exchange { record: self.record.clone(), unproven_page: None });
+        self.effects.requests.push((source, LogRequest::ControlIndexes { from_index, anchor_size }));
+    }
+
+    fn continue_exchange(
+        &mut self,
+        now: Duration,
+        source: SourceId,
+        Exchange { record, unproven_page }: Exchange,
+        SourceReply { key, response }: SourceReply,
+    ) -> Result<(), SourceFault> {
+        let end_index = match (unproven_page, response) {
+            (None, LogResponse::ControlIndexes(mut page)) if page.indexes.len() <= MAX_CONTROL_PAGE_COUNT => {
+                if page.indexes.len() == MAX_CONTROL_PAGE_COUNT {
+                    self.poll_at = now + POLL_INTERVAL / 20;
+                }
+                let final_size = self.get_final_size();
+                page.indexes.retain(|index| *index >= final_size && !self.proven_indexes.contains_key(index));
+                if !page.indexes.is_empty() {
+                    self.effects.requests.push((source, LogRequest::Proofs(page.indexes.clone())));
+                    self.exchanges.insert(source, Exchange { record, unproven_page: Some(page) });
+                    return Ok(());
+                }
+                page.end_index
+            }
+            (Some(page), LogResponse::Proofs(proofs)) if proofs.len() == page.indexes.len() => {
+                for (index, proof) in page.indexes.into_iter().zip(proofs) {
+                    self.accept_proof(index, proof)?;
+                }
+                page.end_index
+            }
+            (_, LogResponse::Unavailable) => return Err(SourceFault::Unavailable),
+            _ => return Err(SourceFault::UnexpectedResponse),
+        };
+        let listed_size = if record == self.record { end_index } else { end_index.min(record.checkpoint.size) };
+        let known_size = self.listed_sizes.entry(key).or_default();
+        *known_size = listed_size.max(*known_size);
+        Ok(())
+    }
+
+    fn accept_proof(&mut self, index: u64, proof: EntryProof) -> Result<(), SourceFault> {
+        let entry = proof.verify(&self.verifier)?;
+        let has_lost = matches!(proof.verdict, Verdict::Orphaned { winner: Some(_), .. });
+        if (entry.log, entry.index) != (self.get_log(), index) || !entry.leaf.entry.is_control() || has_lost {
+            return Err(SourceFault::UnexpectedResponse);
+        }
+        let is_ruled = matches!(entry.status, EntryStatus::RootFinal | EntryStatus::Orphaned);
+        if !is_ruled && proof.root_record.record != self.record {
+            // One of the two validators has not received the newest head yet.
+            return Err(SourceFault::Unavailable);
+        }
+        if self.proven_indexes.get(&index).is_none_or(|was_ruled| is_ruled && !was_ruled) {
+            self.proven_indexes.insert(index, is_ruled);
+            self.effects.proofs.push(proof);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+//! The requests and responses of the transfer protocol. Each request names its log on the wire.
+
+use crate::{ChunkRequest, RecordChunk, RecordSource};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_merkle::{Hash, PrefixProof};
+use orbital_protocol::{Ed25519PublicKey, EntryProof, NodeId, Receipt, RootSnapshot, ValidatorId};
+use std::{fmt, sync::Arc};
+
+const MAX_RESPONSE_NODE_COUNT: u16 = 256;
+/// The most indexes in a [`ControlPage`] or in [`LogRequest::Proofs`].
+pub const MAX_CONTROL_PAGE_COUNT: usize = 128;
+
+/// The address slot of a validator. The process there may hold the key of any epoch of `center`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SourceId {
+    pub center: NodeId,
+    pub number: ValidatorId,
+}
+
+impl fmt::Display for SourceId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "validator-{}-{}", self.center, self.number)
+    }
+}
+
+/// A response with the key that its connection authenticated.
+#[derive(Clone, Debug)]
+pub struct SourceReply {
+    pub key: Ed25519PublicKey,
+    pub response: LogResponse,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LogRequest {
+    /// The frontier at `prefix_size`, and its extension to `tree_size`.
+    Prefix {
+        prefix_size: u64,
+        tree_size: u64,
+    },
+    /// Consecutive tree nodes of one level.
+    Nodes {
+        level: u8,
+        first_index: u64,
+        count: u16,
+    },
+    Records(ChunkRequest),
+    Summary,
+    /// The newest root head whose anchor the source's log holds.
+    MatchingHead,
+    /// The control entries from `from_index`. `anchor_size` is the size of the requester's anchor: a source that does not
+    /// hold it answers only up to the anchor that it does hold.
+    ControlIndexes {
+        from_index: u64,
+        anchor_size: u64,
+    },
+    /// One proof per index.
+    Proofs(Vec<u64>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LogResponse {
+    Prefix(PrefixProof),
+    Nodes(Vec<Hash>),
+    Records(Box<RecordChunk>),
+    Summary(LogSummary),
+    MatchingHead(Arc<RootSnapshot>),
+    ControlIndexes(ControlPage),
+    Proofs(Vec<EntryProof>),
+    /// The source lacks the data, or its copy is corrupt.
+    Unavailable,
+}
+
+/// What a source claims to hold. Only the receipt can be verified.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogSummary {
+    pub size: u64,
+    /// The size of the anchor in its [`LogRequest::MatchingHead`].
+    pub matching_size: u64,
+    pub receipt: Option<Arc<Receipt>>,
+}
+
+/// A source's claim that `indexes` are all control entries from the requested index up to `end_index`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ControlPage {
+    pub indexes: Vec<u64>,
+    pub end_index: u64,
+}
+
+/// Answers a request for nodes or records, and any other as unavailable. The work and the response size are bounded
+/// whatever the request holds.
+pub fn serve_tree_request(source: &impl RecordSource, request: &LogRequest) -> LogResponse {
+    let response = match *request {
+        LogRequest::Prefix { prefix_size, tree_size } => {
+            PrefixProof::read(source, prefix_size, tree_size).ok().map(LogResponse::Prefix)
+        }
+        LogRequest::Nodes { level, first_index, count } => {
+            let indexes = first_index..first_index.saturating_add(count.min(MAX_RESPONSE_NODE_COUNT).into());
+            let hashes = indexes.map(|index| source.get_subtree_hash(level.into(), index).ok());
+            hashes.collect::<Option<_>>().map(LogResponse::Nodes)
+        }
+        LogRequest::Records(request) => request.read_chunk(source).ok().map(Box::new).map(LogResponse::Records),
+        _ => None,
+    };
+    response.unwrap_or(LogResponse::Unavailable)
+}

@@ -1,0 +1,321 @@
+//! Keeps a stored log equal to what its sources hold and the root has ruled.
+//!
+//! The replicator polls its sources for what they hold, and fetches toward the first of these that one of them offers:
+//!
+//! 1. the end of a damaged span;
+//! 2. the root's anchor, after setting a losing branch aside;
+//! 3. the anchor of an older root head, if the newest one is lost;
+//! 4. the largest receipt.
+//!
+//! A log that consensus writes gets only the first. Its validator must not change branches while the epoch is active:
+//! it could sign checkpoints on both, and fork evidence would convict it.
+//!
+//! # Driver contract
+//!
+//! After each `handle_*` call, and at [`Replicator::get_deadline`], call [`Replicator::poll_effects`] and apply the
+//! effects before the next call. Answer every request with [`Replicator::handle_reply`], after a timeout too.
+
+mod fetch;
+mod planning;
+mod sources;
+
+use crate::*;
+use fetch::{Fetch, FetchGoal};
+use orbital_merkle::{CompactRange, MerkleError};
+use orbital_protocol::*;
+use sources::Sources;
+use std::{sync::Arc, time::Duration};
+
+/// The pause after a local error, and after a fetch for which the sources had too few copies.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub struct ReplicatorConfig {
+    pub log: LogId,
+    /// The center of the validator that stores the copy.
+    pub own_center: NodeId,
+    /// Whether that validator is in the log's validator set, so that consensus writes the log while it is active.
+    pub is_member: bool,
+    /// Whether the stored log has set a branch aside.
+    pub has_orphaned_branch: bool,
+    pub verifier: RootVerifier,
+}
+
+/// A change to the stored log. Its records are verified.
+#[derive(Debug, PartialEq, Eq)]
+pub enum LogWrite {
+    Append(Vec<LogRecord>),
+    /// The root's anchor has another entry at `fork_index`.
+    SetBranchAside {
+        fork_index: u64,
+    },
+    /// The records of the span of [`Replicator::handle_damage`].
+    Repair(Vec<LogRecord>),
+}
+
+#[derive(Default)]
+#[must_use]
+pub struct ReplicatorEffects {
+    pub requests: Vec<(SourceId, LogRequest)>,
+    /// If it fails, call [`Replicator::handle_write_failure`].
+    pub write: Option<LogWrite>,
+    /// A verified receipt for a prefix of the log.
+    pub receipt: Option<Arc<Receipt>>,
+    /// A verified older root head whose anchor the log holds.
+    pub matching_head: Option<Arc<RootSnapshot>>,
+    /// Verified receipts that may contradict the log, for fork detection.
+    pub conflicting_receipts: Vec<Arc<Receipt>>,
+    pub source_faults: Vec<(SourceId, SourceFault)>,
+    /// The step is retried.
+    pub local_error: Option<MerkleError>,
+}
+
+pub struct Replicator {
+    config: ReplicatorConfig,
+    head: Arc<RootSnapshot>,
+    /// The size of the largest root anchor that the log holds.
+    matching_size: u64,
+    /// A verified head with an anchor between `matching_size` and the anchor of `head`.
+    older_head: Option<Arc<RootSnapshot>>,
+    /// The size of the largest receipt that was found to match the log.
+    certified_size: u64,
+    /// The receipt of the last finished fetch. Its source may have replaced it by a larger one meanwhile.
+    fetched_receipt: Option<Arc<Receipt>>,
+    /// The tree before a damaged span, and the tree after it.
+    damage: Option<(CompactRange, Checkpoint)>,
+    /// The last repair failed, so the log's growth has the next turn.
+    defers_repair: bool,
+    sources: Sources,
+    fetch: Option<Fetch>,
+    /// No data is requested before this time.
+    resume_at: Option<Duration>,
+    is_settled: bool,
+    effects: ReplicatorEffects,
+}
+
+impl Replicator {
+    /// `head` is verified and names the log. Time is monotonic and starts at zero.
+    pub fn new(config: ReplicatorConfig, head: Arc<RootSnapshot>) -> Self {
+        Self {
+            sources: Sources::new(config.log.center),
+            config,
+            head,
+            matching_size: 0,
+            older_head: None,
+            certified_size: 0,
+            fetched_receipt: None,
+            damage: None,
+            defers_repair: false,
+            fetch: None,
+            resume_at: Some(Duration::ZERO),
+            is_settled: false,
+            effects: ReplicatorEffects::default(),
+        }
+    }
+
+    /// Adds the sources that are not known yet. Of two equally fast ones, the earlier is preferred.
+    pub fn handle_sources(&mut self, sources: impl IntoIterator<Item = SourceId>) {
+        sources.into_iter().for_each(|source| self.sources.add_source(source));
+    }
+
+    /// Takes a verified head, and the size of the largest root anchor that the log is known to hold.
+    pub fn handle_head(&mut self, now: Duration, view: &dyn LogView, head: Arc<RootSnapshot>, matching_size: u64) {
+        let previous = std::mem::replace(&mut self.head, head);
+        self.matching_size = self.matching_size.max(matching_size);
+        let (previous, state) = (&previous.state.chain.logs[&self.config.log], self.get_log_state());
+        let lacks_new_anchor = previous != state && holds_checkpoint(view, &self.get_anchor()) != Ok(true);
+        if lacks_new_anchor || previous.status != state.status {
+            self.is_settled = false;
+            self.sources.start_survey(now);
+        }
+    }
+
+    /// Requests the records that extend `start` to `end`. The driver reports one span at a time.
+    pub fn handle_damage(&mut self, now: Duration, start: CompactRange, end: Checkpoint) {
+        (self.damage, self.fetch) = ((start.get_end() < end.size).then_some((start, end)), None);
+        self.sources.start_survey(now);
+    }
+
+    /// Takes the answer to the source's request. `None` reports a timeout or a transport error.
+    pub fn handle_reply(&mut self, now: Duration, view: &dyn LogView, id: SourceId, reply: Option<SourceReply>) {
+        let Some(request) = self.sources.find_source(id).and_then(|source| source.finish_request(now)) else { return };
+        let reply = reply.filter(|reply| reply.response != LogResponse::Unavailable);
+        let result = match request {
+            LogRequest::Summary => self.handle_summary(view, id, reply).map_err(TransferError::from),
+            LogRequest::MatchingHead => self.handle_older_head(reply).map_err(TransferError::from),
+            _ => self.handle_fetch_reply(view, id, reply),
+        };
+        match result {
+            Ok(()) => {}
+            Err(TransferError::LocalTree(error)) => self.pause_after_error(now, error),
+            Err(TransferError::Source(fault)) => {
+                let source = self.sources.find_source(id).expect("the source had a request");
+                if matches!(fault, SourceFault::TreeMismatch { .. }) {
+                    self.effects.conflicting_receipts.extend(source.summary.take().and_then(|summary| summary.receipt));
+                }
+                source.record_fault(now);
+                self.effects.source_faults.push((id, fault));
+            }
+        }
+    }
+
+    pub fn handle_write_failure(&mut self, now: Duration) {
+        (self.fetch, self.resume_at) = (None, Some(now + RETRY_DELAY));
+    }
+
+    /// `view` is the active branch of the stored log.
+    pub fn poll_effects(&mut self, now: Duration, view: &dyn LogView) -> ReplicatorEffects {
+        if self.effects.write.is_some() {
+            // `view` lacks the write, so the next step waits for the next poll.
+            self.resume_at = Some(now);
+        } else if self.resume_at.is_none_or(|resume_at| resume_at <= now) {
+            self.resume_at = None;
+            if let Err(error) = self.advance_replication(now, view) {
+                self.pause_after_error(now, error);
+            }
+        }
+        if self.needs_sources() {
+            self.effects.requests.extend(self.sources.start_polls(now, self.is_growing()));
+        }
+        std::mem::take(&mut self.effects)
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let poll_at = self.sources.get_poll_deadline(self.is_growing()).filter(|_| self.needs_sources());
+        let fetch_at = self.resume_at.or_else(|| self.fetch.as_ref()?.attempt.hedge_at);
+        poll_at.into_iter().chain(fetch_at).min()
+    }
+
+    /// Returns whether, since the root last changed its ruling, the log has once had all that its sources offered.
+    pub fn is_settled(&self) -> bool {
+        self.is_settled
+    }
+
+    pub fn holds_anchor(&self) -> bool {
+        self.matching_size >= self.get_log_state().get_size()
+    }
+
+    /// Returns an upper bound on the age of the oldest ground-final entry that the log lacks.
+    pub fn compute_lag(&self, now: Duration) -> Duration {
+        match self.get_log_state().status.is_active() || !self.is_settled {
+            true => now.saturating_sub(self.sources.compute_matched_time()),
+            false => Duration::ZERO,
+        }
+    }
+
+    fn get_log_state(&self) -> &LogState {
+        &self.head.state.chain.logs[&self.config.log]
+    }
+
+    fn get_anchor(&self) -> Checkpoint {
+        self.get_log_state().get_checkpoint(self.config.log)
+    }
+
+    fn is_growing(&self) -> bool {
+        !self.config.is_member && self.get_log_state().status.is_active()
+    }
+
+    /// Returns whether a single branch of ground-final entries may exist above the anchor.
+    fn may_have_tail(&self) -> bool {
+        let LogState { status, certificate, .. } = self.get_log_state();
+        let has_closing_entry = certificate.as_ref().is_some_and(|certificate| certificate.statement.is_closing);
+        !has_closing_entry && !matches!(status, EpochStatus::Forked { .. })
+    }
+
+    /// Returns whether the replicator writes the log, and sources may have more of it.
+    fn is_following(&self) -> bool {
+        let is_written_by_consensus = self.config.is_member && self.get_log_state().status.is_active();
+        !is_written_by_consensus && (!self.holds_anchor() || self.may_have_tail())
+    }
+
+    fn needs_sources(&self) -> bool {
+        self.damage.is_some() || self.is_following()
+    }
+
+    fn pause_after_error(&mut self, now: Duration, error: MerkleError) {
+        self.handle_write_failure(now);
+        self.effects.local_error = Some(error);
+    }
+
+    fn handle_summary(
+        &mut self,
+        view: &dyn LogView,
+        id: SourceId,
+        reply: Option<SourceReply>,
+    ) -> Result<(), SourceFault> {
+        let source = self.sources.find_source(id).expect("the source had a request");
+        source.summary = None;
+        let mut summary = match reply.map(|reply| reply.response) {
+            Some(LogResponse::Summary(summary)) => summary,
+            Some(_) => return Err(SourceFault::UnexpectedResponse),
+            // A source that is down is polled at the usual rate, so that the lag ends as soon as it returns.
+            None => return Ok(()),
+        };
+        let is_known =
+            |tree: &Checkpoint| tree.size <= self.certified_size && holds_checkpoint(view, tree) != Ok(false);
+        summary.receipt = summary.receipt.filter(|receipt| !is_known(&receipt.checkpoint));
+        if let Some(receipt) = &summary.receipt {
+            if receipt.checkpoint.log != self.config.log || receipt.checkpoint.size > summary.size {
+                return Err(SourceFault::UnexpectedResponse);
+            }
+            let validators = self.head.state.registry.get_validators(self.config.log).expect("the head names the log");
+            receipt.verify(self.config.verifier.get_context(), validators)?;
+        }
+        source.record_claim(summary.receipt.as_ref().map_or(0, |receipt| receipt.checkpoint.size));
+        source.summary = Some(summary);
+        Ok(())
+    }
+
+    fn handle_older_head(&mut self, reply: Option<SourceReply>) -> Result<(), SourceFault> {
+        let LogResponse::MatchingHead(head) = reply.ok_or(SourceFault::Unavailable)?.response else {
+            return Err(SourceFault::UnexpectedResponse);
+        };
+        self.config.verifier.verify_snapshot(&head)?;
+        let known_size = self.get_older_anchor().map_or(self.matching_size, |anchor| anchor.size);
+        match head.state.chain.logs.get(&self.config.log) {
+            Some(state) if state.get_size() > known_size => self.older_head = Some(head),
+            _ => return Err(SourceFault::Unavailable),
+        }
+        Ok(())
+    }
+
+    fn get_older_anchor(&self) -> Option<Checkpoint> {
+        Some(self.older_head.as_ref()?.state.chain.logs[&self.config.log].get_checkpoint(self.config.log))
+    }
+
+    fn handle_fetch_reply(
+        &mut self,
+        view: &dyn LogView,
+        id: SourceId,
+        reply: Option<SourceReply>,
+    ) -> Result<(), TransferError> {
+        let fetch = self.fetch.as_mut().filter(|fetch| fetch.attempt.unanswered_sources.contains(&id));
+        let Some(fetch) = fetch else { return reply.map(drop).ok_or(SourceFault::Unavailable.into()) };
+        fetch.attempt.unanswered_sources.remove(&id);
+        fetch.attempt.hedge_at = None;
+        let (context, registry) = (self.config.verifier.get_context(), &self.head.state.registry);
+        let write = fetch.handle_reply(view, context, registry, reply.ok_or(SourceFault::Unavailable)?)?;
+        if write.is_some() {
+            self.sources.find_source(id).expect("the source had a request").record_progress();
+        }
+        self.finish_step(write);
+        Ok(())
+    }
+
+    fn finish_step(&mut self, write: Option<LogWrite>) {
+        assert!(self.effects.write.is_none(), "poll_effects must be called after each input");
+        match write {
+            Some(LogWrite::Repair(_)) => self.damage = None,
+            Some(LogWrite::SetBranchAside { .. }) => (self.config.has_orphaned_branch, self.certified_size) = (true, 0),
+            Some(LogWrite::Append(_)) | None => {}
+        }
+        self.effects.write = write;
+        if let Some(Fetch { goal: FetchGoal::Receipt(receipt), .. }) = self.fetch.take_if(|fetch| fetch.is_finished) {
+            self.fetched_receipt = Some(receipt);
+        }
+    }
+}
+
+/// Returns whether the first `checkpoint.size` entries of `view` have `checkpoint.root`.
+fn holds_checkpoint(view: &dyn LogView, checkpoint: &Checkpoint) -> Result<bool, MerkleError> {
+    Ok(checkpoint.size <= view.get_size() && Checkpoint::read(view, checkpoint.log, checkpoint.size)? == *checkpoint)
+}

@@ -1,0 +1,188 @@
+//! What each source has claimed, and when it is asked again.
+
+use crate::{LogRequest, LogSummary, SourceId};
+use orbital_protocol::{NodeId, compute_quorum_size};
+use std::time::Duration;
+
+/// One validator of a growing log is polled per interval, in turn. Two that withhold receipts add two intervals of lag.
+const ORIGIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(15);
+
+/// A deadline whose delay doubles each time that it is set.
+#[derive(Default)]
+struct Backoff {
+    end: Duration,
+    delay: Duration,
+}
+
+impl Backoff {
+    fn extend_delay(&mut self, now: Duration) {
+        self.delay = (2 * self.delay).clamp(MIN_BACKOFF, MAX_BACKOFF);
+        self.end = now + self.delay;
+    }
+}
+
+pub(super) struct Source {
+    pub id: SourceId,
+    /// `None` before the first answer, and after a failed request. Its receipt is verified.
+    pub summary: Option<LogSummary>,
+    /// The unanswered request and the time at which it was sent.
+    request: Option<(LogRequest, Duration)>,
+    /// When the newest finished request for a summary was sent.
+    polled_at: Option<Duration>,
+    poll_backoff: Backoff,
+    fault_backoff: Backoff,
+    /// The duration of the last request for data.
+    latency: Duration,
+    /// The local log holds everything that the source had certified at this time.
+    matched_at: Duration,
+    /// The oldest claimed size that the local log has not reached, and the time of that claim.
+    unmatched_claim: Option<(u64, Duration)>,
+}
+
+impl Source {
+    pub fn get_size(&self) -> u64 {
+        self.summary.as_ref().map_or(0, |summary| summary.size)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.request.is_none()
+    }
+
+    pub fn start_request(&mut self, now: Duration, request: LogRequest) -> (SourceId, LogRequest) {
+        assert!(self.is_idle(), "{} already has an unanswered request", self.id);
+        self.request = Some((request.clone(), now));
+        (self.id, request)
+    }
+
+    /// Returns the request that has just been answered or has failed.
+    pub fn finish_request(&mut self, now: Duration) -> Option<LogRequest> {
+        let (request, sent_at) = self.request.take()?;
+        match request {
+            LogRequest::Summary => self.polled_at = Some(sent_at),
+            _ => self.latency = now - sent_at,
+        }
+        Some(request)
+    }
+
+    pub fn record_claim(&mut self, certified_size: u64) {
+        self.unmatched_claim.get_or_insert((certified_size, self.polled_at.unwrap_or_default()));
+    }
+
+    pub fn record_progress(&mut self) {
+        self.fault_backoff = Backoff::default();
+    }
+
+    /// Forgets the source's claims, and polls it again after a delay that grows until it supplies data.
+    pub fn record_fault(&mut self, now: Duration) {
+        (self.summary, self.unmatched_claim) = (None, None);
+        self.fault_backoff.extend_delay(now);
+        self.poll_backoff.end = now;
+    }
+
+    fn get_poll_time(&self) -> Duration {
+        self.poll_backoff.end.max(self.fault_backoff.end)
+    }
+}
+
+pub(super) struct Sources {
+    /// The center whose validators write the log.
+    origin: NodeId,
+    pub list: Vec<Source>,
+    survey_started_at: Duration,
+    origin_poll_at: Duration,
+    origin_cursor: usize,
+}
+
+impl Sources {
+    pub fn new(origin: NodeId) -> Self {
+        let zero = Duration::ZERO;
+        Self { origin, list: Vec::new(), survey_started_at: zero, origin_poll_at: zero, origin_cursor: 0 }
+    }
+
+    pub fn add_source(&mut self, id: SourceId) {
+        if self.find_source(id).is_none() {
+            self.list.push(Source {
+                id,
+                summary: None,
+                request: None,
+                polled_at: None,
+                poll_backoff: Backoff::default(),
+                fault_backoff: Backoff::default(),
+                latency: Duration::ZERO,
+                matched_at: Duration::ZERO,
+                unmatched_claim: None,
+            });
+        }
+    }
+
+    pub fn find_source(&mut self, id: SourceId) -> Option<&mut Source> {
+        self.list.iter_mut().find(|source| source.id == id)
+    }
+
+    pub fn has_request(&self, request: &LogRequest) -> bool {
+        self.list.iter().any(|source| source.request.as_ref().is_some_and(|(unanswered, _)| unanswered == request))
+    }
+
+    /// Asks every source for its summary again.
+    pub fn start_survey(&mut self, now: Duration) {
+        self.survey_started_at = now;
+        self.list.iter_mut().for_each(|source| source.poll_backoff = Backoff::default());
+    }
+
+    /// Returns whether every source has answered or failed since the survey started, or is excluded for a fault.
+    pub fn is_survey_finished(&self, now: Duration) -> bool {
+        let is_finished =
+            |source: &Source| source.polled_at >= Some(self.survey_started_at) || now < source.fault_backoff.end;
+        self.list.iter().all(is_finished)
+    }
+
+    /// Returns the due requests for summaries. `is_growing` adds the frequent polls of the origin.
+    pub fn start_polls(&mut self, now: Duration, is_growing: bool) -> Vec<(SourceId, LogRequest)> {
+        let mut requests = Vec::new();
+        for source in self.list.iter_mut().filter(|source| source.is_idle() && source.get_poll_time() <= now) {
+            source.poll_backoff.extend_delay(now);
+            requests.push(source.start_request(now, LogRequest::Summary));
+        }
+        if is_growing && self.origin_poll_at <= now {
+            self.origin_poll_at = now + ORIGIN_POLL_INTERVAL;
+            let is_usable = |source: &Source| {
+                source.id.center == self.origin && source.is_idle() && source.fault_backoff.end <= now
+            };
+            let mut indexes = (0..self.list.len()).map(|offset| (self.origin_cursor + offset) % self.list.len());
+            if let Some(index) = indexes.find(|index| is_usable(&self.list[*index])) {
+                self.origin_cursor = index + 1;
+                requests.push(self.list[index].start_request(now, LogRequest::Summary));
+            }
+        }
+        requests
+    }
+
+    pub fn get_poll_deadline(&self, is_growing: bool) -> Option<Duration> {
+        let poll_times = self.list.iter().filter(|source| source.is_idle()).map(Source::get_poll_time);
+        poll_times.chain(is_growing.then_some(self.origin_poll_at)).min()
+    }
+
+    /// Returns the idle source that satisfies `is_candidate` and answered fastest, so that a slow one is used once.
+    pub fn select_source(&mut self, is_candidate: impl Fn(&Source) -> bool) -> Option<&mut Source> {
+        let candidates = self.list.iter_mut().filter(|source| source.is_idle() && is_candidate(source));
+        candidates.min_by_key(|source| source.latency)
+    }
+
+    pub fn match_claims(&mut self, certified_size: u64) {
+        for source in &mut self.list {
+            if let Some((_, claimed_at)) = source.unmatched_claim.take_if(|(size, _)| *size <= certified_size) {
+                source.matched_at = claimed_at;
+            }
+        }
+    }
+
+    /// Returns the newest time at which an honest validator of the origin had certified nothing that is missing here.
+    pub fn compute_matched_time(&self) -> Duration {
+        let origins = self.list.iter().filter(|source| source.id.center == self.origin);
+        let mut times: Vec<_> = origins.map(|source| source.matched_at).collect();
+        times.sort();
+        times.get(compute_quorum_size(times.len()).saturating_sub(1)).copied().unwrap_or_default()
+    }
+}

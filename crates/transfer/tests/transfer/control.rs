@@ -1,0 +1,116 @@
+//! Copies of control entries.
+
+use crate::network::{CLIENT, LOG};
+use orbital_finality::{Prover, RootKnowledge};
+use orbital_fixtures::{FillerLog, TestFleet};
+use orbital_protocol::*;
+use orbital_transfer::*;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+struct ControlNetwork {
+    fleet: TestFleet,
+    head: Arc<RootSnapshot>,
+    log: FillerLog,
+    follower: ControlFollower,
+    now: Duration,
+    statuses: BTreeMap<u64, EntryStatus>,
+    /// Applied to the responses of validators 1 and 2.
+    alter_response: fn(&mut LogResponse),
+}
+
+impl ControlNetwork {
+    fn append_commands(&mut self, command_count: u64) {
+        for _ in 0..command_count {
+            self.log.fill_to_size(self.log.get_size() + 9);
+            let command =
+                self.fleet.sign_command(TestFleet::create_order(NodeId(1), 16, self.log.get_size().into()), &[CLIENT]);
+            self.log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, Entry::Command(Box::new(command))));
+        }
+    }
+
+    fn answer_request(&self, request: LogRequest) -> LogResponse {
+        match request {
+            LogRequest::ControlIndexes { from_index, .. } => {
+                let indexes = self.log.list_leaves(from_index).map(|(index, _)| index);
+                let indexes: Vec<_> = indexes.take(MAX_CONTROL_PAGE_COUNT).collect();
+                let end_index = indexes.get(MAX_CONTROL_PAGE_COUNT - 1).map_or(self.log.get_size(), |index| index + 1);
+                LogResponse::ControlIndexes(ControlPage { indexes, end_index })
+            }
+            LogRequest::Proofs(indexes) => {
+                let knowledge = RootKnowledge::from_snapshot(self.head.clone());
+                let prover = Prover::new(self.fleet.context.genesis_hash, LOG, knowledge).unwrap();
+                let checkpoint = Checkpoint::read(&self.log, LOG, self.log.get_size()).unwrap();
+                let receipt = CheckpointCertificate::Receipt(self.fleet.sign_receipt(checkpoint, 1..=5));
+                let prove_entry = |index| prover.prove_entry(&self.log, Some(&receipt), None, index).unwrap();
+                LogResponse::Proofs(indexes.into_iter().map(prove_entry).collect())
+            }
+            request => panic!("unexpected {request:?}"),
+        }
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let (end, verifier) = (self.now + duration, self.fleet.create_verifier());
+        while self.now < end {
+            let effects = self.follower.poll_effects(self.now);
+            self.statuses
+                .extend(effects.proofs.iter().map(|proof| (proof.index, proof.verify(&verifier).unwrap().status)));
+            let stored_count = self.statuses.range(..self.follower.get_complete_size()).count() as u64;
+            assert_eq!(
+                stored_count,
+                self.follower.get_complete_size() / 10,
+                "an entry below the complete size is missing"
+            );
+            self.now += Duration::from_millis(100);
+            for (source, request) in effects.requests {
+                let key = self.fleet.create_signer(KeyOwner::Validator(LOG, source.number)).get_ed25519_key();
+                let mut response = self.answer_request(request);
+                if source.number.0 <= 2 {
+                    (self.alter_response)(&mut response);
+                }
+                self.follower.handle_reply(self.now, source, Some(SourceReply { key, response }));
+            }
+        }
+    }
+
+    fn count_entries(&self, expected: EntryStatus) -> usize {
+        self.statuses.values().filter(|status| **status == expected).count()
+    }
+}
+
+#[test]
+fn store_every_control_entry_and_its_root_proof_despite_two_faulty_sources() {
+    let faults: [fn(&mut LogResponse); 3] = [
+        |_| {},
+        |response| *response = LogResponse::ControlIndexes(ControlPage { indexes: Vec::new(), end_index: u64::MAX }),
+        |response| {
+            if let LogResponse::Proofs(proofs) = response {
+                proofs[0].leaf_bytes[0] ^= 1;
+            }
+        },
+    ];
+    for alter_response in faults {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
+        let head = Arc::new(fleet.genesis.create_snapshot());
+        let follower = ControlFollower::new(fleet.create_verifier(), head.clone(), LOG, 0, 0);
+        let (log, now, statuses) = Default::default();
+        let mut network = ControlNetwork { fleet, head, log, follower, now, statuses, alter_response };
+        network.append_commands(200);
+        let anchoring_head = Arc::new(network.fleet.finalize_log(&network.head, &network.log, LOG));
+        network.append_commands(10);
+        network.run_for(Duration::from_secs(30));
+        assert_eq!(
+            (network.count_entries(EntryStatus::GroundFinal), network.follower.get_complete_size()),
+            (210, 2_100)
+        );
+
+        network.follower.handle_head(anchoring_head.clone());
+        network.head = anchoring_head;
+        assert_eq!(network.follower.get_final_size(), 0);
+        network.run_for(Duration::from_secs(30));
+        assert_eq!((network.count_entries(EntryStatus::RootFinal), network.follower.get_final_size()), (200, 2_000));
+        assert_eq!(
+            (network.count_entries(EntryStatus::GroundFinal), network.follower.get_complete_size()),
+            (10, 2_100)
+        );
+    }
+}

@@ -1,0 +1,6 @@
+//! The replicator and the control follower against honest and faulty sources, on virtual time.
+
+mod control;
+mod network;
+mod replication;
+mod trust;

@@ -1,0 +1,178 @@
+//! The control entries of another center's log, each with its proof. Drives one [`ControlFollower`].
+
+use crate::{
+    node::{Node, run_blocking},
+    transfer::{SourceLinks, decode_reply, log_source_fault},
+};
+use anyhow::Context;
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_finality::CommandIndex;
+use orbital_protocol::{EntryProof, Leaf, LogId, codec};
+use orbital_storage::{ItemFile, StorageError};
+use orbital_transfer::{ControlEffects, ControlFollower};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::{sync::Notify, task::JoinSet, time::Instant};
+
+const FORMAT_VERSION: u8 = 1;
+const DIRECTORY_NAME: &str = "control";
+const RELOAD_DELAY: Duration = Duration::from_secs(5);
+
+/// One item of the file `control/CENTER-EPOCH`, after its version byte.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum ControlItem {
+    /// Replaces any earlier proof of its index.
+    Proof(Box<EntryProof>),
+    /// The earlier items hold a root-final proof of every control entry below this index.
+    FinalSize(u64),
+}
+
+#[derive(Default)]
+pub(crate) struct ControlIndex {
+    /// The offset of each entry's newest proof, by the entry's index.
+    pub offsets: BTreeMap<u64, u64>,
+    pub commands: CommandIndex,
+    final_size: u64,
+}
+
+impl ControlIndex {
+    fn add_item(&mut self, node: &Node, offset: u64, item: &ControlItem) {
+        match item {
+            ControlItem::FinalSize(size) => self.final_size = *size,
+            ControlItem::Proof(proof) => {
+                self.offsets.insert(proof.index, offset);
+                if let Ok(leaf) = codec::decode::<Leaf>(&proof.leaf_bytes) {
+                    self.commands.add_leaf(&node.verifier, &node.get_snapshot().state.registry, proof.index, &leaf);
+                }
+            }
+        }
+    }
+}
+
+pub(crate) struct ControlCopy {
+    log: LogId,
+    store: Mutex<(ItemFile, ControlIndex)>,
+    complete_size: AtomicU64,
+    /// Signals that a read found a damaged item.
+    damage_signal: Notify,
+}
+
+impl ControlCopy {
+    /// Loads the stored proofs, and follows the log until the runtime stops.
+    pub(super) fn open(node: &Arc<Node>, log: LogId) -> anyhow::Result<Arc<Self>> {
+        let store = Mutex::new(load_store(node, log)?);
+        let copy = Arc::new(Self { log, store, complete_size: AtomicU64::new(0), damage_signal: Notify::new() });
+        node.runtime.spawn(copy.clone().keep_following(node.clone()));
+        Ok(copy)
+    }
+
+    pub fn get_complete_size(&self) -> u64 {
+        self.complete_size.load(Ordering::Relaxed)
+    }
+
+    /// May wait for the disk.
+    pub fn read_index<T>(&self, read: impl FnOnce(&ControlIndex) -> T) -> T {
+        read(&self.store.lock().1)
+    }
+
+    /// Returns the proof as it was stored. A client evaluates it under its own root head.
+    pub fn read_proof(&self, index: u64) -> anyhow::Result<Option<Box<EntryProof>>> {
+        let (file, control_index) = &*self.store.lock();
+        let Some(&offset) = control_index.offsets.get(&index) else { return Ok(None) };
+        match file.read_item(offset)?.map(|payload| codec::decode_versioned(FORMAT_VERSION, &payload)) {
+            Some(Ok(ControlItem::Proof(proof))) => Ok(Some(proof)),
+            _ => {
+                self.damage_signal.notify_one();
+                anyhow::bail!("the stored proof of entry {index} of {} is corrupt", self.log)
+            }
+        }
+    }
+
+    /// After a storage error, loading the file again drops its damaged part, which is then fetched again.
+    async fn keep_following(self: Arc<Self>, node: Arc<Node>) {
+        while let Err(error) = self.follow_log(&node).await {
+            tracing::error!(log = %self.log, "cannot mirror control entries: {error:#}");
+            tokio::time::sleep(RELOAD_DELAY).await;
+            let (copy, node) = (self.clone(), node.clone());
+            let reload_store = move || {
+                let mut store = copy.store.lock();
+                *store = load_store(&node, copy.log)?;
+                anyhow::Ok(())
+            };
+            if let Err(error) = run_blocking(reload_store).await {
+                tracing::error!(log = %self.log, "cannot load mirrored control entries: {error:#}");
+            }
+        }
+    }
+
+    async fn follow_log(self: &Arc<Self>, node: &Arc<Node>) -> anyhow::Result<()> {
+        let (mut snapshots, links) = (node.snapshot.subscribe(), SourceLinks::new(node.clone(), self.log));
+        let (head, stored_size) = (snapshots.borrow_and_update().clone(), self.read_index(|index| index.final_size));
+        let mut follower =
+            ControlFollower::new(node.verifier.clone(), head, self.log, stored_size, node.config.number.get_index());
+        let (started_at, mut exchanges) = (Instant::now(), JoinSet::new());
+        loop {
+            let (deadline, mut reply) = (follower.get_deadline(), None);
+            tokio::select! {
+                biased;
+                () = self.damage_signal.notified() => anyhow::bail!("a stored proof is corrupt"),
+                result = snapshots.changed() => {
+                    result?;
+                    follower.handle_head(snapshots.borrow_and_update().clone());
+                }
+                Some(result) = exchanges.join_next() => reply = Some(result?),
+                () = tokio::time::sleep_until(started_at + deadline.unwrap_or_default()), if deadline.is_some() => {}
+            }
+            let (copy, node, now) = (self.clone(), node.clone(), started_at.elapsed());
+            let run_step = move || {
+                if let Some((source, reply)) = reply {
+                    follower.handle_reply(now, source, decode_reply(source, reply));
+                }
+                let ControlEffects { requests, proofs, source_faults } = follower.poll_effects(now);
+                source_faults.iter().for_each(|(source, fault)| log_source_fault(copy.log, *source, fault));
+                copy.store_proofs(&node, proofs, follower.get_final_size())?;
+                Ok::<_, StorageError>((follower, requests))
+            };
+            let requests;
+            (follower, requests) = run_blocking(run_step).await?;
+            self.complete_size.store(follower.get_complete_size(), Ordering::Relaxed);
+            for (source, request) in requests {
+                let links = links.clone();
+                exchanges.spawn(async move { (source, links.send_request(source, request).await) });
+            }
+            if follower.get_deadline().is_none() {
+                links.close_connections();
+            }
+        }
+    }
+
+    fn store_proofs(&self, node: &Node, proofs: Vec<EntryProof>, final_size: u64) -> Result<(), StorageError> {
+        let (file, index) = &mut *self.store.lock();
+        let size_item = (final_size > index.final_size).then_some(ControlItem::FinalSize(final_size));
+        for item in proofs.into_iter().map(|proof| ControlItem::Proof(Box::new(proof))).chain(size_item) {
+            let offset = file.append_item(&codec::encode_versioned(FORMAT_VERSION, &item))?;
+            index.add_item(node, offset, &item);
+        }
+        Ok(())
+    }
+}
+
+fn load_store(node: &Node, log: LogId) -> anyhow::Result<(ItemFile, ControlIndex)> {
+    let (directory, name) =
+        (node.directory.open_subdirectory(DIRECTORY_NAME)?, format!("{}-{}", log.center, log.epoch));
+    let (mut index, mut result) = (ControlIndex::default(), Ok(()));
+    let file =
+        ItemFile::open(&directory, &name, |offset, payload| match codec::decode_versioned(FORMAT_VERSION, payload) {
+            Ok(item) => index.add_item(node, offset, &item),
+            Err(error) => result = Err(error),
+        })?;
+    result.with_context(|| format!("cannot decode {}", directory.get_path().join(name).display()))?;
+    Ok((file, index))
+}
