@@ -1,6 +1,7 @@
 //! `orbital command`.
 
 use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
+use std::time::{Duration, Instant};
 
 #[test]
 fn issue_approve_cancel_and_list_commands() {
@@ -58,4 +59,51 @@ fn request_no_approval_after_the_window_has_ended() {
     assert_eq!((&status["stage"], &status["is_authorized"]), (&"window-ended".into(), &false.into()));
     let history = get_stdout(cluster.run_client("command history --csv -"));
     assert!(history.contains(",window-ended,"), "{history}");
+}
+
+#[test]
+fn warn_about_late_burn_and_report_late_command_as_missed() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let issue_command = |options: &str| cluster.run_client(&format!("command issue --satellite 3 --data 01 {options}"));
+    get_stdout(issue_command("--apid 16 --execute-at +1min --tolerance 3h --wait"));
+    let output = issue_command("--apid 0x100 --execute-at +1s --tolerance 1s --json");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("may arrive after its last start time"), "{output:?}");
+    let error = get_error(issue_command("--apid 16 --execute-at +0s --tolerance 0s --wait"));
+    assert!(error.contains("ended as missed"), "{error}");
+}
+
+#[test]
+fn confirm_held_commands_with_signers_of_their_class() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    let [burn, routine] = ["0x100", "16"].map(|apid| {
+        let report = cluster.run_json(&format!("command issue --satellite 3 --apid {apid} --data 01"));
+        report["id"].as_str().unwrap().to_owned()
+    });
+    cluster.run_json(&format!("command approve {burn} --as operator-2"));
+    assert!(get_error(cluster.run_client(&format!("command confirm {burn}"))).contains("only a held command"));
+    get_stdout(cluster.run_orbital("cluster down"));
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    let start = Instant::now();
+    while [&burn, &routine].iter().any(|id| cluster.run_json(&format!("command status {id}"))["stage"] != "held") {
+        assert!(start.elapsed() < Duration::from_secs(300), "the commands are not held");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    assert_eq!(cluster.run_json(&format!("command confirm {routine} --wait"))["stage"], "executed");
+    for _ in 0..2 {
+        assert_eq!(cluster.run_json(&format!("command confirm {burn}"))["result"], "awaiting-approval");
+    }
+    assert_eq!(cluster.run_json(&format!("command confirm {burn} --as operator-2 --wait"))["stage"], "executed");
+    let offsets = cluster.run_json("command clocks");
+    assert!(
+        offsets.as_array().unwrap().iter().any(|row| row["satellite"] == 3 && row["offset_ms"].is_i64()),
+        "{offsets}"
+    );
+}
+
+#[test]
+fn require_second_person_to_cancel_burn_of_other_operator() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    let report = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01");
+    let output = cluster.run_client(&format!("command cancel {} --as operator-2", report["id"].as_str().unwrap()));
+    assert!(!output.status.success() && output.stdout.starts_with(b"awaiting-approval"), "{output:?}");
 }

@@ -44,8 +44,10 @@ pub enum ClientError {
         "command {command} cannot be approved, because cancellation {cancellation} has been logged; issue a new command"
     )]
     CancellationRequested { command: CommandId, cancellation: CommandId },
-    #[error("the validity window of command {0} has ended")]
+    #[error("the validity window of command {0} has ended, or its execution time and tolerance have passed")]
     CommandExpired(CommandId),
+    #[error("command {command} is {stage}; only a held command can be confirmed")]
+    CommandNotHeld { command: CommandId, stage: crate::CommandStage },
     #[error("center {center} gave no verifiable answer within {timeout_ms} ms ({failures})")]
     Timeout { center: NodeId, timeout_ms: u128, failures: String },
     /// The log's own validators may hold more.

@@ -74,7 +74,7 @@ impl Client {
 
     /// Predicts when a hazardous command becomes root-final and reaches its target, from `plan` and the votes that the
     /// gateway of its center has seen. For a command that awaits approval it assumes approval at `now`. Returns `None`
-    /// for a routine command, and for one that the target has answered or that can no longer be sent.
+    /// for an untimed routine command, and for one that the target has answered or that can no longer be sent.
     pub async fn forecast_command(
         &self,
         report: &CommandReport,
@@ -83,18 +83,21 @@ impl Client {
     ) -> Result<Option<Forecast>, ClientError> {
         use CommandStage::{AwaitingApproval, AwaitingRoot, AwaitingUplink, Uplinked};
         let is_in_progress = matches!(report.stage, AwaitingApproval | AwaitingRoot | AwaitingUplink | Uplinked);
-        if report.class != CommandClass::Hazardous || !is_in_progress {
+        let is_routine = report.class == CommandClass::Routine;
+        if (is_routine && report.command.order.execute_at.is_none()) || !is_in_progress {
             return Ok(None);
         }
         // The approved copy does not exist yet, so no block covers its index.
         let (index, logged_at) =
             if report.stage == AwaitingApproval { (u64::MAX, now) } else { (report.location.index, report.logged_at) };
         let (log, order) = (report.location.log, &report.command.order);
-        let GatewayResponse::VoteProgress(progress) =
+        let GatewayResponse::VoteProgress(mut progress) =
             self.query_gateway(log.center, &GatewayRequest::GetVoteProgress { log, index }).await?
         else {
             return Err(ClientError::from_invalid_answer("expected VoteProgress"));
         };
+        // A routine command does not wait for the root.
+        progress.is_final |= is_routine;
         Ok(Some(compute_forecast(&ForecastInput {
             now,
             plan,
@@ -102,7 +105,7 @@ impl Client {
             center: log.center,
             target: order.satellite,
             logged_at,
-            not_after: order.not_after,
+            not_after: order.get_start_deadline(),
             progress: &progress,
             miss_probability: DEFAULT_MISS_PROBABILITY,
         })))

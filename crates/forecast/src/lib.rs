@@ -34,7 +34,7 @@ pub struct ForecastInput<'a> {
     pub target: NodeId,
     /// The time of the leaf with both signatures, or `now` for a command that is not approved yet.
     pub logged_at: MissionTime,
-    /// The end of the command's validity window.
+    /// The last time at which the command may start.
     pub not_after: MissionTime,
     /// What the center's gateway knows about the votes on the command's entry. Its silent nodes are left out.
     pub progress: &'a VoteProgress,

@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 
 /// A one-way pass repeats its briefing this often, because a lost frame is not sent again.
 const ONE_WAY_INTERVAL_MS: u64 = 60_000;
+/// A two-way pass does so this often, which matters only for a continuous contact or a step of the clock.
+const TWO_WAY_INTERVAL_MS: u64 = 900_000;
 
 #[derive(Default)]
 pub struct Briefings {
@@ -35,7 +37,8 @@ impl Briefings {
         match self.passes.get(&peer) {
             Some((SessionKind::TwoWayPass | SessionKind::OneWayPass, None)) => true,
             Some((SessionKind::OneWayPass, Some(sent_at))) => now.0.abs_diff(sent_at.0) >= ONE_WAY_INTERVAL_MS,
-            Some((SessionKind::TwoWayPass | SessionKind::Wan, _)) | None => false,
+            Some((SessionKind::TwoWayPass, Some(sent_at))) => now.0.abs_diff(sent_at.0) >= TWO_WAY_INTERVAL_MS,
+            Some((SessionKind::Wan, _)) | None => false,
         }
     }
 

@@ -1,13 +1,12 @@
-//! `orbital command issue`, `approve` and `cancel`.
+//! `orbital command issue` and `approve`.
 
-use super::{TrackArguments, status::wait_for_outcome};
 use crate::commands::client_session::ClientSession;
 use crate::commands::input::{parse_hash, parse_hex_bytes, parse_satellite, read_input_file};
 use crate::commands::progress::start_spinner;
 use crate::commands::time_argument::{TimeArgument, parse_time};
 use anyhow::{Context, bail, ensure};
 use orbital_client::{ClientError, CommandStage, OrderOptions};
-use orbital_protocol::{CommandAction, CommandId, NodeId, OutcomeKind, Role, create_telecommand_packet};
+use orbital_protocol::{CommandAction, CommandId, NodeId, Role, create_telecommand_packet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -40,6 +39,9 @@ pub struct IssueArguments {
     /// When to execute, in the format of --not-before [default: on arrival].
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     execute_at: Option<TimeArgument>,
+    /// How long after --execute-at the command may still start; later it ends as missed [default: 60s].
+    #[arg(long, requires = "execute_at", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    tolerance: Option<Duration>,
     /// Execute only after this command has been executed.
     #[arg(long, value_name = "ID", value_parser = parse_hash)]
     after: Option<CommandId>,
@@ -74,7 +76,12 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
     ensure!(not_after > now, "the validity window ends at {not_after}, but the mission time is already {now}");
     let execute_at = arguments.execute_at.map(|time| time.resolve_time(&clock, now)).transpose()?;
     let options = OrderOptions { not_before, not_after, execute_at, predecessor: arguments.after };
-    let order = session.client.create_order(arguments.satellite, action, options);
+    let mut order = session.client.create_order(arguments.satellite, action, options);
+    order.extensions.issued_at = Some(now);
+    order.extensions.tolerance_ms =
+        arguments.tolerance.map(|tolerance| tolerance.as_millis().try_into().unwrap_or(u64::MAX));
+    let deadline = order.get_start_deadline();
+    ensure!(deadline >= now, "the command must start by {deadline}, but the mission time is already {now}");
     let (id, submitter) = (order.compute_id(), session.client.open_submitter(session.center));
     session
         .await_receipt(&submitter, submitter.issue_command(order))
@@ -99,42 +106,11 @@ pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::
             return Ok(());
         }
     }
-    ensure!(session.get_time()? <= report.command.order.not_after, ClientError::CommandExpired(id));
+    ensure!(session.get_time()? <= report.command.order.get_start_deadline(), ClientError::CommandExpired(id));
     ensure!(
         !report.list_signers().contains(&session.client.get_principal()?),
         "you have already signed command {id}; a different operator must approve it (--as or --profile)"
     );
     let submitter = session.client.open_submitter(session.center);
     session.await_receipt(&submitter, submitter.approve_command(report.command)).await.map(drop)
-}
-
-pub async fn cancel_command(
-    session: &ClientSession,
-    TrackArguments { id, wait }: TrackArguments,
-) -> anyhow::Result<()> {
-    session.require_role(Role::Operator)?;
-    let report = session.client.get_command_report(session.center, id).await?;
-    if report.get_terminal_outcome() == Some(OutcomeKind::Cancelled) {
-        return session.print_result(&serde_json::json!({"id": id, "result": "cancelled"}), "cancelled");
-    }
-    let submitter = session.client.open_submitter(session.center);
-    let (cancellation, _) =
-        session.await_receipt(&submitter, submitter.cancel_command(&report, session.get_time()?)).await?;
-    let stage = if wait { Some(wait_for_outcome(session, cancellation).await?.stage) } else { None };
-    let (result, explanation) = match stage {
-        None => {
-            ("requested", "the command may still execute until the satellite has signed the cancellation".to_owned())
-        }
-        Some(CommandStage::Reported(OutcomeKind::Executed)) => {
-            ("cancelled", "the satellite has signed that it will not execute the command".to_owned())
-        }
-        Some(CommandStage::Reported(OutcomeKind::CancelledTooLate)) => {
-            ("too-late", "the satellite had already started the command".to_owned())
-        }
-        Some(stage) => ("not-cancelled", format!("the cancellation ended as {stage}")),
-    };
-    let text = format!("{result}: {explanation}\n  command       {id}\n  cancellation  {cancellation}");
-    session.print_result(&serde_json::json!({"id": id, "result": result, "cancellation": cancellation}), text)?;
-    ensure!(matches!(result, "requested" | "cancelled"), "command {id} was not cancelled");
-    Ok(())
 }

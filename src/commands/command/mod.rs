@@ -1,17 +1,20 @@
-//! `orbital command`: issues, approves, cancels and tracks commands to satellites.
+//! `orbital command`: issues, approves, cancels, confirms and tracks commands to satellites.
 
+mod clocks;
 mod history;
 mod issue;
 mod report;
+mod request;
 mod status;
 
 use super::client_session::ClientArguments;
 use super::input::parse_hash;
-use issue::{IssueArguments, approve_command, cancel_command, issue_command};
+use issue::{IssueArguments, approve_command, issue_command};
 use orbital_protocol::CommandId;
+use request::{cancel_command, confirm_command};
 use status::report_command;
 
-/// Issue, approve, cancel and track commands to satellites.
+/// Issue, approve, cancel, confirm and track commands to satellites.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -27,7 +30,15 @@ enum Action {
     /// Add the second signature. The identifier is the hash of the order, so check the order with `status` first.
     Approve(TrackArguments),
     /// Ask the satellite not to execute a command. That holds only once the satellite has signed the cancellation.
+    ///
+    /// A hazardous command is cancelled by one of its own signers, or by two people who each run this.
     Cancel(TrackArguments),
+    /// Release a command that its satellite holds after a restart. First check in telemetry that it has not run.
+    ///
+    /// A hazardous command needs two people who each run this.
+    Confirm(TrackArguments),
+    /// Show how far each satellite's clock was ahead of each gateway's in their last two-way pass.
+    Clocks,
     /// Show a command's order, signatures, deliveries and outcome.
     Status(TrackArguments),
     /// List the commands of all centers, or of --center; or prove which commands a satellite ran.
@@ -55,6 +66,8 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
             report_command(session, arguments).await
         }
         Action::Cancel(arguments) => cancel_command(session, arguments).await,
+        Action::Confirm(arguments) => confirm_command(session, arguments).await,
+        Action::Clocks => clocks::print_clock_offsets(session).await,
         Action::Status(arguments) => report_command(session, arguments).await,
         Action::History(arguments) => history::print_history(session, client.get_selected_center(), arguments).await,
     })

@@ -4,10 +4,10 @@ use crate::commands::client_session::ClientSession;
 use crate::commands::history_file::{format_signers, format_variant};
 use orbital_client::{CommandReport, CommandStage, Estimate, Forecast, WindowWarning};
 use orbital_history::CommandRequest;
-use orbital_protocol::MissionTime;
+use orbital_protocol::{CommandClass, MissionTime, OutcomeKind};
 use std::fmt::Write;
 
-pub fn format_forecast(forecast: &Forecast, stage: CommandStage, now: MissionTime) -> String {
+pub fn format_forecast(forecast: &Forecast, class: CommandClass, stage: CommandStage, now: MissionTime) -> String {
     let format_delay = |time: MissionTime| match time.get_ms_since(now).div_ceil(60_000) {
         0 => "now".to_owned(),
         minutes => format!("in {} h {:02} min", minutes / 60, minutes % 60),
@@ -22,12 +22,15 @@ pub fn format_forecast(forecast: &Forecast, stage: CommandStage, now: MissionTim
     let warning = match forecast.warning {
         None => "",
         Some(WindowWarning::MayMissWindow) => {
-            "\nWARNING: if passes are missed, the command arrives after its validity window."
+            "\nWARNING: if passes are missed, the command arrives after its validity window or tolerance, and does not run."
         }
         Some(WindowWarning::ExpectedToMissWindow) => {
-            "\nWARNING: the command is expected to arrive after its validity window."
+            "\nWARNING: the command is expected to arrive after its validity window or tolerance, and then does not run."
         }
     };
+    if class == CommandClass::Routine {
+        return format!("  forecast   at the target {}{warning}", format_estimate(&forecast.uplinked));
+    }
     let is_root_final = matches!(stage, CommandStage::AwaitingUplink | CommandStage::Uplinked);
     format!(
         "  forecast   root-final {}\n             at the target {}{warning}",
@@ -47,10 +50,13 @@ pub fn format_report(
     write!(text, "\n  action     {}", serde_json::to_string(&order.action)?)?;
     write!(text, "\n  window     {} to {}", order.not_before, order.not_after)?;
     if let Some(time) = order.execute_at {
-        write!(text, "\n  execute at {time}")?;
+        write!(text, "\n  execute at {time}, at the latest {}", order.get_start_deadline())?;
     }
     if let Some(predecessor) = order.predecessor {
         write!(text, "\n  after      {predecessor}")?;
+    }
+    if let Some(owner) = order.extensions.owner.filter(|owner| !report.list_signers().contains(owner)) {
+        write!(text, "\n  owner      principal {owner}")?;
     }
     write!(text, "\n  signed by  {}", format_signers(&report.signers, report.logged_at))?;
     write!(text, "\n  entry      {}, index {}, {}", report.location.log, report.location.index, report.status)?;
@@ -75,12 +81,17 @@ pub fn format_report(
         write!(text, "\n  satellite  {} at {}", CommandStage::Reported(outcome.kind), outcome.time)?;
     }
     if let Some(forecast) = forecast {
-        write!(text, "\n{}", format_forecast(&forecast, report.stage, session.get_time()?))?;
+        write!(text, "\n{}", format_forecast(&forecast, report.class, report.stage, session.get_time()?))?;
     }
     if report.stage == CommandStage::AwaitingApproval {
         write!(text, "\nA second operator must run: orbital command approve {}", report.id)?;
     } else if report.stage == CommandStage::WindowEnded && !report.is_authorized {
         write!(text, "\nThe validity window ended before approval; issue a new command.")?;
+    } else if report.stage == CommandStage::Reported(OutcomeKind::Held) {
+        write!(text, "\nThe satellite has restarted, and cannot tell whether it ran the command before.")?;
+        write!(text, "\nIf telemetry shows that it did not, run: orbital command confirm {}", report.id)?;
+    } else if report.get_terminal_outcome().is_some_and(OutcomeKind::is_effect_unknown) {
+        write!(text, "\nThe effect is unknown: the command may have run, and will not run from now on.")?;
     } else if report.stage == CommandStage::OutcomeUnknown {
         write!(text, "\nThe satellite's outcome is overdue; the command may have run.")?;
     }
@@ -101,7 +112,7 @@ mod tests {
     fn forecast_root_finality_only_until_it_is_reached() {
         let estimate = Estimate { expected: Some(MissionTime(120_000)), late: None };
         let forecast = Forecast { root_final: estimate, uplinked: estimate, warning: None };
-        let format_stage = |stage| format_forecast(&forecast, stage, MissionTime(0));
+        let format_stage = |stage| format_forecast(&forecast, CommandClass::Hazardous, stage, MissionTime(0));
         assert!(format_stage(CommandStage::AwaitingRoot).contains("root-final in 0 h 02 min"));
         assert!(format_stage(CommandStage::Uplinked).contains("root-final reached"));
     }

@@ -1,6 +1,7 @@
-//! Issues, approves and cancels commands.
+//! Issues, approves, cancels and confirms commands.
 
-use crate::{Acknowledgement, Client, ClientError, CommandReport, Submitter};
+use crate::{Acknowledgement, Client, ClientError, CommandReport, CommandStage, Submitter};
+use orbital_history::CommandRequest;
 use orbital_protocol::*;
 
 /// The parts of an order that the operator chooses besides its action. All times are mission time.
@@ -13,7 +14,9 @@ pub struct OrderOptions {
 }
 
 impl Client {
-    /// Returns an order with a fresh nonce for the target's incarnation in the session's head.
+    /// Returns an order with a fresh nonce for the target's incarnation in the session's head, owned by this client.
+    ///
+    /// A caller with a clock should also set [`OrderExtensions::issued_at`].
     pub fn create_order(&self, satellite: NodeId, action: CommandAction, options: OrderOptions) -> CommandOrder {
         let OrderOptions { not_before, not_after, execute_at, predecessor } = options;
         let incarnation = self.get_session().get_head().state.get_incarnation(satellite);
@@ -26,7 +29,7 @@ impl Client {
             execute_at,
             predecessor,
             action,
-            extensions: Default::default(),
+            extensions: OrderExtensions { owner: self.get_principal().ok(), ..Default::default() },
         }
     }
 }
@@ -56,6 +59,8 @@ impl Submitter {
     ///
     /// Success does not mean that the command is cancelled: that holds only once the target has signed
     /// [`OutcomeKind::Cancelled`]. Fails if the target has already reported a terminal outcome, or the window has ended.
+    ///
+    /// If this client may not cancel the command alone, the cancellation awaits the same call by an approver.
     pub async fn cancel_command(
         &self,
         report: &CommandReport,
@@ -68,7 +73,52 @@ impl Submitter {
         if now > target.not_after {
             return Err(ClientError::CommandExpired(report.id));
         }
-        let order = target.create_cancellation(rand::random());
+        let mut order = target.create_cancellation(rand::random());
+        let (session, signed) =
+            (self.get_client().get_session(), self.sign_command(SignedCommand::create_unsigned(order.clone()))?);
+        order.extensions.needs_approver = self.authorize_command(&signed).is_err()
+            || !signed.may_cancel(&report.command, session.get_context(), &session.get_head().state.registry);
+        self.sign_request(order, &report.cancellations).await
+    }
+
+    /// Logs a confirmation of the held command in `report` and returns the confirmation's own identifier. That of a
+    /// hazardous command awaits the same call by a second person.
+    ///
+    /// The caller asserts that the command has not run before the target's restart. If it has, it runs again.
+    pub async fn confirm_command(
+        &self,
+        report: &CommandReport,
+        now: MissionTime,
+    ) -> Result<(CommandId, Acknowledgement), ClientError> {
+        let boot = report.held_boot.ok_or(ClientError::CommandNotHeld { command: report.id, stage: report.stage })?;
+        let target = &report.command.order;
+        if now > target.get_start_deadline() {
+            return Err(ClientError::CommandExpired(report.id));
+        }
+        let class =
+            self.get_client().get_session().get_head().state.registry.hazard_table.classify_action(&target.action);
+        self.sign_request(target.create_confirmation(rand::random(), boot, class), &report.confirmations).await
+    }
+
+    /// Approves another person's request among `earlier_requests` that equals `order` but for its nonce, or else issues `order`.
+    async fn sign_request(
+        &self,
+        order: CommandOrder,
+        earlier_requests: &[CommandRequest],
+    ) -> Result<(CommandId, Acknowledgement), ClientError> {
+        let is_open = |request: &&CommandRequest| {
+            order.extensions.needs_approver && request.stage == CommandStage::AwaitingApproval
+        };
+        for request in earlier_requests.iter().filter(is_open) {
+            let earlier = self.get_client().get_command_report(self.get_center(), request.id).await?.command;
+            if earlier.order != (CommandOrder { nonce: earlier.order.nonce, ..order.clone() }) {
+                continue;
+            }
+            let approved = self.sign_command(earlier)?;
+            if self.authorize_command(&approved).is_ok() {
+                return Ok((request.id, self.submit_entries(vec![Entry::Command(Box::new(approved))]).await?));
+            }
+        }
         Ok((order.compute_id(), self.issue_command(order).await?))
     }
 

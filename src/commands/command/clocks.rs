@@ -1,0 +1,40 @@
+//! `orbital command clocks`: the offsets of the satellites' clocks.
+
+use crate::commands::client_session::ClientSession;
+use anyhow::{Context, ensure};
+use orbital_protocol::NodeId;
+use std::fmt::Write;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+struct ClockOffset {
+    satellite: NodeId,
+    center: NodeId,
+    offset_ms: i64,
+}
+
+pub async fn print_clock_offsets(session: &ClientSession) -> anyhow::Result<()> {
+    let head = session.client.get_session().get_head();
+    let fetch_status = async |&center: &NodeId| {
+        let result = tokio::time::timeout(session.get_timeout(), session.client.get_gateway_status(center)).await;
+        (center, result.context("timeout").and_then(|result| Ok(result?)))
+    };
+    let results = futures::future::join_all(head.state.registry.centers.keys().map(fetch_status)).await;
+    let (mut offsets, mut answer_count) = (Vec::new(), 0);
+    for (center, result) in results {
+        match result {
+            Ok(status) => {
+                let create_offset = |(satellite, offset_ms)| ClockOffset { satellite, center, offset_ms };
+                offsets.extend(status.satellite_clock_offsets_ms.into_iter().map(create_offset));
+                answer_count += 1;
+            }
+            Err(error) => eprintln!("warning: gateway {center} did not answer: {error:#}"),
+        }
+    }
+    ensure!(answer_count > 0, "no gateway answered");
+    offsets.sort();
+    let mut text = "satellite  center  ahead by".to_owned();
+    for ClockOffset { satellite, center, offset_ms } in &offsets {
+        write!(text, "\n{:>9}  {:>6}  {:+.1} s", satellite.0, center.0, *offset_ms as f64 / 1000.0)?;
+    }
+    session.print_result(&offsets, text)
+}

@@ -1,0 +1,92 @@
+//! `orbital command cancel` and `confirm`: requests about an earlier command.
+
+use super::TrackArguments;
+use super::status::{report_command, wait_for_outcome};
+use crate::commands::client_session::ClientSession;
+use anyhow::ensure;
+use orbital_client::CommandStage;
+use orbital_protocol::{CommandId, OutcomeKind, Role};
+
+pub async fn cancel_command(
+    session: &ClientSession,
+    TrackArguments { id, wait }: TrackArguments,
+) -> anyhow::Result<()> {
+    require_signer_role(session)?;
+    let report = session.client.get_command_report(session.center, id).await?;
+    if report.get_terminal_outcome() == Some(OutcomeKind::Cancelled) {
+        return session.print_result(&serde_json::json!({"id": id, "result": "cancelled"}), "cancelled");
+    }
+    let submitter = session.client.open_submitter(session.center);
+    let (cancellation, _) =
+        session.await_receipt(&submitter, submitter.cancel_command(&report, session.get_time()?)).await?;
+    let instruction =
+        format!("you did not sign this hazardous command, so an approver must also run `orbital command cancel {id}`");
+    let (result, explanation) = match follow_request(session, cancellation, wait, &instruction).await? {
+        CommandStage::AwaitingApproval => ("awaiting-approval", instruction),
+        _ if !wait => {
+            ("requested", "the command may still execute until the satellite has signed the cancellation".to_owned())
+        }
+        CommandStage::Reported(OutcomeKind::Executed) => {
+            ("cancelled", "the satellite has signed that it will not execute the command".to_owned())
+        }
+        CommandStage::Reported(OutcomeKind::CancelledTooLate) => {
+            ("too-late", "the satellite had already started the command".to_owned())
+        }
+        CommandStage::Reported(OutcomeKind::EffectUnknown) => {
+            ("not-cancelled", "the command will not run, but it may have run before the satellite restarted".to_owned())
+        }
+        stage => ("not-cancelled", format!("the cancellation ended as {stage}")),
+    };
+    let text = format!("{result}: {explanation}\n  command       {id}\n  cancellation  {cancellation}");
+    session.print_result(&serde_json::json!({"id": id, "result": result, "cancellation": cancellation}), text)?;
+    ensure!(matches!(result, "requested" | "cancelled"), "command {id} was not cancelled");
+    Ok(())
+}
+
+pub async fn confirm_command(
+    session: &ClientSession,
+    TrackArguments { id, wait }: TrackArguments,
+) -> anyhow::Result<()> {
+    require_signer_role(session)?;
+    let report = session.client.get_command_report(session.center, id).await?;
+    for center in &report.unread_centers {
+        eprintln!("warning: center {center} did not answer, and may have logged an earlier execution of command {id}");
+    }
+    let submitter = session.client.open_submitter(session.center);
+    let (confirmation, _) =
+        session.await_receipt(&submitter, submitter.confirm_command(&report, session.get_time()?)).await?;
+    let instruction = format!("a second person must also run `orbital command confirm {id}`");
+    let stage = follow_request(session, confirmation, wait, &instruction).await?;
+    if wait {
+        ensure!(stage == CommandStage::Reported(OutcomeKind::Executed), "confirmation {confirmation} ended as {stage}");
+        return report_command(session, TrackArguments { id, wait }).await;
+    }
+    let (result, explanation) = match stage {
+        CommandStage::AwaitingApproval => ("awaiting-approval", &*instruction),
+        _ => ("requested", "the satellite releases the command unless it restarts before the confirmation arrives"),
+    };
+    let text = format!("{result}: {explanation}\n  command       {id}\n  confirmation  {confirmation}");
+    session.print_result(&serde_json::json!({"id": id, "result": result, "confirmation": confirmation}), text)
+}
+
+/// The second signer of a request needs only the approver role.
+fn require_signer_role(session: &ClientSession) -> anyhow::Result<()> {
+    session.require_role(Role::Approver).or_else(|_| session.require_role(Role::Operator))
+}
+
+/// Returns the stage of `request`: the current one, or with `wait` the last.
+async fn follow_request(
+    session: &ClientSession,
+    request: CommandId,
+    wait: bool,
+    approval_instruction: &str,
+) -> anyhow::Result<CommandStage> {
+    let stage = session.client.get_command_report(session.center, request).await?.stage;
+    if !wait {
+        return Ok(stage);
+    }
+    if stage == CommandStage::AwaitingApproval {
+        eprintln!("waiting: {approval_instruction}");
+    }
+    Ok(wait_for_outcome(session, request).await?.stage)
+}
