@@ -2,7 +2,8 @@
 
 use crate::{derive::*, *};
 
-const PRIMARY_HEADER_BYTES: usize = 6;
+/// The size of a CCSDS space packet before its data field.
+pub const PRIMARY_HEADER_BYTES: usize = 6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -7,7 +7,7 @@ use crate::commands::time_argument::{TimeArgument, parse_time};
 use anyhow::{Context, bail, ensure};
 use orbital_client::{ClientError, CommandStage, OrderOptions};
 use orbital_protocol::{CommandAction, CommandId, NodeId, Role, create_telecommand_packet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 #[derive(clap::Args)]
@@ -59,7 +59,7 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
     session.require_role(Role::Operator)?;
     let action = match (arguments.packet, arguments.packet_file, arguments.apid.zip(arguments.data), arguments.image) {
         (Some(bytes), ..) => CommandAction::Packet { bytes: bytes.into() },
-        (_, Some(path), ..) => CommandAction::Packet { bytes: read_input_file(&path)? },
+        (_, Some(path), ..) => CommandAction::Packet { bytes: read_packet_file(&path)? },
         (_, _, Some((apid, data)), _) => CommandAction::Packet {
             bytes: create_telecommand_packet(apid, &data).context("--data must have 1 to 65,536 bytes")?,
         },
@@ -113,4 +113,42 @@ pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::
     );
     let submitter = session.client.open_submitter(session.center);
     session.await_receipt(&submitter, submitter.approve_command(report.command)).await.map(drop)
+}
+
+fn read_packet_file(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let bytes = read_input_file(path)?;
+    check_packet(&bytes).with_context(|| format!("{} is not one whole CCSDS packet", path.display()))?;
+    Ok(bytes)
+}
+
+fn check_packet(bytes: &[u8]) -> anyhow::Result<()> {
+    let is_hex_text = bytes.iter().all(|byte| byte.is_ascii_hexdigit() || b" \t\r\n,:xX".contains(byte));
+    ensure!(
+        bytes.is_empty() || !is_hex_text,
+        "it is hexadecimal text; pass that with --packet, or convert it to binary"
+    );
+    let packet_size = orbital_ccsds::Packet::parse_first(bytes)?.get_bytes().len();
+    ensure!(packet_size == bytes.len(), "its length field gives {packet_size} bytes, but it has {}", bytes.len());
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accept_only_one_whole_binary_packet() {
+        let packet = create_telecommand_packet(16, &[1, 2]).unwrap();
+        check_packet(&packet).unwrap();
+        let cases: [(&[u8], _); 4] = [
+            (b"18 10 c0 00 00 03\r\nde ad be ef\r\n", "hexadecimal text"),
+            (b"", "ends inside a packet"),
+            (&packet[..7], "ends inside a packet"),
+            (&packet.repeat(2), "gives 8 bytes, but it has 16"),
+        ];
+        for (bytes, expected) in cases {
+            let message = check_packet(bytes).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
 }

@@ -43,7 +43,7 @@ pub enum ActionArguments {
     },
     /// Close an epoch at its last anchor without its validators. Its later entries are orphaned.
     CloseEpoch { id: NodeId, epoch: u32 },
-    /// Replace the hazard table with a TOML file of [[routine]] rules.
+    /// Replace the hazard table with a TOML file of [[routine]] and [[recovery]] rules.
     SetHazardTable { file: PathBuf },
     /// Upload a contact plan to the gateways, and make it the fleet's.
     SetContactPlan { file: PathBuf },
@@ -102,9 +102,7 @@ impl ActionArguments {
                 GovernanceAction::ReplaceValidators { center: id, validators: read_validators(validator_keys)? }
             }
             Self::CloseEpoch { id, epoch } => GovernanceAction::CloseEpoch { log: LogId { center: id, epoch } },
-            Self::SetHazardTable { ref file } => {
-                GovernanceAction::SetHazardTable { table: orbital_config::read_toml(file)? }
-            }
+            Self::SetHazardTable { ref file } => return super::hazard_file::read_hazard_actions(file, registry),
             Self::SetContactPlan { ref file } => upload_plan(session, registry, &read_contact_plan(file)?).await?,
             Self::SetGovernanceKeys { threshold, ref keys } => {
                 let keys = read_validators(keys)?.members.iter().map(|keys| keys.ed25519).collect();

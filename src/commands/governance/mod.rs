@@ -1,6 +1,7 @@
 //! `orbital governance`: drafts, signs and submits changes to the registry.
 
 mod actions;
+mod hazard_file;
 mod readmission;
 mod submit;
 
