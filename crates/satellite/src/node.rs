@@ -107,7 +107,10 @@ impl SatelliteNode {
     fn update_gate_clock(&mut self, now: MissionTime) {
         self.gate.handle_time(now, self.uptime_ms.unwrap_or(now.get_ms_since(self.start_time)));
         for (peer, (briefing, is_fresh)) in self.relay.get_briefings_mut().take_received() {
-            self.gate.handle_briefing(peer, briefing, is_fresh);
+            // A retired satellite keeps its links, but its key may have leaked.
+            if self.relay.get_root_state().registry.get_node_keys(peer).is_some() {
+                self.gate.handle_briefing(peer, briefing, is_fresh);
+            }
         }
     }
 
@@ -125,7 +128,7 @@ impl SatelliteNode {
         let revision = InputRevision {
             courier_revision: courier.get_revision(),
             head_position: replica.get_snapshot().head.header.get_position(),
-            is_suspended: matches!(replica.get_standing(), Standing::Rejoining | Standing::Relaying),
+            is_suspended: !matches!(replica.get_standing(), Standing::Starting | Standing::Voting),
             has_returned_outcomes: courier.has_returned_outcomes(),
         };
         if self.gate_revision == Some(revision) && !self.gate.is_poll_due() {
