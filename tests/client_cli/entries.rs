@@ -6,7 +6,8 @@ use serde_json::Value;
 
 #[test]
 fn take_an_entry_from_submission_to_an_offline_proof() {
-    let cluster = TestCluster::start_cluster(ALL_NODES);
+    // The gateway starts later, because it logs the satellites' outcome chains and would shift the indexes.
+    let cluster = TestCluster::start_cluster("validator");
     let packets: Vec<_> =
         (0..2_500u16).map(|count| create_telecommand_packet(5, &count.to_be_bytes()).unwrap()).collect();
     cluster.write_file("capture.bin", packets.concat());
@@ -21,6 +22,8 @@ fn take_an_entry_from_submission_to_an_offline_proof() {
     assert!(digests.eq(packets[1000..2200].iter().map(|packet| Value::from(Hash::compute(packet).to_string()))));
     assert_eq!(get_stdout(cluster.run_client("log --from 2500 --follow --count 2")).lines().count(), 2);
 
+    get_stdout(cluster.run_orbital("cluster down"));
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
     assert_eq!(cluster.run_json("get 2501 --wait --proof proof.json --as auditor")["status"], "root-final");
     assert!(
         get_stdout(cluster.run_orbital("verify proof.json --genesis cluster/genesis.json")).starts_with("root-final")

@@ -195,5 +195,5 @@ fn convict_validators(run: &mut Observations, culprits: [u8; 3]) {
 }
 
 fn remove_outcomes(run: &mut Observations) {
-    get_log(run).control_entries.retain(|(_, entry)| !matches!(entry, Entry::Outcome(_)));
+    get_log(run).control_entries.retain(|(_, entry)| entry.get_outcome().is_none());
 }

@@ -16,6 +16,7 @@ mod anchor_pool;
 mod command_index;
 mod commands;
 mod fork_detector;
+mod gateway_entries;
 mod machine;
 mod operations;
 mod prover;

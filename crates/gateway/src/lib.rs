@@ -3,6 +3,7 @@
 //! Nobody trusts a gateway: whatever it sends verifies on its own. [`GatewayNode`] has no I/O and no clock.
 //! [`GatewayProcess`] drives it with a UDP modem, a TLS server, WAN connections and a ledger client.
 
+mod accounting;
 mod machine;
 mod node;
 mod outbox;

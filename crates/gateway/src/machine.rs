@@ -22,11 +22,11 @@ pub struct ValidatorMessage {
 }
 
 /// An entry to submit under the gateway's own key. The driver retries until a ledger has it, and then calls
-/// [`GatewayMachine::handle_entry_logged`]. The request is repeated only after a restart.
+/// [`GatewayMachine::handle_entry_logged`]. The gateway repeats the request if the entry does not become root-final.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct LogRequest {
     pub id: u64,
-    /// The center that logged the command. If it is unreachable, any other center will do.
+    /// The preferred center. If it is unreachable, any other center will do.
     pub center: NodeId,
     pub entry: Entry,
 }

@@ -1,23 +1,17 @@
 //! The gateway as a state machine.
 
-use crate::outbox::Outbox;
+use crate::accounting::{Accounting, list_receipt_messages};
 use crate::validator_feed::{ValidatorFeed, list_initial_messages};
 use crate::vote_status::{list_blocks_in_flight, list_last_vote_heights, read_vote_progress};
 use crate::{GatewayEffects, GatewayMachine, WanMessage};
-use orbital_command::courier::{self, SessionKind, Source, UploadError};
+use orbital_command::courier::{SessionKind, Source, UploadError};
 use orbital_net::gateway::GatewayStatus;
 use orbital_protocol::*;
-use orbital_relay::{NodeSetup, Radio, RadioNode, RecordName, Records, Relay, Write};
+use orbital_relay::{NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, Write};
 use orbital_root::Item;
 use orbital_sequencer::{Sequencer, SequencerConfig};
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// A gateway that expects another one to log an outcome waits this long for validators to confirm it, times its
-/// position in the registry, and then logs it itself.
-const STANDBY_DELAY_MS: u64 = 900_000;
-/// When a center forks, its outcomes of this period are logged again, since their entries may be orphaned.
-const RELOG_PERIOD_MS: u64 = 7 * 86_400_000;
 /// Per peer and poll, so that a large blob does not fill the driver's send queue.
 const MAX_WAN_MESSAGE_COUNT: usize = 128;
 const WAN_BACKLOG_DELAY_MS: u64 = 1000;
@@ -25,9 +19,8 @@ const WAN_BACKLOG_DELAY_MS: u64 = 1000;
 pub struct GatewayNode {
     relay: Relay,
     sequencer: Sequencer,
-    outbox: Outbox,
+    accounting: Accounting,
     feed: ValidatorFeed,
-    forked_logs: BTreeSet<LogId>,
     wan_deadline: Option<MissionTime>,
 }
 
@@ -39,20 +32,8 @@ impl GatewayNode {
             SequencerConfig { node: setup.node, entropy: setup.entropy, clock_speed: setup.clock_speed };
         let sequencer = Sequencer::new(sequencer_config, records.take_record(RecordName::Sequencer));
         let relay = Relay::new(now, setup, votes, &mut records);
-        let outbox = records.take_record(RecordName::Outbox);
-        let is_outbox_lost = outbox.is_none();
-        let mut node = Self {
-            outbox: outbox.unwrap_or_default(),
-            feed: ValidatorFeed::new(relay.get_replica()),
-            forked_logs: list_forked_logs(relay.get_root_state()).collect(),
-            wan_deadline: None,
-            relay,
-            sequencer,
-        };
-        if is_outbox_lost {
-            node.queue_held_outcomes(now, |_| true);
-        }
-        node
+        let accounting = Accounting::new(&relay, &mut records);
+        Self { feed: ValidatorFeed::new(relay.get_replica()), wan_deadline: None, accounting, relay, sequencer }
     }
 
     pub fn get_relay(&self) -> &Relay {
@@ -61,55 +42,6 @@ impl GatewayNode {
 
     fn get_center(&self) -> NodeId {
         self.relay.get_setup().node
-    }
-
-    /// Returns whether the gateway of `center` is this one, or is out of reach so that this one must stand in.
-    fn is_responsible(&self, center: NodeId) -> bool {
-        center == self.get_center() || self.relay.list_peers().all(|peer| peer != center)
-    }
-
-    fn queue_courier_events(&mut self, now: MissionTime) {
-        while let Some(event) = self.relay.get_courier_mut().poll_event() {
-            match event {
-                courier::Event::Delivery { center, delivery } => {
-                    if delivery.event != DeliveryEvent::Expired || self.is_responsible(center) {
-                        self.outbox.queue_entry(center, Entry::Delivery(Box::new(delivery)), now);
-                    }
-                }
-                courier::Event::Outcome { signed, peer } => {
-                    let center = signed.outcome.center;
-                    let is_first_hand = peer.is_some_and(NodeId::is_satellite) && self.is_responsible(center);
-                    let is_immediate = is_first_hand || (center == self.get_center() && peer.is_some());
-                    self.queue_outcome(now, &signed, is_immediate);
-                }
-            }
-        }
-    }
-
-    /// Every gateway queues every outcome, so that no set of compromised gateways short of all can keep one unlogged.
-    fn queue_outcome(&mut self, now: MissionTime, signed: &SignedOutcome, is_immediate: bool) {
-        let position = self.relay.get_root_state().registry.centers.range(..=self.get_center()).count() as u64;
-        let due_at = if is_immediate { now } else { now.add_ms(STANDBY_DELAY_MS * position) };
-        self.outbox.queue_entry(signed.outcome.center, Entry::Outcome(Box::new(signed.clone())), due_at);
-    }
-
-    fn queue_held_outcomes(&mut self, now: MissionTime, is_selected: impl Fn(&Outcome) -> bool) {
-        let outcomes = self.relay.get_courier().list_outcomes().filter(|signed| is_selected(&signed.outcome));
-        for signed in outcomes.cloned().collect::<Vec<_>>() {
-            self.queue_outcome(now, &signed, false);
-        }
-    }
-
-    fn relog_orphaned_outcomes(&mut self, now: MissionTime) {
-        let root = self.relay.get_root_state().clone();
-        for log in list_forked_logs(&root) {
-            if self.forked_logs.insert(log) {
-                let is_own_center = log.center == self.get_center();
-                self.queue_held_outcomes(now, |outcome| {
-                    (is_own_center || outcome.center == log.center) && now.get_ms_since(outcome.time) <= RELOG_PERIOD_MS
-                });
-            }
-        }
     }
 
     fn poll_wan_messages(&mut self, now: MissionTime) -> Vec<(NodeId, WanMessage)> {
@@ -130,16 +62,6 @@ impl GatewayNode {
         self.relay.get_replica_mut().submit_item(now, item);
         self.feed.schedule_scan(now);
     }
-
-    fn record_logged_outcome(&mut self, now: MissionTime, log: LogId, validator: ValidatorId, signed: SignedOutcome) {
-        if !self.outbox.is_full() {
-            let _ = self.relay.get_courier_mut().insert_outcome(now, signed.clone());
-        }
-        self.queue_courier_events(now);
-        if let Some(validators) = self.relay.get_root_state().get_active_validators(log) {
-            self.outbox.record_witness(&Entry::Outcome(Box::new(signed)), log, validator, validators);
-        }
-    }
 }
 
 impl RadioNode for GatewayNode {
@@ -153,33 +75,33 @@ impl RadioNode for GatewayNode {
     }
 
     fn get_deadline(&self) -> Option<MissionTime> {
-        let deadlines =
-            [self.outbox.get_deadline(), self.feed.get_deadline(), self.wan_deadline, self.sequencer.get_deadline()];
+        let deadlines = [self.feed.get_deadline(), self.wan_deadline, self.sequencer.get_deadline()];
         Some(deadlines.into_iter().flatten().fold(self.relay.get_deadline(), MissionTime::min))
     }
 }
 
 impl GatewayMachine for GatewayNode {
     fn poll_effects(&mut self, now: MissionTime) -> GatewayEffects {
-        self.relay.get_courier_mut().set_paused(self.outbox.is_full());
+        self.relay.get_courier_mut().set_exhausted_shares(self.accounting.outbox.get_exhausted_shares());
         self.relay.process_input(now);
         let sequencer_messages = self.sequencer.poll_messages(now, self.relay.get_replica_mut());
         let mut wan_messages: Vec<_> =
             sequencer_messages.into_iter().map(|(peer, message)| (peer, WanMessage::Sequencer(message))).collect();
         let transmits = self.relay.poll_transmits(now);
         wan_messages.extend(self.poll_wan_messages(now));
-        self.queue_courier_events(now);
-        let events = self.relay.take_events();
-        if !events.is_empty() {
-            self.relog_orphaned_outcomes(now);
+        let accounting_messages = self.accounting.handle_courier_events(now, &mut self.relay);
+        let (events, root) = (self.relay.take_events(), self.relay.get_root_state());
+        if events.iter().any(|event| matches!(event, NodeEvent::Head { .. })) {
+            self.accounting.handle_head(now, root);
         }
-        let log_requests = self.outbox.take_requests(now);
+        let log_requests = self.accounting.outbox.take_requests(&root.registry);
         // The outbox comes first: an outcome that the courier has stored is not received, and so not queued, again.
-        let mut writes = Vec::from_iter(self.outbox.take_write());
+        let mut writes = Vec::from_iter(self.accounting.outbox.take_write());
         writes.extend(self.relay.take_vote_state().map(|votes| Write::new(RecordName::Votes, votes)));
         writes.extend(self.sequencer.take_durable_state().map(|state| Write::new(RecordName::Sequencer, state)));
         writes.extend(self.relay.take_courier_writes(now));
-        let validator_messages = self.feed.poll_messages(now, self.relay.get_replica());
+        let mut validator_messages = self.feed.poll_messages(now, self.relay.get_replica());
+        validator_messages.extend(accounting_messages);
         GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events }
     }
 
@@ -202,7 +124,9 @@ impl GatewayMachine for GatewayNode {
     }
 
     fn list_validator_messages(&self, center: NodeId) -> Vec<FromGateway> {
-        list_initial_messages(self.relay.get_replica(), center)
+        let mut messages = list_initial_messages(self.relay.get_replica(), center);
+        messages.extend(list_receipt_messages(&self.relay, center));
+        messages
     }
 
     fn handle_validator_message(&mut self, now: MissionTime, log: LogId, validator: ValidatorId, message: ToGateway) {
@@ -216,12 +140,16 @@ impl GatewayMachine for GatewayNode {
                     tracing::warn!(%log, %validator, %error, "did not store a command");
                 }
             }
-            ToGateway::OutcomeLogged(signed) => self.record_logged_outcome(now, log, validator, *signed),
+            ToGateway::FinalEntries { record, leaves } => {
+                if let Err(error) = self.accounting.handle_final_entries(now, &mut self.relay, &record, &leaves) {
+                    tracing::warn!(%log, %validator, %error, "rejected a proof of root finality");
+                }
+            }
         }
     }
 
     fn handle_entry_logged(&mut self, id: u64) {
-        self.outbox.remove_entry(id);
+        self.accounting.outbox.record_receipt(id);
     }
 
     fn upload_blob(&mut self, now: MissionTime, bytes: &[u8]) -> Result<BlobId, UploadError> {
@@ -259,7 +187,9 @@ impl GatewayMachine for GatewayNode {
             root_height: replica.get_final_height(),
             satellites_in_contact,
             pending_command_count: self.relay.get_courier().get_status().bundle_count as u32,
-            unlogged_entry_count: self.outbox.get_entry_count() as u32,
+            unlogged_entry_count: self.accounting.outbox.count_unlogged_entries() as u32,
+            unproven_entry_count: self.accounting.outbox.get_entry_count() as u32,
+            outcome_chains: self.relay.get_courier().get_chain_statuses(now).to_vec(),
             missing_blobs: self.relay.get_courier().list_missing_blobs(),
             connected_gateways,
             blocks_in_flight: list_blocks_in_flight(replica),
@@ -268,9 +198,4 @@ impl GatewayMachine for GatewayNode {
             sequencer_leader: self.sequencer.get_status().and_then(|status| status.leader),
         }
     }
-}
-
-fn list_forked_logs(root: &RootState) -> impl Iterator<Item = LogId> {
-    let logs = root.chain.logs.iter();
-    logs.filter(|(_, state)| matches!(state.status, EpochStatus::Forked { .. })).map(|(log, _)| *log)
 }

@@ -1,90 +1,202 @@
-//! Entries that a gateway has yet to get into a ledger.
+//! The entries that a gateway keeps until it has verified that they are root-final.
+//!
+//! A receipt only ends the submission. An entry is submitted again after a restart, after any epoch closes, and when the
+//! root has advanced for a day without it.
 
 use crate::LogRequest;
 use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_command::courier::{Share, ShareUsage};
 use orbital_protocol::*;
-use orbital_relay::{RecordName, Write};
+use orbital_relay::{RecordName, Records, Write};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// With this many entries the gateway stops uplinking and receiving outcomes. About 3 MB on disk.
-const MAX_ENTRY_COUNT: usize = 16_384;
+const FORMAT_VERSION: u8 = 2;
+/// Uplinks and reports have separate capacities, so that no satellite can stop an uplink.
+const MAX_DELIVERY_BYTES: usize = 4 << 20;
+const MAX_REPORT_BYTES: usize = 16 << 20;
+/// An entry moves to the next center once the root has advanced for this long without it. Each attempt doubles it.
+const FINALITY_TIMEOUT_MS: u64 = 24 * 3_600_000;
+const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 3;
+/// A longer interval between two heads is an outage of the root or a step of the clock, and counts as this much.
+const MAX_HEAD_INTERVAL_MS: u64 = 6 * 3_600_000;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Progress {
+    #[default]
+    Due,
+    /// `has_epoch_closed`: the receipt that ends this submission may be of a closed epoch.
+    Submitted { has_epoch_closed: bool },
+    /// `root_progress_ms` is that of the outbox when the receipt arrived.
+    GroundFinal { root_progress_ms: u64 },
+}
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct QueuedEntry {
     center: NodeId,
     entry: Arc<Entry>,
-    due_at: MissionTime,
+    share: Share,
+    /// The centers at which the entry is proven root-final.
     #[borsh(skip)]
-    is_requested: bool,
-    /// The validators that report having logged this entry for another gateway.
+    final_centers: BTreeSet<NodeId>,
     #[borsh(skip)]
-    witnesses: BTreeSet<(LogId, ValidatorId)>,
+    progress: Progress,
+    #[borsh(skip)]
+    timeout_count: u32,
 }
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+/// The record of format version 2: the entries in order of arrival.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct OutboxRecord(Vec<QueuedEntry>);
+
+/// The record of format version 1: the center, entry and due time by identifier, and the next identifier.
+type OutboxRecordV1 = (BTreeMap<u64, (NodeId, Arc<Entry>, MissionTime)>, u64);
+
+#[derive(Default)]
 pub struct Outbox {
     entries: BTreeMap<u64, QueuedEntry>,
+    ids_by_hash: BTreeMap<Hash, u64>,
     next_id: u64,
-    #[borsh(skip)]
+    /// The time for which the root has advanced since the start.
+    root_progress_ms: u64,
+    last_head_time: Option<MissionTime>,
+    /// `None` after a change of `entries`.
+    exhausted_shares: Option<BTreeSet<Share>>,
+    has_due_entries: bool,
     has_additions: bool,
     /// A removal that is lost only causes a duplicate entry, so it is written lazily.
-    #[borsh(skip)]
     has_removals: bool,
 }
 
 impl Outbox {
+    /// Returns the outbox, and whether it is known to hold every report that is not root-final.
+    pub fn from_records(records: &mut Records) -> (Self, bool) {
+        let mut outbox = Self::default();
+        if records.get_version(RecordName::Outbox) != Some(FORMAT_VERSION) {
+            let (entries, _): OutboxRecordV1 = records.take_record(RecordName::Outbox).unwrap_or_default();
+            entries.into_values().for_each(|(center, entry, _)| outbox.queue_entry(center, entry, Share::Superseded));
+            return (outbox, false);
+        }
+        let Some(OutboxRecord(entries)) = records.take_versioned_record(RecordName::Outbox, FORMAT_VERSION) else {
+            return (outbox, false);
+        };
+        entries.into_iter().for_each(|queued| outbox.queue_entry(queued.center, queued.entry, queued.share));
+        outbox.has_additions = false;
+        (outbox, true)
+    }
+
     pub fn get_entry_count(&self) -> usize {
         self.entries.len()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.entries.len() >= MAX_ENTRY_COUNT
+    /// Counts the entries that have no receipt.
+    pub fn count_unlogged_entries(&self) -> usize {
+        self.entries.values().filter(|queued| !matches!(queued.progress, Progress::GroundFinal { .. })).count()
     }
 
-    pub fn queue_entry(&mut self, center: NodeId, entry: Entry, due_at: MissionTime) {
-        let queued =
-            QueuedEntry { center, entry: Arc::new(entry), due_at, is_requested: false, witnesses: BTreeSet::new() };
-        self.entries.insert(self.next_id, queued);
+    pub fn get_exhausted_shares(&mut self) -> &BTreeSet<Share> {
+        self.exhausted_shares.get_or_insert_with(|| {
+            let sizes = self.entries.values().map(|queued| (queued.share, codec::get_encoded_size(queued)));
+            let (deliveries, reports): (Vec<_>, _) = sizes.partition(|(share, _)| matches!(share, Share::Operator(..)));
+            let usages = [ShareUsage::new(MAX_DELIVERY_BYTES, deliveries), ShareUsage::new(MAX_REPORT_BYTES, reports)];
+            usages.iter().flat_map(ShareUsage::list_exhausted_shares).collect()
+        })
+    }
+
+    /// Queues `entry` for the ledger of `center`, unless it is queued already.
+    pub fn queue_entry(&mut self, center: NodeId, entry: Arc<Entry>, share: Share) {
+        let hash = hash_entry(&entry);
+        if self.ids_by_hash.contains_key(&hash) {
+            return;
+        }
+        let (final_centers, progress, timeout_count) = Default::default();
+        self.entries.insert(self.next_id, QueuedEntry { center, entry, share, final_centers, progress, timeout_count });
+        self.ids_by_hash.insert(hash, self.next_id);
         self.next_id += 1;
-        self.has_additions = true;
+        (self.has_additions, self.has_due_entries, self.exhausted_shares) = (true, true, None);
     }
 
-    pub fn remove_entry(&mut self, id: u64) {
-        self.has_removals |= self.entries.remove(&id).is_some();
+    pub fn record_receipt(&mut self, id: u64) {
+        let Some(queued) = self.entries.get_mut(&id) else { return };
+        match queued.progress {
+            // The next head supersedes this one.
+            _ if matches!(*queued.entry, Entry::ChainHead(_)) => self.remove_entry(id),
+            Progress::Submitted { has_epoch_closed: true } => {
+                (queued.progress, self.has_due_entries) = (Progress::Due, true)
+            }
+            _ => queued.progress = Progress::GroundFinal { root_progress_ms: self.root_progress_ms },
+        }
     }
 
-    /// Drops `entry` once so many validators of one log have reported it that one of them is honest.
-    pub fn record_witness(&mut self, entry: &Entry, log: LogId, validator: ValidatorId, validators: &ValidatorSet) {
-        let max_faulty_count = validators.members.len() - validators.get_quorum_size();
-        let is_logged = |_: &u64, queued: &mut QueuedEntry| {
-            !queued.is_requested
-                && *queued.entry == *entry
-                && queued.witnesses.insert((log, validator))
-                && queued.witnesses.iter().filter(|witness| witness.0 == log).count() > max_faulty_count
-        };
-        self.has_removals |= self.entries.extract_if(.., is_logged).count() > 0;
+    pub fn needs_proof(&self, entry: &Entry, center: NodeId) -> bool {
+        let queued = self.ids_by_hash.get(&hash_entry(entry)).and_then(|id| self.entries.get(id));
+        queued.is_some_and(|queued| !queued.final_centers.contains(&center))
     }
 
-    pub fn take_requests(&mut self, now: MissionTime) -> Vec<LogRequest> {
-        let due_entries = self.entries.iter_mut().filter(|(_, queued)| !queued.is_requested && queued.due_at <= now);
-        let create_request = |(&id, queued): (&u64, &mut QueuedEntry)| {
-            queued.is_requested = true;
-            LogRequest { id, center: queued.center, entry: (*queued.entry).clone() }
-        };
-        due_entries.map(create_request).collect()
+    /// Records a verified proof that `entry` is root-final at `center`. The entry leaves if that is the center that it was
+    /// queued for or `own_center`, or if it is root-final at two others, since one other center could withhold it.
+    pub fn record_finality(&mut self, entry: &Entry, center: NodeId, own_center: NodeId) {
+        let Some(&id) = self.ids_by_hash.get(&hash_entry(entry)) else { return };
+        let queued = self.entries.get_mut(&id).expect("ids_by_hash names only queued entries");
+        queued.final_centers.insert(center);
+        if center == queued.center || center == own_center || queued.final_centers.len() >= 2 {
+            self.remove_entry(id);
+        }
     }
 
-    pub fn get_deadline(&self) -> Option<MissionTime> {
-        self.entries.values().filter(|queued| !queued.is_requested).map(|queued| queued.due_at).min()
+    /// Call it for each new root head. `has_epoch_closed`: the head orphans the unanchored entries of some log.
+    pub fn handle_head(&mut self, now: MissionTime, has_epoch_closed: bool) {
+        let interval_ms = self.last_head_time.replace(now).map_or(0, |last_time| now.get_ms_since(last_time));
+        self.root_progress_ms += interval_ms.min(MAX_HEAD_INTERVAL_MS);
+        for queued in self.entries.values_mut() {
+            match &mut queued.progress {
+                Progress::Due => {}
+                Progress::Submitted { has_epoch_closed: is_affected } => *is_affected |= has_epoch_closed,
+                Progress::GroundFinal { root_progress_ms } => {
+                    let timeout_ms = FINALITY_TIMEOUT_MS << queued.timeout_count.min(MAX_TIMEOUT_DOUBLING_COUNT);
+                    let has_timed_out = self.root_progress_ms - *root_progress_ms >= timeout_ms;
+                    queued.timeout_count += u32::from(has_timed_out);
+                    if has_timed_out || has_epoch_closed {
+                        (queued.progress, self.has_due_entries) = (Progress::Due, true);
+                    }
+                }
+            }
+        }
+    }
+
+    /// After each timeout, an entry goes to the next of the centers in `registry`.
+    pub fn take_requests(&mut self, registry: &Registry) -> Vec<LogRequest> {
+        let mut requests = Vec::new();
+        if !std::mem::take(&mut self.has_due_entries) {
+            return requests;
+        }
+        for (&id, queued) in self.entries.iter_mut().filter(|(_, queued)| queued.progress == Progress::Due) {
+            queued.progress = Progress::Submitted { has_epoch_closed: false };
+            let position = registry.centers.range(..queued.center).count() + queued.timeout_count as usize;
+            let center = *registry.centers.keys().cycle().nth(position).expect("a registry has a center");
+            requests.push(LogRequest { id, center, entry: (*queued.entry).clone() });
+        }
+        requests
     }
 
     pub fn take_write(&mut self) -> Option<Write> {
-        let is_due =
-            self.has_additions || (self.has_removals && self.entries.values().all(|entry| !entry.is_requested));
-        is_due.then(|| {
-            (self.has_additions, self.has_removals) = (false, false);
-            Write::new(RecordName::Outbox, self.clone())
-        })
+        let is_due = self.has_additions || (self.has_removals && self.entries.is_empty());
+        if !is_due {
+            return None;
+        }
+        (self.has_additions, self.has_removals) = (false, false);
+        let record = OutboxRecord(self.entries.values().cloned().collect());
+        Some(Write::with_version(RecordName::Outbox, FORMAT_VERSION, record))
     }
+
+    fn remove_entry(&mut self, id: u64) {
+        if let Some(queued) = self.entries.remove(&id) {
+            self.ids_by_hash.remove(&hash_entry(&queued.entry));
+            (self.has_removals, self.exhausted_shares) = (true, None);
+        }
+    }
+}
+
+fn hash_entry(entry: &Entry) -> Hash {
+    codec::hash_value("orbital/1/outbox-entry", entry)
 }

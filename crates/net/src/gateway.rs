@@ -4,7 +4,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{
-    BlobId, Hash, LogId, MissionTime, NodeId, RootSnapshot, RootUpdate, SignedGovernance, View, VoteProgress,
+    BlobId, ChainStatus, Hash, LogId, MissionTime, NodeId, RootSnapshot, RootUpdate, SignedGovernance, View,
+    VoteProgress,
 };
 use serde::Serialize;
 
@@ -63,6 +64,9 @@ pub struct GatewayStatus {
     pub pending_command_count: u32,
     /// Uplinks, expiries and outcomes that no ledger has confirmed yet.
     pub unlogged_entry_count: u32,
+    /// Uplinks, expiries and outcomes that it keeps because they are not proven root-final yet.
+    pub unproven_entry_count: u32,
+    pub outcome_chains: Vec<ChainStatus>,
     /// Images of its pending commands, or the plan, that it lacks. Upload one again if every gateway lists it.
     pub missing_blobs: Vec<BlobId>,
     /// The other gateways that it is connected to.

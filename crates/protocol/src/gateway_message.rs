@@ -1,6 +1,7 @@
 //! Messages between validators and gateways. Each one verifies on its own, so neither side trusts the other.
 
 use crate::{derive::*, *};
+use std::sync::Arc;
 
 /// Validators repeat a message on each new connection until the root or an outcome has made it obsolete.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -9,8 +10,30 @@ pub enum ToGateway {
     Evidence(Box<ForkEvidence>),
     Governance(SignedGovernance),
     Command(Box<CommandBundle>),
-    /// The validator has committed this entry. It is sent once, and only spares other gateways a duplicate entry.
-    OutcomeLogged(Box<SignedOutcome>),
+    /// Entries of gateways that have become root-final. It is sent once: a gateway that misses it logs them again.
+    FinalEntries {
+        record: Arc<RecordProof>,
+        leaves: Vec<IncludedLeaf>,
+    },
+}
+
+/// A leaf with its path to a checkpoint that the context names.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IncludedLeaf {
+    pub leaf: Leaf,
+    pub index: u64,
+    pub inclusion: Vec<Hash>,
+}
+
+impl IncludedLeaf {
+    pub fn into_bundle(self, finality: CommandFinality) -> CommandBundle {
+        CommandBundle { leaf: self.leaf, index: self.index, inclusion: self.inclusion, finality }
+    }
+
+    pub fn verify_root_final(&self, verifier: &RootVerifier, proof: &RecordProof) -> Result<(), ProofError> {
+        proof.record.checkpoint.verify_inclusion(self.leaf.compute_hash(), self.index, &self.inclusion)?;
+        proof.verify(verifier)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,12 +42,32 @@ pub enum FromGateway {
     Head(Box<RootUpdate>),
     /// Evidence about the validator's center that is not final yet.
     Evidence(Box<ForkEvidence>),
-    /// A pending anchor certificate of the validator's center, to compare with its own log.
+    /// A pending anchor certificate or a command's receipt of the validator's center, to compare with its own log.
     Certificate(CheckpointCertificate),
     /// An operation from any center that revokes a principal and is not final yet.
     Revocation(SignedGovernance),
     /// Sent on connection: where the gateway reaches each validator, by center and number. It is only a hint.
     ValidatorAddresses(Vec<(NodeId, ValidatorId, std::net::SocketAddr)>),
+    /// The gateway has refused or dropped a command, and asks for all open ones again.
+    RepeatCommands,
+}
+
+/// A gateway's unproven account of one satellite's outcome chain. Defects count for 7 days.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ChainStatus {
+    pub satellite: NodeId,
+    /// Links that the satellite has signed, that are not proven root-final, and that this gateway lacks.
+    pub missing_link_count: u64,
+    /// Sequence numbers that the satellite has used more than once.
+    pub branch_count: u64,
+    /// Incarnations that have ended, possibly with links that were never sent.
+    pub lost_disk_count: u64,
+    /// Links that the satellite keeps because it has no proof of their root finality yet.
+    pub unproven_link_count: u64,
+    /// When the newest link or head arrived.
+    pub last_heard_at: MissionTime,
+    /// How far the satellite's clock was ahead of the gateway's at the last logged head.
+    pub clock_offset_ms: Option<i64>,
 }
 
 /// A gateway's unproven account of the root's votes on one entry.

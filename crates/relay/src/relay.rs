@@ -3,7 +3,7 @@
 use crate::{
     Briefings, Message, NodeEvent, NodeSetup, Radio, RecordName, RecordValue, Records, StoredState, Transmit, Write,
 };
-use orbital_command::courier::{self, Courier, CourierConfig, Urgency};
+use orbital_command::courier::{self, Courier, CourierConfig, CourierStateV1, Urgency};
 use orbital_contact_plan::ContactPlan;
 use orbital_link::{Event, MAX_MESSAGE_SIZE};
 use orbital_protocol::*;
@@ -17,6 +17,7 @@ const ROOT_HEAD_START_BYTES: usize = 16 * 1024;
 const ROOT_WEIGHT: usize = 3;
 /// The courier's records are written at the end of a pass, or this long after the last write.
 const COURIER_WRITE_INTERVAL_MS: u64 = 600_000;
+const COURIER_RECORD_VERSION: u8 = 2;
 
 /// Bytes sent in one session.
 #[derive(Default)]
@@ -63,10 +64,13 @@ impl Relay {
             plan_id,
             routing: setup.routing,
         };
-        let stored = records.take_record(RecordName::Courier).unwrap_or_default();
+        let stored = match records.get_version(RecordName::Courier) {
+            Some(COURIER_RECORD_VERSION) => records.take_versioned_record(RecordName::Courier, COURIER_RECORD_VERSION),
+            _ => records.take_record(RecordName::Courier).map(|old: CourierStateV1| old.migrate_state(now)),
+        };
         let blob_names: Vec<_> = records.0.keys().copied().filter(|name| matches!(name, RecordName::Blob(_))).collect();
         let blobs = blob_names.into_iter().filter_map(|name| records.take_record(name)).collect();
-        let courier = Courier::new(now, courier_config, root.clone(), stored, blobs);
+        let courier = Courier::new(now, courier_config, root.clone(), stored.unwrap_or_default(), blobs);
         Self {
             radio: Radio::new(&setup, root.registry.clone()),
             snapshot: replica.get_snapshot().clone(),
@@ -232,7 +236,13 @@ impl Relay {
         let blobs = courier.take_blob_changes().into_iter();
         let blobs =
             blobs.map(|(id, blob)| Write { name: RecordName::Blob(id.digest), value: blob.map(RecordValue::new) });
-        blobs.chain(courier.take_state().map(|state| Write::new(RecordName::Courier, state))).collect()
+        blobs
+            .chain(
+                courier
+                    .take_state()
+                    .map(|state| Write::with_version(RecordName::Courier, COURIER_RECORD_VERSION, state)),
+            )
+            .collect()
     }
 
     pub fn take_events(&mut self) -> Vec<NodeEvent> {

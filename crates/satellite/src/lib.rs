@@ -7,8 +7,11 @@
 mod execution_log;
 mod node;
 mod process;
+mod reporter;
 
 pub use execution_log::{ExecutionLog, ExecutionRecord, read_executions};
-pub use node::{SatelliteEffects, SatelliteMachine, SatelliteNode, create_provisioning_write, take_vote_record};
+pub use node::{
+    SatelliteEffects, SatelliteMachine, SatelliteNode, VoteRecord, create_provisioning_write, take_vote_record,
+};
 pub use orbital_command::{Execution, ExecutionRequest, ExecutionResult, FlightSoftware};
 pub use process::{SatelliteProcess, provision_directory, run_satellite};

@@ -1,15 +1,20 @@
 //! The satellite as a state machine.
 
-use orbital_command::courier::{self, Source};
+use crate::reporter::Reporter;
+use orbital_command::courier::{self, OutcomeChainState, Source};
 use orbital_command::{
     ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState, GateStateV1, GateWrite,
 };
 use orbital_protocol::*;
 use orbital_relay::{NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, StoredState, Transmit, Write};
 use orbital_root::Standing;
+use std::sync::Arc;
 
-/// The format version of the record with the votes and the gate's state.
+/// The format version of [`VoteRecord`].
 const VOTE_RECORD_VERSION: u8 = 2;
+
+/// The votes, the gate's state and the outcome chain are one record, so that none can outlive the others.
+pub type VoteRecord = (StoredState, GateState, Arc<OutcomeChainState>);
 
 /// The driver must make `writes` durable before it sends `transmits` or dispatches `request`. Otherwise a restarted
 /// satellite could sign two conflicting votes, or run a command twice.
@@ -39,20 +44,20 @@ pub trait SatelliteMachine: RadioNode {
 
 /// Returns the only record of a satellite that has never run. A satellite without it must rejoin before it votes.
 pub fn create_provisioning_write() -> Write {
-    create_vote_write(StoredState::Provisioned, GateState::default())
+    create_vote_write((StoredState::Provisioned, GateState::default(), Arc::default()))
 }
 
-fn create_vote_write(votes: StoredState, gate_state: GateState) -> Write {
-    Write::with_version(RecordName::Votes, VOTE_RECORD_VERSION, (votes, gate_state))
+fn create_vote_write(record: VoteRecord) -> Write {
+    Write::with_version(RecordName::Votes, VOTE_RECORD_VERSION, record)
 }
 
 /// Removes and decodes a satellite's vote record of either format version.
-pub fn take_vote_record(now: MissionTime, records: &mut Records) -> Option<(StoredState, GateState)> {
+pub fn take_vote_record(now: MissionTime, records: &mut Records) -> Option<VoteRecord> {
     if records.get_version(RecordName::Votes)? == VOTE_RECORD_VERSION {
         return records.take_versioned_record(RecordName::Votes, VOTE_RECORD_VERSION);
     }
     let (votes, gate_state): (StoredState, GateStateV1) = records.take_record(RecordName::Votes)?;
-    Some((votes, gate_state.migrate_state(now)))
+    Some((votes, gate_state.migrate_state(now), Arc::default()))
 }
 
 pub struct SatelliteNode {
@@ -60,8 +65,7 @@ pub struct SatelliteNode {
     gate: Gate,
     /// The newest state of the replica, to write again with each state of the gate.
     votes: StoredState,
-    /// The key with which the courier's copies of the gate's outcomes are signed.
-    outcome_key: Option<Ed25519PublicKey>,
+    reporter: Reporter,
     /// The inputs with which the gate last ran.
     gate_revision: Option<InputRevision>,
     /// The clock's reading at the start.
@@ -80,7 +84,7 @@ struct InputRevision {
 
 impl SatelliteNode {
     pub fn new(now: MissionTime, setup: NodeSetup, mut records: Records) -> Self {
-        let (votes, gate_state) = take_vote_record(now, &mut records).unwrap_or_default();
+        let (votes, gate_state, chain_state) = take_vote_record(now, &mut records).unwrap_or_default();
         let NodeSetup { node: satellite, entropy, clock_speed, counter, .. } = setup;
         let mut relay = Relay::new(now, setup, votes.clone(), &mut records);
         let config = GateConfig {
@@ -90,14 +94,15 @@ impl SatelliteNode {
             clock_speed,
         };
         let mut gate = Gate::new(now, config, gate_state, counter);
-        for signed in relay.get_courier().list_outcomes() {
-            gate.adopt_outcome(relay.get_root_state(), &signed.outcome);
+        for outcome in relay.get_courier().list_own_outcomes() {
+            gate.adopt_outcome(relay.get_root_state(), outcome);
         }
         // The courier collects the image of a software load only while it holds the bundle.
         for bundle in gate.list_pending_bundles() {
             let _ = relay.get_courier_mut().insert_bundle(now, Source::Local, bundle.clone());
         }
-        Self { relay, gate, votes, outcome_key: None, gate_revision: None, start_time: now, uptime_ms: None }
+        let reporter = Reporter::new(now, &mut relay, &gate, chain_state);
+        Self { relay, gate, votes, reporter, gate_revision: None, start_time: now, uptime_ms: None }
     }
 
     pub fn get_relay(&self) -> &Relay {
@@ -116,15 +121,16 @@ impl SatelliteNode {
 
     fn adopt_returned_outcomes(&mut self) {
         while let Some(event) = self.relay.get_courier_mut().poll_event() {
-            if let courier::Event::Outcome { signed, peer: Some(_) } = event {
-                self.gate.adopt_outcome(self.relay.get_root_state(), &signed.outcome);
+            if let courier::Event::Report { report, peer: Some(_), is_key_replaced: false, .. } = event
+                && let Some(outcome) = report.get_outcome()
+            {
+                self.gate.adopt_outcome(self.relay.get_root_state(), outcome);
             }
         }
     }
 
     fn run_gate(&mut self) -> Option<ExecutionRequest> {
-        let (courier, replica, root) =
-            (self.relay.get_courier(), self.relay.get_replica(), self.relay.get_root_state());
+        let (courier, replica) = (self.relay.get_courier(), self.relay.get_replica());
         let revision = InputRevision {
             courier_revision: courier.get_revision(),
             head_position: replica.get_snapshot().head.header.get_position(),
@@ -135,41 +141,38 @@ impl SatelliteNode {
             return None;
         }
         self.gate_revision = Some(revision);
-        let satellite = self.relay.get_setup().node;
-        for (command, bundle) in courier.list_bundles() {
-            let is_own = bundle.get_command().is_ok_and(|signed| signed.order.satellite == satellite);
-            if !is_own || self.gate.has_record(command) {
-                continue;
-            }
-            if let Err(error) = self.gate.handle_bundle(root, bundle) {
-                tracing::debug!(%command, %error, "the gate ignored a command");
-            }
-        }
+        self.admit_bundles();
+        let (courier, root) = (self.relay.get_courier(), self.relay.get_root_state());
         let InputRevision { head_position, is_suspended, has_returned_outcomes, .. } = revision;
         let read_image = &|image| courier.read_blob(image);
         self.gate.poll_request(&GateInputs { root, head_position, is_suspended, has_returned_outcomes, read_image })
     }
 
-    /// After a start or a key rotation, signs every outcome that the gate remembers.
-    fn sign_outcomes(&mut self, now: MissionTime, new_outcomes: &[Outcome]) {
-        let registry = &self.relay.get_root_state().registry;
-        let Some(signer) = self.relay.get_setup().find_signer(registry).cloned() else {
-            self.outcome_key = None;
-            return;
-        };
-        let key = signer.get_ed25519_key();
-        let has_new_key = self.outcome_key.replace(key) != Some(key);
-        let outcomes = if has_new_key { self.gate.list_outcomes().collect() } else { new_outcomes.to_vec() };
-        for outcome in outcomes {
-            let signed = outcome.sign(self.relay.get_verifier().get_context(), &*signer);
-            if let Err(error) = self.relay.get_courier_mut().insert_outcome(now, signed) {
-                tracing::error!(%error, "the satellite's own outcome does not verify");
+    /// A command stays in the courier while the outcome chain has no capacity for it.
+    fn admit_bundles(&mut self) {
+        let satellite = self.relay.get_setup().node;
+        let new_bundles = self.relay.get_courier().list_bundles().filter(|(command, bundle)| {
+            bundle.get_command().is_ok_and(|signed| signed.order.satellite == satellite)
+                && !self.gate.has_record(command)
+        });
+        let mut new_bundles: Vec<_> = new_bundles.map(|(command, bundle)| (*command, bundle.clone())).collect();
+        new_bundles.sort_by_key(|(_, bundle)| (bundle.leaf.time, bundle.index));
+        for (command, bundle) in new_bundles {
+            if !self.relay.get_courier_mut().has_chain_capacity(&command) {
+                tracing::debug!(%command, "postponed a command until earlier outcomes are root-final");
+                continue;
+            }
+            match self.gate.handle_bundle(self.relay.get_root_state(), &bundle) {
+                Ok(()) => self.relay.get_courier_mut().record_admission(&bundle),
+                Err(error) => tracing::debug!(%command, %error, "the gate ignored a command"),
             }
         }
     }
 
     fn take_gate_write(&mut self) -> Option<GateWrite> {
-        let Some(votes) = self.relay.take_vote_state() else { return self.gate.take_write(false) };
+        let Some(votes) = self.relay.take_vote_state() else {
+            return self.gate.take_write(self.relay.get_courier().is_chain_dirty());
+        };
         self.votes = votes;
         self.gate.take_write(true)
     }
@@ -192,11 +195,12 @@ impl SatelliteMachine for SatelliteNode {
         self.adopt_returned_outcomes();
         let request = self.run_gate();
         let outcomes = self.gate.take_outcomes();
-        self.sign_outcomes(now, &outcomes);
+        self.reporter.report_outcomes(now, self.gate.get_time(), &mut self.relay, &outcomes);
         let transmits = self.relay.poll_transmits(now);
         let gate_write = self.take_gate_write();
         let is_counter_increment_due = gate_write.as_ref().is_some_and(|write| write.is_counter_increment_due);
-        let vote_write = gate_write.map(|write| create_vote_write(self.votes.clone(), write.state));
+        let chain_state = self.relay.get_courier_mut().take_chain_state();
+        let vote_write = gate_write.map(|write| create_vote_write((self.votes.clone(), write.state, chain_state)));
         let writes = vote_write.into_iter().chain(self.relay.take_courier_writes(now)).collect();
         let mut events = self.relay.take_events();
         events.extend(outcomes.into_iter().map(NodeEvent::Outcome));

@@ -58,10 +58,7 @@ pub(crate) fn update_dialers(node: &Arc<Node>) {
 
 async fn handle_event(node: Arc<Node>, center: NodeId, event: PeerEvent) {
     let result = run_blocking(move || match event {
-        PeerEvent::Up => {
-            node.list_epochs().iter().for_each(|epoch| epoch.finality.send_input(FinalityInput::GatewayUp(center)));
-            Ok(())
-        }
+        PeerEvent::Up => handle_message(&node, center, FromGateway::RepeatCommands),
         PeerEvent::Received(payload) => handle_message(&node, center, orbital_net::decode_message(&payload)?),
         PeerEvent::Down(error) => {
             tracing::info!(%center, %error, "lost the connection to a gateway");
@@ -82,6 +79,10 @@ fn handle_message(node: &Node, gateway: NodeId, message: FromGateway) -> anyhow:
         }
         FromGateway::ValidatorAddresses(addresses) => {
             node.addresses.replace_addresses(gateway, addresses);
+            return Ok(());
+        }
+        FromGateway::RepeatCommands => {
+            node.list_epochs().iter().for_each(|epoch| epoch.finality.send_input(FinalityInput::GatewayUp(gateway)));
             return Ok(());
         }
         FromGateway::Evidence(evidence) => (evidence.get_log(), FinalityInput::Evidence(evidence)),

@@ -66,10 +66,11 @@ impl Forger<'_> {
         let (command, center) = (order.compute_id(), bundle.get_checkpoint().log.center);
         let sign_outcome = |satellite| {
             let outcome = Outcome { command, center, satellite, kind: OutcomeKind::Executed, time: now };
-            outcome.sign(self.replica.get_context(), self.signer)
+            let report = courier::Report::Unchained(outcome.sign(self.replica.get_context(), self.signer));
+            courier::ForwardedReport::new(report, u64::MAX)
         };
         let outcomes = [order.satellite, self.node].map(sign_outcome).to_vec();
-        (order.satellite != self.node).then_some(Message::Courier(courier::Message::Outcomes(outcomes)))
+        (order.satellite != self.node).then_some(Message::Courier(courier::Message::Reports(outcomes)))
     }
 }
 

@@ -151,6 +151,8 @@ impl GatewayMachine for ByzantineGateway {
             satellites_in_contact: Vec::new(),
             pending_command_count: 0,
             unlogged_entry_count: 0,
+            unproven_entry_count: 0,
+            outcome_chains: Vec::new(),
             missing_blobs: Vec::new(),
             connected_gateways: Vec::new(),
             blocks_in_flight: Vec::new(),

@@ -65,6 +65,8 @@ pub const TARGETS: &[Target] = &[
     define_borsh_target::<(orbital_root::StoredState, orbital_command::GateState)>("vote-and-gate-state"),
     define_borsh_target::<orbital_command::GateStateV1>("gate-state-v1"),
     define_borsh_target::<orbital_command::courier::CourierState>("courier-state"),
+    define_borsh_target::<orbital_command::courier::CourierStateV1>("courier-state-v1"),
+    define_borsh_target::<orbital_command::courier::OutcomeChainState>("outcome-chain"),
     define_borsh_target::<orbital_sequencer::DurableState>("sequencer-state"),
     define_target("blob", |bytes| {
         drop(decode_canonical::<orbital_command::Blob>(bytes).map(|blob| blob.verify_chunks()))
@@ -102,7 +104,11 @@ fn check_gateway_input(bytes: &[u8]) {
         ToGateway::Evidence(evidence) => state.apply_evidence(context, evidence).is_ok(),
         ToGateway::Governance(governance) => state.apply_governance(context, governance).is_ok(),
         ToGateway::Command(bundle) => bundle.verify(&SAMPLES.fleet.create_verifier(), &state).is_ok(),
-        ToGateway::OutcomeLogged(outcome) => outcome.verify(context, &state.registry).is_ok(),
+        ToGateway::FinalEntries { record, leaves } => leaves.iter().any(|included| {
+            let verifier = SAMPLES.fleet.create_verifier();
+            included.leaf.entry.verify_satellite_signature(&verifier).is_ok()
+                || included.verify_root_final(&verifier, record).is_ok()
+        }),
     };
     assert!(!is_accepted || SAMPLES.gateway_inputs.contains(&message), "a forged message verifies");
 }

@@ -183,8 +183,8 @@ impl CenterClient {
             while let entries @ [.., (last, _)] = &self.get_client().list_control_entries(start).await?[..] {
                 start.index = last.index + 1;
                 for (_, leaf) in entries {
-                    if let Entry::Outcome(signed) = &leaf.entry {
-                        self.context.observer.lock().observe_logged_outcome(leaf.time, &signed.outcome);
+                    if let Some(outcome) = leaf.entry.get_outcome() {
+                        self.context.observer.lock().observe_logged_outcome(leaf.time, outcome);
                     }
                 }
             }

@@ -37,8 +37,7 @@ impl Courier {
         let orders = self.bundles.get_bundles().values().map(|held| held.get_order());
         let requested = orders.filter(|order| order.satellite == peer).filter_map(CommandOrder::compute_cancelled_id);
         // The peer's disk may be older than a cancellation that it has applied.
-        let outcomes = self.list_outcomes().map(|signed| &signed.outcome);
-        let applied = outcomes.filter(|outcome| outcome.satellite == peer && outcome.kind == OutcomeKind::Cancelled);
+        let applied = self.list_outcomes(peer).filter(|outcome| outcome.kind == OutcomeKind::Cancelled);
         let commands = requested.chain(applied.map(|outcome| outcome.command));
         let tags = commands.map(|command| Tag::from_command(peer, command)).collect();
         Briefing { time: now, head_position, cancelled: Some(tags) }.limit_size()
@@ -56,8 +55,8 @@ impl Courier {
             let (cancellation, order) = (get_command(&held.bundle), held.get_order());
             let (command, target) = bundles.get_key_value(&order.compute_cancelled_id()?)?;
             let is_unconditional = order.execute_at.is_none() && order.predecessor.is_none();
-            let is_on_board = has_target_received(order.satellite, held.tag)
-                || self.outcomes.find_kind(order.satellite, *id).is_some();
+            let is_on_board =
+                has_target_received(order.satellite, held.tag) || self.find_kind(order.satellite, *id).is_some();
             let is_withheld = is_unconditional
                 && !is_on_board
                 && cancellation.may_cancel(get_command(&target.bundle), context, &self.root.registry);

@@ -1,6 +1,6 @@
 //! Verified bundles, bounded per signer, and bundles that may verify under a later registry.
 
-use super::Tag;
+use super::{Share, Tag};
 use crate::gate::get_order;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -39,6 +39,10 @@ impl HeldBundle {
 
     pub fn get_center(&self) -> NodeId {
         self.bundle.get_checkpoint().log.center
+    }
+
+    pub fn get_share(&self) -> Share {
+        Share::Operator(self.operator, self.priority)
     }
 
     pub fn get_image(&self) -> Option<BlobId> {

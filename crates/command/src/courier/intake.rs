@@ -1,12 +1,12 @@
-//! Verifies incoming bundles and outcomes, and limits the verification failures that one peer can cause.
+//! Verifies incoming bundles, and limits the verification failures that one peer can cause.
 
 use super::bundles::{HeldBundle, MAX_BUNDLE_BYTES, Priority};
-use super::outcomes::{HeldOutcome, is_circulating};
+use super::retention::is_past_grace;
 use super::{BundleError, Courier, Event, Source, Tag};
 use orbital_protocol::*;
 use std::sync::Arc;
 
-/// Per peer and maintenance interval. Further bundles and outcomes from the peer are dropped unverified.
+/// Per peer and maintenance interval. Further bundles, reports and proofs from the peer are dropped unverified.
 const MAX_FAILURE_COUNT: u32 = 32;
 
 impl Courier {
@@ -19,7 +19,9 @@ impl Courier {
     ) -> Result<(), BundleError> {
         let order = &bundle.get_command()?.order;
         let command = order.compute_id();
-        if self.bundles.get_bundles().contains_key(&command) || self.is_retired(now, command, order) {
+        // The target's gate judges expiry itself, since the clock may be wrong.
+        let is_expired = order.satellite != self.config.node && is_past_grace(now, order);
+        if self.bundles.get_bundles().contains_key(&command) || is_expired || self.is_retired(command, order) {
             return Ok(());
         }
         let size = codec::get_encoded_size(&*bundle);
@@ -38,18 +40,21 @@ impl Courier {
         };
         let operator = bundle.get_command()?.find_operator(self.config.verifier.get_context(), &self.root.registry)?;
         let tag = Tag::from_order(order);
+        if let CommandFinality::GroundFinal(receipt) = &bundle.finality {
+            self.events.push_back(Event::Receipt(receipt.clone()));
+        }
         let held = HeldBundle { bundle, tag, operator, priority, size, received_at: now, is_expiry_reported: false };
-        if !self.bundles.insert_bundle(command, held) {
+        let previous_count = self.bundles.get_bundles().len();
+        let is_stored = self.bundles.insert_bundle(command, held);
+        if self.bundles.get_bundles().len() <= previous_count {
+            self.commands_at_overflow = Some(self.bundles.get_bundles().keys().copied().collect());
+        }
+        if !is_stored {
             return Err(BundleError::QuotaExceeded);
         }
         self.update_needed_blobs(now);
         self.record_change();
         Ok(())
-    }
-
-    /// Verifies and stores an outcome, and retires its bundle.
-    pub fn insert_outcome(&mut self, now: MissionTime, signed: SignedOutcome) -> Result<(), CommandError> {
-        self.accept_outcome(now, None, signed)
     }
 
     pub(super) fn handle_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: CommandBundle) {
@@ -64,54 +69,7 @@ impl Courier {
         }
     }
 
-    /// Returns whether every outcome was examined.
-    pub(super) fn handle_outcomes(&mut self, now: MissionTime, peer: NodeId, outcomes: Vec<SignedOutcome>) -> bool {
-        for signed in outcomes {
-            if self.is_paused || self.has_exhausted_failures(peer) {
-                return false;
-            }
-            let tag = Tag::from_outcome(&signed.outcome);
-            match self.accept_outcome(now, Some(peer), signed) {
-                Ok(()) => self.mark_known(peer, tag),
-                Err(error) => self.record_failure(peer, &error),
-            }
-        }
-        true
-    }
-
-    fn accept_outcome(
-        &mut self,
-        now: MissionTime,
-        peer: Option<NodeId>,
-        signed: SignedOutcome,
-    ) -> Result<(), CommandError> {
-        let Outcome { command, satellite, .. } = signed.outcome;
-        let is_relevant = satellite == self.config.node
-            || (self.config.node.is_center() && peer.is_none_or(|peer| peer == satellite))
-            || is_circulating(now, &signed.outcome);
-        if !is_relevant || self.outcomes.has_outcome(&signed.outcome) {
-            return Ok(());
-        }
-        signed
-            .verify(self.config.verifier.get_context(), &self.root.registry)
-            .inspect_err(|_| self.invalid_count += 1)?;
-        let max_count = self.get_max_outcome_count(&signed.outcome);
-        let (tag, signed) = (Tag::from_outcome(&signed.outcome), Arc::new(signed));
-        let held = HeldOutcome { signed: signed.clone(), tag, received_at: now, confirmed_by: Default::default() };
-        if !self.outcomes.insert_outcome(held, max_count) {
-            return Ok(());
-        }
-        self.events.push_back(Event::Outcome { signed, peer });
-        if self.bundles.get_bundles().get(&command).is_some_and(|held| self.is_retired(now, command, held.get_order()))
-        {
-            self.bundles.remove_bundle(&command);
-            self.update_needed_blobs(now);
-        }
-        self.record_change();
-        Ok(())
-    }
-
-    fn has_exhausted_failures(&self, peer: NodeId) -> bool {
+    pub(super) fn has_exhausted_failures(&self, peer: NodeId) -> bool {
         self.failure_counts.get(&peer).is_some_and(|count| *count >= MAX_FAILURE_COUNT)
     }
 

@@ -1,12 +1,15 @@
 //! What couriers send each other.
 
+use super::report::{Report, ReportInclusion};
 use crate::Chunk;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{codec::hash_value, *};
 use std::sync::Arc;
 
-/// A 64-bit name of a bundle or an outcome. A collision could only delay a delivery.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+const MINUTE_MS: u64 = 60_000;
+
+/// A 64-bit name of a bundle, a report or a proof. A collision could only delay a delivery.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Tag(pub u64);
 
 impl Tag {
@@ -19,8 +22,18 @@ impl Tag {
         Self::from_command(order.satellite, order.compute_id())
     }
 
-    pub fn from_outcome(outcome: &Outcome) -> Self {
-        Self::from_hash(hash_value("orbital/1/outcome-tag", outcome))
+    pub fn from_report(report: &Report) -> Self {
+        Self::from_hash(hash_value("orbital/1/report-tag", report))
+    }
+
+    /// For a report's tag: the tag with which the signer asks for proofs of the report's root finality.
+    pub fn to_request_tag(self) -> Self {
+        Self(!self.0)
+    }
+
+    /// For a report's tag: the tag of a proof that the report is root-final at `center`.
+    pub fn to_proof_tag(self, center: NodeId) -> Self {
+        Self(self.0 ^ u64::from(center.0))
     }
 
     fn from_hash(hash: Hash) -> Self {
@@ -28,18 +41,28 @@ impl Tag {
     }
 }
 
-/// A [`CommandBundle`] without its finality proof.
+/// A report with the time for which its recipient forwards it. No clock but the recipient's measures that time.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct IncludedLeaf {
-    pub leaf: Leaf,
-    pub index: u64,
-    pub inclusion: Vec<Hash>,
+pub struct ForwardedReport {
+    pub report: Report,
+    pub lifetime_minutes: u16,
+}
+
+impl ForwardedReport {
+    pub fn new(report: Report, lifetime_ms: u64) -> Self {
+        Self { report, lifetime_minutes: (lifetime_ms / MINUTE_MS).try_into().unwrap_or(u16::MAX) }
+    }
+
+    pub fn get_lifetime_ms(&self) -> u64 {
+        u64::from(self.lifetime_minutes) * MINUTE_MS
+    }
 }
 
 /// Every message but the first two verifies on its own.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// Opens a session: what the sender does not need. `is_starting` asks for [`Self::ReturnedOutcomes`].
+    /// Opens a session: what the sender does not need, and its requests for proofs. `is_starting` asks for
+    /// [`Self::ReturnedOutcomes`].
     Inventory {
         tags: Vec<Tag>,
         is_starting: bool,
@@ -47,8 +70,8 @@ pub enum Message {
     /// Replaces the list of blobs that the sender needs, each with the number of chunks that it lacks.
     BlobRequests(Vec<(BlobId, u32)>),
     /// The recipient's own outcomes that its inventory lacked.
-    ReturnedOutcomes(Vec<SignedOutcome>),
-    Outcomes(Vec<SignedOutcome>),
+    ReturnedOutcomes(Vec<ForwardedReport>),
+    Reports(Vec<ForwardedReport>),
     /// Commands that share one finality proof.
     Bundles {
         finality: CommandFinality,
@@ -58,6 +81,13 @@ pub enum Message {
         blob: BlobId,
         index: u32,
         chunk: Arc<Chunk>,
+    },
+    /// From a satellite to a gateway, once in each two-way pass.
+    ChainHead(SignedChainHead),
+    /// Proves that reports which the recipient holds are root-final in one log.
+    Proofs {
+        record: Arc<RecordProof>,
+        inclusions: Vec<ReportInclusion>,
     },
 }
 
@@ -72,11 +102,5 @@ impl Message {
             inclusion: bundle.inclusion.clone(),
         };
         Some(Self::Bundles { finality, leaves: bundles.map(strip_finality).collect() })
-    }
-}
-
-impl IncludedLeaf {
-    pub fn into_bundle(self, finality: CommandFinality) -> CommandBundle {
-        CommandBundle { leaf: self.leaf, index: self.index, inclusion: self.inclusion, finality }
     }
 }

@@ -1,55 +1,71 @@
-//! Store-and-forward of command bundles, outcomes and blobs through any antenna and crosslink.
+//! Store-and-forward of command bundles, reports and blobs through any antenna and crosslink.
 //!
 //! Everything is verified before it is stored. A session starts with an inventory from each side; then each side
 //! pushes what the other lacks, most urgent first. Without an inventory, as in a one-way pass, it pushes blind.
-//! An outcome retires its bundle, so a command stops travelling soon after its target has it.
+//! An outcome retires its bundle, so a command stops travelling soon after its target has it. A satellite offers
+//! each link of its outcome chain until gateways have proven to it that the link is root-final.
 
 mod backoff;
 mod blobs;
 mod briefing;
 mod bundles;
+mod chain;
+mod exchange;
 mod intake;
 mod message;
-mod outcomes;
+mod monitor;
 mod queue;
+mod report;
+mod report_store;
+mod reports;
 mod retention;
 mod routing;
 mod session;
+mod shares;
+mod signing;
+mod state;
 
 pub use briefing::Briefing;
-pub use bundles::Source;
-pub use message::{IncludedLeaf, Message, Tag};
+pub use bundles::{Priority, Source};
+pub use chain::{ChainConfig, OutcomeChainState};
+pub use message::{ForwardedReport, Message, Tag};
+pub use report::{Report, ReportInclusion, ReportKey, get_required_center_count};
 pub use session::{SessionKind, Urgency};
+pub use shares::{Share, ShareUsage};
+pub use state::{CourierState, CourierStateV1};
 
 use crate::{Blob, HOUR_MS};
 use backoff::PassHistory;
 use blobs::BlobStore;
-use borsh::{BorshDeserialize, BorshSerialize};
 use bundles::{BundleStore, DeferredBundles, HeldBundle, MAX_BUNDLE_BYTES};
+use chain::OutcomeChain;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
-use outcomes::{HeldOutcome, OutcomeStore};
+use report_store::ReportStore;
+use reports::StoreId;
 use routing::Router;
 use session::Session;
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, OnceLock};
 
 /// A command without an outcome for this long goes to every peer, and its image does too.
 const OVERDUE_MS: u64 = 12 * HOUR_MS;
+/// Nodes forward a report for this long after its signer has last offered it.
+const FORWARDING_PERIOD_MS: u64 = 48 * HOUR_MS;
+/// How long a gateway remembers reports and keeps uploads that no command names.
+const RETENTION_MS: u64 = 30 * 24 * HOUR_MS;
+/// One heartbeat requests the proofs of this many links.
+const REQUEST_WINDOW_SIZE: usize = 32;
 const MAX_UPLOAD_COUNT: usize = 1024;
 
 /// The bounds on what a node stores.
 struct Limits {
     bundle_bytes: usize,
     blob_bytes: u64,
-    /// Of each other satellite.
-    outcome_count: usize,
 }
 
-const SATELLITE_LIMITS: Limits = Limits { bundle_bytes: 2 << 20, blob_bytes: 16 << 20, outcome_count: 64 };
-const GATEWAY_LIMITS: Limits = Limits { bundle_bytes: 8 << 20, blob_bytes: 256 << 20, outcome_count: 2048 };
-/// A satellite's gate remembers fewer commands than this.
-const MAX_OWN_OUTCOME_COUNT: usize = 32_768;
+const SATELLITE_LIMITS: Limits = Limits { bundle_bytes: 2 << 20, blob_bytes: 16 << 20 };
+const GATEWAY_LIMITS: Limits = Limits { bundle_bytes: 8 << 20, blob_bytes: 256 << 20 };
 
 /// How a bundle reaches a satellite that is not its target.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -71,20 +87,18 @@ pub struct CourierConfig {
     pub routing: Routing,
 }
 
-/// What a courier keeps across restarts, besides its blobs. Peers can replace all of it.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CourierState {
-    bundles: Vec<HeldBundle>,
-    outcomes: Vec<HeldOutcome>,
-    uploads: BTreeMap<BlobId, MissionTime>,
-}
-
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
     /// On a gateway: something to log about a command of `center`.
-    Delivery { center: NodeId, delivery: Delivery },
-    /// A verified outcome that is new to this node. `peer` is absent if it came from [`Courier::insert_outcome`].
-    Outcome { signed: Arc<SignedOutcome>, peer: Option<NodeId> },
+    Delivery { center: NodeId, delivery: Delivery, share: Share },
+    /// A verified report that is new to this node, or that a gateway must log again. `peer` is the node that sent it.
+    Report { report: Arc<Report>, peer: Option<NodeId>, share: Share, is_key_replaced: bool },
+    /// On a gateway: a head to log.
+    ChainHead(ReceivedChainHead),
+    /// The receipt of a bundle, or the unverified one of a report. It is fork evidence unless the log extends it.
+    Receipt(Receipt),
+    /// The node has refused or dropped bundles that it can now store.
+    BundlesDropped,
 }
 
 /// Why a bundle was not stored.
@@ -110,7 +124,7 @@ pub enum UploadError {
 pub struct CourierStatus {
     pub bundle_count: usize,
     pub outcome_count: usize,
-    /// Bundles, outcomes and chunks that failed verification since the start.
+    /// Bundles, reports, proofs and chunks that failed verification since the start.
     pub invalid_count: u64,
 }
 
@@ -119,7 +133,12 @@ pub struct Courier {
     root: Arc<RootState>,
     bundles: BundleStore,
     deferred: DeferredBundles,
-    outcomes: OutcomeStore,
+    reports: BTreeMap<StoreId, ReportStore>,
+    /// Only a satellite has a chain.
+    chain: Option<OutcomeChain>,
+    chain_statuses: OnceLock<Vec<ChainStatus>>,
+    /// The commands that the store held when it last refused or evicted one.
+    commands_at_overflow: Option<Vec<CommandId>>,
     blobs: BlobStore,
     router: Router,
     sessions: BTreeMap<NodeId, Session>,
@@ -133,7 +152,7 @@ pub struct Courier {
     revision: u64,
     is_dirty: bool,
     has_returned_outcomes: bool,
-    is_paused: bool,
+    exhausted_shares: BTreeSet<Share>,
     last_maintenance: MissionTime,
 }
 
@@ -151,7 +170,10 @@ impl Courier {
             root,
             bundles: BundleStore::new(config.node, limits.bundle_bytes),
             deferred: DeferredBundles::default(),
-            outcomes: OutcomeStore::default(),
+            reports: stored.reports,
+            chain: None,
+            chain_statuses: OnceLock::new(),
+            commands_at_overflow: None,
             blobs: BlobStore::new(limits.blob_bytes, blobs, stored.uploads),
             router: Router::new(config.plan.clone()),
             sessions: BTreeMap::new(),
@@ -163,20 +185,17 @@ impl Courier {
             revision: 0,
             is_dirty: false,
             has_returned_outcomes: config.node.is_center(),
-            is_paused: false,
+            exhausted_shares: BTreeSet::new(),
             last_maintenance: now,
             config,
         };
-        for held in stored.outcomes {
-            let max_count = courier.get_max_outcome_count(&held.signed.outcome);
-            courier.outcomes.insert_outcome(held, max_count);
-        }
         for held in stored.bundles {
             if let Ok(command) = held.bundle.get_command() {
                 courier.bundles.insert_bundle(command.order.compute_id(), held.clone());
             }
         }
-        courier.verify_stores();
+        courier.verify_bundles();
+        courier.verify_reports();
         courier.update_needed_blobs(now);
         courier
     }
@@ -187,7 +206,10 @@ impl Courier {
         let count_active_logs =
             |root: &RootState| root.chain.logs.values().filter(|log| log.status.is_active()).count();
         if previous.registry != self.root.registry || count_active_logs(&previous) != count_active_logs(&self.root) {
-            self.verify_stores();
+            self.verify_bundles();
+            if previous.registry.committee != self.root.registry.committee {
+                self.verify_reports();
+            }
             for (source, bundle) in self.deferred.take_bundles() {
                 let _ = self.insert_bundle(now, source, bundle);
             }
@@ -200,10 +222,12 @@ impl Courier {
         self.router = Router::new(plan);
     }
 
-    /// A paused gateway uplinks no command and takes no outcome, because it could not log them.
-    pub fn set_paused(&mut self, is_paused: bool) {
-        self.revision += u64::from(self.is_paused != is_paused);
-        self.is_paused = is_paused;
+    /// A gateway uplinks no command and takes no report of these shares, because it could not log them.
+    pub fn set_exhausted_shares(&mut self, shares: &BTreeSet<Share>) {
+        if self.exhausted_shares != *shares {
+            self.exhausted_shares.clone_from(shares);
+            self.revision += 1;
+        }
     }
 
     /// Stores a software image or contact plan until a command or the registry names it.
@@ -225,12 +249,15 @@ impl Courier {
     /// `is_fresh`: the message cannot be a recording from before this node's start.
     pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: Message, is_fresh: bool) {
         match message {
-            Message::Inventory { tags, is_starting } => self.handle_inventory(peer, tags, is_starting),
+            Message::Inventory { tags, is_starting } => self.handle_inventory(now, peer, tags, is_starting),
             Message::BlobRequests(requests) => self.handle_blob_requests(peer, requests),
             Message::ReturnedOutcomes(outcomes) => {
-                self.has_returned_outcomes |= self.handle_outcomes(now, peer, outcomes) && is_fresh;
+                self.has_returned_outcomes |= self.handle_reports(now, peer, outcomes) && is_fresh;
             }
-            Message::Outcomes(outcomes) => drop(self.handle_outcomes(now, peer, outcomes)),
+            Message::Reports(reports) => drop(self.handle_reports(now, peer, reports)),
+            Message::ChainHead(head) if is_fresh => self.handle_chain_head(now, peer, head),
+            Message::ChainHead(_) => tracing::debug!(%peer, "ignored a chain head that may be a recording"),
+            Message::Proofs { record, inclusions } => self.handle_proofs(peer, &record, inclusions),
             Message::Bundles { finality, leaves } => {
                 leaves.into_iter().for_each(|leaf| self.handle_bundle(now, peer, leaf.into_bundle(finality.clone())));
             }
@@ -248,7 +275,7 @@ impl Courier {
         self.events.pop_front()
     }
 
-    /// Changes whenever a bundle, outcome or chunk arrives.
+    /// Changes whenever a bundle, report or chunk arrives.
     pub fn get_revision(&self) -> u64 {
         self.revision
     }
@@ -262,8 +289,32 @@ impl Courier {
         self.bundles.get_bundles().iter().map(|(command, held)| (command, &held.bundle))
     }
 
-    pub fn list_outcomes(&self) -> impl Iterator<Item = &Arc<SignedOutcome>> {
-        self.outcomes.list_outcomes().map(|held| &held.signed)
+    /// Lists the outcomes that `satellite` has signed under any of its keys.
+    pub fn list_outcomes(&self, satellite: NodeId) -> impl Iterator<Item = &Outcome> {
+        self.list_stores(satellite).flat_map(ReportStore::list_outcomes)
+    }
+
+    /// Lists this satellite's outcomes, without those that peers have sent under a replaced key.
+    pub fn list_own_outcomes(&self) -> impl Iterator<Item = &Outcome> {
+        self.get_store(self.config.node).into_iter().flat_map(ReportStore::list_outcomes)
+    }
+
+    /// Lists the reports that are not known to be root-final, each with its share of a gateway's outbox.
+    pub fn list_unsettled_reports(&self) -> impl Iterator<Item = (&Arc<Report>, Share)> {
+        self.reports.iter().flat_map(|(id, store)| {
+            let unsettled = store.get_reports().values().filter(|held| !held.is_settled);
+            unsettled.filter_map(|held| Some((held.report.as_ref()?, held.get_share(*id))))
+        })
+    }
+
+    /// Lists the receipts of all bundles and reports. See [`Event::Receipt`].
+    pub fn list_receipts(&self) -> impl Iterator<Item = &Receipt> {
+        let bundle_receipts = self.bundles.get_bundles().values().filter_map(|held| match &held.bundle.finality {
+            CommandFinality::GroundFinal(receipt) => Some(receipt),
+            CommandFinality::RootFinal(_) => None,
+        });
+        let reports = self.reports.values().flat_map(|store| store.get_reports().values());
+        bundle_receipts.chain(reports.filter_map(|held| held.report.as_ref()?.get_receipt()))
     }
 
     /// Lists the images and the plan that this node needs and does not hold in full.
@@ -275,7 +326,7 @@ impl Courier {
     pub fn take_state(&mut self) -> Option<CourierState> {
         std::mem::take(&mut self.is_dirty).then(|| CourierState {
             bundles: self.bundles.get_bundles().values().cloned().collect(),
-            outcomes: self.outcomes.list_outcomes().cloned().collect(),
+            reports: self.reports.clone(),
             uploads: self.blobs.get_uploads().clone(),
         })
     }
@@ -288,16 +339,14 @@ impl Courier {
     pub fn get_status(&self) -> CourierStatus {
         CourierStatus {
             bundle_count: self.bundles.get_bundles().len(),
-            outcome_count: self.outcomes.list_outcomes().count(),
+            outcome_count: self.reports.values().flat_map(ReportStore::list_outcomes).count(),
             invalid_count: self.invalid_count,
         }
     }
 
-    fn get_max_outcome_count(&self, outcome: &Outcome) -> usize {
-        match outcome.satellite == self.config.node {
-            true => MAX_OWN_OUTCOME_COUNT,
-            false => get_limits(self.config.node).outcome_count,
-        }
+    /// A command that the store no longer holds is charged to this node.
+    fn get_command_share(&self, command: &CommandId) -> Share {
+        self.bundles.get_bundles().get(command).map_or(Share::Satellite(self.config.node), HeldBundle::get_share)
     }
 
     fn record_change(&mut self) {

@@ -1,36 +1,41 @@
-//! The order in which one session sends bundles and outcomes.
+//! The order in which one session sends bundles, reports and proofs.
 //!
 //! Items go in rounds, and within a round by [`Rank`]. Each signer gets one message per rank and round, so an operator
 //! or satellite that floods delays the others by one round at most.
 
 use super::bundles::Priority;
-use orbital_protocol::{CommandBundle, CommandId, NodeId, PrincipalId, SignedOutcome};
+use super::report::{Report, ReportProof};
+use orbital_protocol::{CommandBundle, CommandId, NodeId, PrincipalId};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 const BUNDLES_PER_ROUND: usize = 8;
-const OUTCOMES_PER_ROUND: usize = 16;
+const REPORTS_PER_ROUND: usize = 8;
+const PROOFS_PER_ROUND: usize = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
     DirectCancellation,
     CarriedCancellation,
     DirectBundle(Priority),
-    OwnOutcome,
+    OwnReport,
     CarriedBundle(Priority),
-    CarriedOutcome,
+    CarriedReport,
+    DirectProof,
+    CarriedProof,
 }
 
 impl Rank {
     /// Returns whether the item is neither for the peer nor from this node.
     pub fn is_carriage(self) -> bool {
-        matches!(self, Self::CarriedCancellation | Self::CarriedBundle(_) | Self::CarriedOutcome)
+        matches!(self, Self::CarriedCancellation | Self::CarriedBundle(_) | Self::CarriedReport | Self::CarriedProof)
     }
 }
 
 pub enum Item {
     Bundle { command: CommandId, operator: PrincipalId, bundle: Arc<CommandBundle> },
-    Outcome(Arc<SignedOutcome>),
+    Report { report: Arc<Report>, lifetime_ms: u64 },
+    Proof(Arc<ReportProof>),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,22 +48,25 @@ impl Item {
     fn get_signer(&self) -> Signer {
         match self {
             Self::Bundle { operator, .. } => Signer::Operator(*operator),
-            Self::Outcome(signed) => Signer::Satellite(signed.outcome.satellite),
+            Self::Report { report, .. } => Signer::Satellite(report.get_satellite()),
+            Self::Proof(proof) => Signer::Satellite(proof.inclusion.satellite),
         }
     }
 
     fn get_round_size(&self) -> usize {
         match self {
             Self::Bundle { .. } => BUNDLES_PER_ROUND,
-            Self::Outcome(_) => OUTCOMES_PER_ROUND,
+            Self::Report { .. } => REPORTS_PER_ROUND,
+            Self::Proof(_) => PROOFS_PER_ROUND,
         }
     }
 
-    /// Bundles share a message only if they share their finality proof.
+    /// Bundles or proofs share a message only if they share their finality proof.
     fn can_share_message(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Bundle { bundle, .. }, Self::Bundle { bundle: other, .. }) => bundle.finality == other.finality,
-            (Self::Outcome(_), Self::Outcome(_)) => true,
+            (Self::Report { .. }, Self::Report { .. }) => true,
+            (Self::Proof(proof), Self::Proof(other)) => proof.record == other.record,
             _ => false,
         }
     }

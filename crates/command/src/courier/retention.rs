@@ -1,15 +1,16 @@
-//! Decides which bundles, outcomes and blobs a node keeps, and drops the others.
+//! Decides which bundles, reports and blobs a node keeps, and drops the others.
 
 use super::bundles::HeldBundle;
-use super::outcomes::is_circulating;
+use super::report::get_required_center_count;
+use super::report_store::ReportStore;
+use super::reports::StoreId;
 use super::session::Session;
-use super::{Courier, Event, is_overdue};
-use crate::{EXPIRY_GRACE_MS, HOUR_MS};
+use super::{Courier, Event, RETENTION_MS, is_overdue};
+use crate::EXPIRY_GRACE_MS;
 use orbital_protocol::*;
+use std::collections::BTreeSet;
 
 const MAINTENANCE_INTERVAL_MS: u64 = 600_000;
-/// How long a signer offers its outcomes, and a gateway remembers outcomes and keeps uploads that no command names.
-const RETENTION_MS: u64 = 30 * 24 * HOUR_MS;
 
 impl Courier {
     /// Drops what has expired. It may be called at any time.
@@ -17,17 +18,12 @@ impl Courier {
         if (self.last_maintenance..self.get_deadline()).contains(&now) {
             return;
         }
-        self.last_maintenance = now;
+        let has_clock_stepped_back = now < std::mem::replace(&mut self.last_maintenance, now);
         self.failure_counts.clear();
         self.report_expiries(now);
-        let node = self.config.node;
-        let has_dropped_bundle = self.bundles.retain_bundles(|_, held| !is_past_grace(now, held.get_order()));
-        let has_dropped_outcome = self.outcomes.retain_outcomes(|held| {
-            let is_retained = node.is_center() || held.signed.outcome.satellite == node;
-            is_circulating(now, &held.signed.outcome)
-                || (is_retained && now.get_ms_since(held.received_at) <= RETENTION_MS)
-        });
-        self.is_dirty |= has_dropped_bundle || has_dropped_outcome;
+        self.drop_expired_bundles(now);
+        self.request_dropped_bundles(has_clock_stepped_back);
+        self.maintain_reports(now);
         self.update_needed_blobs(now);
         self.blind_cursors.retain(|(_, id), _| self.blobs.get_blob(*id).is_some());
         self.sessions.values_mut().for_each(Session::refresh_knowledge);
@@ -38,35 +34,96 @@ impl Courier {
         self.last_maintenance.add_ms(MAINTENANCE_INTERVAL_MS)
     }
 
-    /// An accepted command stays on gateways, in case its target loses it, and wherever its image is still needed.
-    pub(super) fn is_retired(&self, now: MissionTime, command: CommandId, order: &CommandOrder) -> bool {
-        let is_kept_after_acceptance =
-            self.config.node.is_center() || matches!(order.action, CommandAction::SoftwareLoad { .. });
-        let kind = self.outcomes.find_kind(order.satellite, command);
-        is_past_grace(now, order) || kind.is_some_and(|kind| kind.is_terminal() || !is_kept_after_acceptance)
+    /// An accepted software load stays wherever its image is still needed.
+    pub(super) fn is_retired(&self, command: CommandId, order: &CommandOrder) -> bool {
+        let is_load = matches!(order.action, CommandAction::SoftwareLoad { .. });
+        let kind = self.find_kind(order.satellite, command);
+        kind.is_some_and(|kind| kind.is_terminal() || (!is_load && self.is_retiring(order.satellite, kind)))
     }
 
-    /// Drops what no longer verifies.
-    pub(super) fn verify_stores(&mut self) {
+    /// Returns whether this node drops a command for `target` once that has signed `kind`. Gateways keep a command until
+    /// its terminal outcome, in case the target loses it. So does the target, whose inventory then shows that it has not.
+    pub(super) fn is_retiring(&self, target: NodeId, kind: OutcomeKind) -> bool {
+        kind.is_terminal() || (self.config.node.is_satellite() && self.config.node != target)
+    }
+
+    pub(super) fn verify_bundles(&mut self) {
         let (verifier, root) = (&self.config.verifier, &self.root);
         self.bundles.retain_bundles(|command, held| {
             let result = held.bundle.verify(verifier, root);
             result.inspect_err(|error| tracing::info!(%command, %error, "dropped a command")).is_ok()
         });
-        self.outcomes.retain_outcomes(|held| held.signed.verify(verifier.get_context(), &root.registry).is_ok());
     }
 
+    /// Rebuilds the store of each other satellite in which a report no longer verifies under that satellite's last key.
+    pub(super) fn verify_reports(&mut self) {
+        let (verifier, node) = (&self.config.verifier, self.config.node);
+        let is_outdated = |id: &StoreId, store: &mut ReportStore| {
+            let reports = store.get_reports().values().filter_map(|held| held.report.as_ref());
+            let mut statuses = reports.map(|report| report.to_entry().verify_satellite_signature(verifier));
+            id.satellite != node
+                && !id.is_key_replaced
+                && statuses.any(|status| !matches!(status, Ok(KeyStatus::Current | KeyStatus::Retired)))
+        };
+        for (StoreId { satellite, .. }, mut store) in self.reports.extract_if(.., is_outdated).collect::<Vec<_>>() {
+            for held in store.remove_reports(|_| true) {
+                match held.report.as_ref().map(|report| report.to_entry().verify_satellite_signature(verifier)) {
+                    Some(Err(error)) => tracing::warn!(%satellite, %error, "dropped a stored report"),
+                    status => {
+                        let is_key_replaced = status.is_none_or(|status| status == Ok(KeyStatus::Replaced));
+                        self.reports.entry(StoreId { satellite, is_key_replaced }).or_default().insert_report(held);
+                    }
+                }
+            }
+        }
+    }
+
+    fn maintain_reports(&mut self, now: MissionTime) {
+        self.reports.values_mut().for_each(|store| store.clamp_times(now));
+        self.trim_stores(now, self.reports.keys().map(|id| id.satellite).collect::<BTreeSet<_>>());
+        self.renew_unproven_links(now);
+        self.reports.retain(|_, store| !store.is_empty());
+        if let Some(chain) = &mut self.chain {
+            chain.queue_due_heartbeat(now, get_required_center_count(&self.root.registry));
+        }
+        self.chain_statuses.take();
+    }
+
+    fn drop_expired_bundles(&mut self, now: MissionTime) {
+        let node = self.config.node;
+        self.is_dirty |= self.bundles.retain_bundles(|_, held| {
+            let is_new_for_gate =
+                held.get_order().satellite == node && now.0.abs_diff(held.received_at.0) < MAINTENANCE_INTERVAL_MS;
+            let is_unreported = node.is_center() && !held.is_expiry_reported;
+            !is_past_grace(now, held.get_order()) || is_new_for_gate || is_unreported
+        });
+    }
+
+    /// A full store refuses bundles, and a clock that is ahead expires them. Asks for them again once that has ended.
+    fn request_dropped_bundles(&mut self, has_clock_stepped_back: bool) {
+        let bundles = self.bundles.get_bundles();
+        let has_free_space = self.commands_at_overflow.iter().flatten().any(|command| !bundles.contains_key(command));
+        if has_free_space || has_clock_stepped_back {
+            self.commands_at_overflow = None;
+            self.events.push_back(Event::BundlesDropped);
+        }
+    }
+
+    /// Reports a command that has no outcome at the end of its window, or no terminal one at the end of its delivery.
     fn report_expiries(&mut self, now: MissionTime) {
         if !self.config.node.is_center() {
             return;
         }
         for (&command, held) in self.bundles.get_bundles_mut() {
-            let CommandOrder { satellite, not_after, .. } = *held.get_order();
-            if now > not_after && !held.is_expiry_reported && self.outcomes.find_kind(satellite, command).is_none() {
+            let (order, share) = (held.get_order(), held.get_share());
+            let mut stores = StoreId::for_all_keys(order.satellite).into_iter().filter_map(|id| self.reports.get(&id));
+            let has_outcome = stores.any(|store| store.list_command_reports(command).next().is_some());
+            let is_due = if has_outcome { is_past_grace(now, order) } else { now > order.not_after };
+            if is_due && !held.is_expiry_reported && !self.exhausted_shares.contains(&share) {
                 held.is_expiry_reported = true;
                 self.is_dirty = true;
                 let delivery = Delivery { command, event: DeliveryEvent::Expired, time: now };
-                self.events.push_back(Event::Delivery { center: held.get_center(), delivery });
+                self.events.push_back(Event::Delivery { center: held.get_center(), delivery, share });
             }
         }
     }
@@ -85,6 +142,6 @@ impl Courier {
     }
 }
 
-fn is_past_grace(now: MissionTime, order: &CommandOrder) -> bool {
+pub(super) fn is_past_grace(now: MissionTime, order: &CommandOrder) -> bool {
     now > order.not_after.add_ms(EXPIRY_GRACE_MS)
 }

@@ -1,18 +1,17 @@
 //! What a courier sends to one peer, and in which order.
 
 use super::bundles::{HeldBundle, Priority};
-use super::outcomes::is_circulating;
 use super::queue::{Item, Rank, SendQueue};
 use super::routing::CarrierRoutes;
-use super::{Courier, Event, Message, OVERDUE_MS, Routing, Tag, is_overdue};
+use super::{Courier, Event, ForwardedReport, Message, Routing, Tag, is_overdue};
 use crate::gate::get_order;
 use crate::{Blob, CHUNK_BYTES};
 use orbital_protocol::*;
 use std::collections::BTreeSet;
 
 const MAX_INVENTORY_TAG_COUNT: usize = 8192;
+const MAX_WAN_INVENTORY_TAG_COUNT: usize = 65_536;
 const MAX_BLOB_REQUEST_COUNT: usize = 256;
-const MAX_RETURNED_OUTCOME_COUNT: usize = 4096;
 /// Per pass, for data that is neither for the peer nor from this node.
 const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
 
@@ -22,6 +21,12 @@ pub enum SessionKind {
     /// No inventory will arrive.
     OneWayPass,
     Wan,
+}
+
+impl SessionKind {
+    fn get_max_tag_count(self) -> usize {
+        if self == Self::Wan { MAX_WAN_INVENTORY_TAG_COUNT } else { MAX_INVENTORY_TAG_COUNT }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +41,7 @@ pub struct Session {
     is_inventory_due: bool,
     has_peer_inventory: bool,
     is_return_due: bool,
+    is_head_due: bool,
     /// What the peer has listed, sent or been sent.
     known: BTreeSet<Tag>,
     /// The peer's requests. A count decreases with each chunk sent.
@@ -79,6 +85,7 @@ impl Courier {
             is_inventory_due: kind != SessionKind::OneWayPass,
             has_peer_inventory: false,
             is_return_due: false,
+            is_head_due: kind == SessionKind::TwoWayPass && peer.is_center(),
             known: BTreeSet::new(),
             blob_requests: Vec::new(),
             announced_blobs: Vec::new(),
@@ -107,25 +114,21 @@ impl Courier {
         message
     }
 
-    pub(super) fn handle_inventory(&mut self, peer: NodeId, mut tags: Vec<Tag>, is_starting: bool) {
+    pub(super) fn handle_inventory(&mut self, now: MissionTime, peer: NodeId, mut tags: Vec<Tag>, is_starting: bool) {
         let Some(session) = self.sessions.get_mut(&peer) else { return };
         // One inventory per pass, or a peer could make this node send everything again and again.
         if std::mem::replace(&mut session.has_peer_inventory, true) && session.kind != SessionKind::Wan {
             return;
         }
-        tags.truncate(MAX_INVENTORY_TAG_COUNT);
+        tags.truncate(session.kind.get_max_tag_count());
         if session.kind == SessionKind::Wan {
             session.known.clear();
         }
         session.known.extend(tags);
         session.is_return_due = is_starting && peer.is_satellite();
         session.queue_revision = None;
-        if peer.is_center() {
-            for held in self.outcomes.list_signed_by(self.config.node).filter(|held| session.known.contains(&held.tag))
-            {
-                self.is_dirty |= held.confirmed_by.insert(peer);
-            }
-        }
+        let known = session.known.clone();
+        self.handle_report_tags(now, peer, &known);
     }
 
     pub(super) fn handle_blob_requests(&mut self, peer: NodeId, requests: Vec<(BlobId, u32)>) {
@@ -140,10 +143,19 @@ impl Courier {
 
     pub(super) fn mark_known(&mut self, peer: NodeId, tag: Tag) {
         if let Some(session) = self.sessions.get_mut(&peer)
-            && session.known.len() < 4 * MAX_INVENTORY_TAG_COUNT
+            && session.known.len() < 4 * session.kind.get_max_tag_count()
         {
             session.known.insert(tag);
         }
+    }
+
+    pub(super) fn is_known_to_peer(&self, peer: NodeId, tag: Tag) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.known.contains(&tag))
+    }
+
+    /// A satellite may have been retired because its key leaked, so it gets only its own cancellations, reports and proofs.
+    pub(super) fn is_retired_peer(&self, peer: NodeId) -> bool {
+        self.root.registry.get_node_keys(peer).is_none()
     }
 
     fn select_message(
@@ -154,15 +166,22 @@ impl Courier {
         urgency: Urgency,
     ) -> Option<Message> {
         if std::mem::take(&mut session.is_inventory_due) {
-            return Some(self.create_inventory(now, peer));
+            return Some(self.create_inventory(now, peer, session.kind));
         }
         if !session.has_peer_inventory && session.kind != SessionKind::OneWayPass {
             return None;
         }
         if std::mem::take(&mut session.is_return_due) {
-            let missing = self.outcomes.list_signed_by(peer).filter(|held| session.known.insert(held.tag));
-            let missing = missing.take(MAX_RETURNED_OUTCOME_COUNT).map(|held| (*held.signed).clone());
-            return Some(Message::ReturnedOutcomes(missing.collect()));
+            let returned = self.list_returned_reports(now, peer, &session.known);
+            session.known.extend(returned.iter().map(|forwarded| Tag::from_report(&forwarded.report)));
+            return Some(Message::ReturnedOutcomes(returned));
+        }
+        // The peer's inventory has arrived, so the link is up and the head's clock reading is not delayed.
+        if session.is_head_due
+            && let Some(head) = self.chain.as_ref().and_then(|chain| chain.sign_head(now))
+        {
+            session.is_head_due = false;
+            return Some(Message::ChainHead(head));
         }
         if session.queue_revision.replace(self.revision) != Some(self.revision) {
             self.build_queue(now, peer, session);
@@ -177,33 +196,22 @@ impl Courier {
     }
 
     fn select_blob_message(&self, peer: NodeId, session: &mut Session) -> Option<Message> {
+        if self.is_retired_peer(peer) {
+            return None;
+        }
         self.announce_blob_requests(session).or_else(|| self.select_chunk(peer, session))
     }
 
-    fn create_inventory(&self, now: MissionTime, peer: NodeId) -> Message {
+    fn create_inventory(&self, now: MissionTime, peer: NodeId, kind: SessionKind) -> Message {
         let bundle_tags = self.bundles.get_bundles().values().map(|held| held.tag);
-        let mut outcomes: Vec<_> = (self.outcomes.list_outcomes())
-            .filter(|held| {
-                let is_offered_by_signer = held.signed.outcome.satellite == peer && self.config.node.is_center();
-                is_offered_by_signer || is_circulating(now, &held.signed.outcome)
-            })
-            .collect();
-        outcomes.sort_by_key(|held| std::cmp::Reverse(held.received_at));
-        // A command that has just been retired here is listed too, since the peer may not have the outcome yet.
-        let retired_tags = (outcomes.iter())
-            .filter(|held| held.signed.outcome.kind.is_terminal() || self.config.node.is_satellite())
-            .filter(|held| now.get_ms_since(held.signed.outcome.time) <= OVERDUE_MS)
-            .map(|held| Tag::from_command(held.signed.outcome.satellite, held.signed.outcome.command));
-        let tags = bundle_tags.chain(outcomes.iter().map(|held| held.tag)).chain(retired_tags);
+        let tags = bundle_tags.chain(self.list_report_tags(now, peer));
         Message::Inventory {
-            tags: tags.take(MAX_INVENTORY_TAG_COUNT).collect(),
+            tags: tags.take(kind.get_max_tag_count()).collect(),
             is_starting: !self.has_returned_outcomes,
         }
     }
 
     fn build_queue(&mut self, now: MissionTime, peer: NodeId, session: &mut Session) {
-        let node = self.config.node;
-        let is_uplink_blocked = self.is_paused && peer.is_satellite();
         // A two-way pass delivers in order. Gateways need each command, to send it once its cancellation is on board.
         let cancelled = self.list_withheld_commands(|target, tag| match session.kind {
             SessionKind::TwoWayPass => target == peer && session.known.contains(&tag),
@@ -211,9 +219,7 @@ impl Courier {
             SessionKind::OneWayPass => false,
         });
         let mut candidates: Vec<_> = (self.bundles.get_bundles().iter())
-            .filter(|(command, held)| {
-                !is_uplink_blocked && !session.known.contains(&held.tag) && !cancelled.contains(command)
-            })
+            .filter(|(command, held)| !session.known.contains(&held.tag) && !cancelled.contains(command))
             .filter(|(_, held)| self.is_repetition_due(peer, session, held.received_at))
             .map(|(command, held)| (*command, held.clone()))
             .collect();
@@ -229,18 +235,8 @@ impl Courier {
             };
             items.push((rank, Item::Bundle { command, operator: held.operator, bundle: held.bundle }));
         }
-        for held in self.outcomes.list_outcomes().filter(|held| !session.known.contains(&held.tag)) {
-            let is_own = held.signed.outcome.satellite == node;
-            let is_unconfirmed = is_own && peer.is_center() && !held.confirmed_by.contains(&peer);
-            if (is_unconfirmed || is_circulating(now, &held.signed.outcome))
-                && self.is_repetition_due(peer, session, held.received_at)
-            {
-                items.push((
-                    if is_own { Rank::OwnOutcome } else { Rank::CarriedOutcome },
-                    Item::Outcome(held.signed.clone()),
-                ));
-            }
-        }
+        let is_repetition_due = |received_at| self.is_repetition_due(peer, session, received_at);
+        items.extend(self.list_report_items(now, peer, &session.known, is_repetition_due));
         items.retain(|(rank, _)| session.carriage_budget > 0 || !rank.is_carriage());
         session.queue.set_items(items);
         if session.kind == SessionKind::OneWayPass {
@@ -263,11 +259,16 @@ impl Courier {
         held: &HeldBundle,
     ) -> bool {
         let (node, target) = (self.config.node, held.get_order().satellite);
+        let is_unloggable = peer.is_satellite() && self.exhausted_shares.contains(&held.get_share());
+        let is_own_cancellation = target == peer && held.get_order().compute_cancelled_id().is_some();
+        if is_unloggable || (self.is_retired_peer(peer) && !is_own_cancellation) {
+            return false;
+        }
         if target == peer || session.kind == SessionKind::Wan {
             return true;
         }
         // An accepted software load still travels, because it entitles carriers to the image.
-        let is_accepted = self.outcomes.find_kind(target, command).is_some();
+        let is_accepted = self.find_kind(target, command).is_some();
         if target == node || is_accepted {
             return held.get_image().is_some() && is_overdue(now, held);
         }
@@ -305,7 +306,7 @@ impl Courier {
 
     fn pop_queued_message(&mut self, now: MissionTime, peer: NodeId, session: &mut Session) -> Option<Message> {
         let (rank, items) = session.queue.pop_batch()?;
-        let (mut bundles, mut outcomes) = (Vec::new(), Vec::new());
+        let (mut bundles, mut reports, mut inclusions) = (Vec::new(), Vec::new(), Vec::new());
         for item in &items {
             match item {
                 Item::Bundle { command, bundle, .. } => {
@@ -313,17 +314,26 @@ impl Courier {
                     if self.config.node.is_center() && peer.is_satellite() {
                         let event = DeliveryEvent::Uplinked { satellite: peer };
                         let delivery = Delivery { command: *command, event, time: now };
-                        self.events.push_back(Event::Delivery { center: bundle.get_checkpoint().log.center, delivery });
+                        let (center, share) = (bundle.get_checkpoint().log.center, self.get_command_share(command));
+                        self.events.push_back(Event::Delivery { center, delivery, share });
                     }
                     bundles.push(&**bundle);
                 }
-                Item::Outcome(signed) => {
-                    session.known.insert(Tag::from_outcome(&signed.outcome));
-                    outcomes.push((**signed).clone());
+                Item::Report { report, lifetime_ms } => {
+                    session.known.insert(Tag::from_report(report));
+                    reports.push(ForwardedReport::new((**report).clone(), *lifetime_ms));
+                }
+                Item::Proof(proof) => {
+                    session.known.insert(proof.get_tag());
+                    inclusions.push(proof.inclusion.clone());
                 }
             }
         }
-        let message = Message::from_bundles(bundles).unwrap_or(Message::Outcomes(outcomes));
+        let message = match &items[0] {
+            Item::Bundle { .. } => Message::from_bundles(bundles)?,
+            Item::Report { .. } => Message::Reports(reports),
+            Item::Proof(proof) => Message::Proofs { record: proof.record.clone(), inclusions },
+        };
         if rank.is_carriage() {
             session.charge_budget(codec::get_encoded_size(&message));
         }

@@ -44,9 +44,9 @@ fn send_bundle(courier: &mut Courier, peer: NodeId, bundle: &CommandBundle) {
     courier.handle_message(START, peer, Message::from_bundles([bundle]).unwrap(), true);
 }
 
-fn sign_outcome(ledger: &Ledger, signer: NodeId, satellite: NodeId, command: CommandId) -> SignedOutcome {
+fn sign_outcome(ledger: &Ledger, signer: NodeId, satellite: NodeId, command: CommandId) -> Report {
     let outcome = Outcome { command, center: GATEWAY, satellite, kind: OutcomeKind::Executed, time: START };
-    outcome.sign(&ledger.keys.context, &*ledger.keys.create_signer(KeyOwner::Satellite(signer)))
+    Report::Unchained(outcome.sign(&ledger.keys.context, &*ledger.keys.create_signer(KeyOwner::Satellite(signer))))
 }
 
 #[test]
@@ -58,7 +58,9 @@ fn send_cancellations_then_hazardous_then_routine_and_share_proofs() {
     let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
     bundles.into_iter().for_each(|bundle| gateway.insert_bundle(START, Source::Local, bundle).unwrap());
     assert_eq!(list_sent_indexes(&run_pass(&mut gateway, START, TARGET)), [vec![3], vec![1, 2], vec![0]]);
-    assert_eq!(std::iter::from_fn(|| gateway.poll_event()).count(), 4, "each uplink is reported for logging");
+    let deliveries =
+        std::iter::from_fn(|| gateway.poll_event()).filter(|event| matches!(event, Event::Delivery { .. }));
+    assert_eq!(deliveries.count(), 4, "each uplink is reported for logging");
 }
 
 #[test]
@@ -110,10 +112,10 @@ fn retire_bundle_only_on_outcome_of_its_target() {
     let (command, bundle) = (create_burn(1).compute_id(), ledger.finalize_order(&create_burn(1)));
     let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
     gateway.insert_bundle(START, Source::Local, bundle.clone()).unwrap();
-    assert!(gateway.insert_outcome(START, sign_outcome(&ledger, NodeId(2), TARGET, command)).is_err());
-    gateway.insert_outcome(START, sign_outcome(&ledger, NodeId(2), NodeId(2), command)).unwrap();
+    assert!(gateway.insert_report(START, sign_outcome(&ledger, NodeId(2), TARGET, command)).is_err());
+    gateway.insert_report(START, sign_outcome(&ledger, NodeId(2), NodeId(2), command)).unwrap();
     assert_eq!(gateway.get_status().bundle_count, 1);
-    gateway.insert_outcome(START, sign_outcome(&ledger, TARGET, TARGET, command)).unwrap();
+    gateway.insert_report(START, sign_outcome(&ledger, TARGET, TARGET, command)).unwrap();
     gateway.insert_bundle(START, Source::Local, bundle).unwrap();
     assert_eq!(gateway.get_status().bundle_count, 0);
 }
@@ -123,7 +125,7 @@ fn deliver_command_although_other_satellite_claims_its_outcome() {
     let mut ledger = Ledger::new();
     let [mut gateway, mut target] = [GATEWAY, TARGET].map(|node| create_courier(&ledger, node, ContactPlan::default()));
     gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&create_burn(1))).unwrap();
-    target.insert_outcome(START, sign_outcome(&ledger, NodeId(2), NodeId(2), create_burn(1).compute_id())).unwrap();
+    target.insert_report(START, sign_outcome(&ledger, NodeId(2), NodeId(2), create_burn(1).compute_id())).unwrap();
     gateway.open_session(START, TARGET, SessionKind::TwoWayPass);
     run_pass(&mut target, START, GATEWAY)
         .into_iter()
@@ -170,10 +172,10 @@ fn bound_bundles_per_operator_and_outcomes_per_satellite() {
             Source::Local,
             ledger.log_order(&order, &[BOTH_OPERATORS[nonce as usize % 2]]),
         );
-        carrier.insert_outcome(START, sign_outcome(&ledger, NodeId(2), NodeId(2), order.compute_id())).unwrap();
+        carrier.insert_report(START, sign_outcome(&ledger, NodeId(2), NodeId(2), order.compute_id())).unwrap();
     }
     carrier.insert_bundle(START, Source::Local, ledger.finalize_order(&create_burn(1))).unwrap();
-    carrier.insert_outcome(START, sign_outcome(&ledger, TARGET, TARGET, Hash::default())).unwrap();
+    carrier.insert_report(START, sign_outcome(&ledger, TARGET, TARGET, Hash::default())).unwrap();
     assert_eq!(carrier.get_status().outcome_count, 64 + 1);
     assert!(codec::get_encoded_size(&carrier.take_state().unwrap()) < 2_200_000);
     let pass_bytes: usize = run_pass(&mut carrier, START, NodeId(4)).iter().map(codec::get_encoded_size).sum();
@@ -223,7 +225,8 @@ fn uplink_nothing_while_unable_to_log() {
     let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
     gateway.insert_bundle(START, Source::Local, bundle).unwrap();
     for is_paused in [true, false] {
-        gateway.set_paused(is_paused);
+        let share = Share::Operator(BOTH_OPERATORS[0], if is_paused { Priority::Hazardous } else { Priority::Routine });
+        gateway.set_exhausted_shares(&[share].into());
         assert_eq!(list_sent_indexes(&run_pass(&mut gateway, START, TARGET)).is_empty(), is_paused);
     }
 }

@@ -74,7 +74,8 @@ impl Finality {
         if self.is_local_checkpoint(view, &record.record.checkpoint)? {
             self.branch_status = BranchStatus::Matching;
             self.set_knowledge(RootKnowledge { matching_record: Some(record), ..self.prover.knowledge.clone() })?;
-            return self.release_commands(view, now);
+            self.release_commands(view, now)?;
+            return self.prove_gateway_entries(view);
         }
         (self.branch_status, self.round) = (BranchStatus::Diverged, None);
         if let Some(certificate) = self.prover.log_state.certificate.clone() {

@@ -9,6 +9,7 @@ use crate::{
     anchor_pool::AnchorPool,
     commands::{BundleSource, CommandTracker},
     fork_detector::ForkDetector,
+    gateway_entries::GatewayEntryTracker,
 };
 use anchoring::Round;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -81,6 +82,7 @@ pub struct Finality {
     is_gateway_behind: bool,
     detector: ForkDetector,
     commands: CommandTracker,
+    gateway_entries: GatewayEntryTracker,
     command_index: CommandIndex,
     governance: PendingOperations,
     effects: Vec<Effect>,
@@ -117,6 +119,7 @@ impl Finality {
             is_gateway_behind: false,
             detector: ForkDetector::default(),
             commands: CommandTracker::default(),
+            gateway_entries: GatewayEntryTracker::default(),
             command_index: CommandIndex::default(),
             effects: Vec::new(),
         })
@@ -171,11 +174,9 @@ impl Finality {
                 Entry::Governance(governance) => self.add_governance(governance),
                 entry => {
                     let registry = &prover.knowledge.snapshot.state.registry;
-                    // Old outcomes come from a replay after a start, and no gateway waits for them.
-                    if let Entry::Outcome(outcome) = entry
-                        && now.get_ms_since(leaf.time) < registry.parameters.anchor_interval_ms
-                    {
-                        self.effects.push(Effect::SendToGateways(ToGateway::OutcomeLogged(outcome.clone())));
+                    // An anchored entry comes from a replay or a catch-up, and other validators have proven it.
+                    if *index >= prover.log_state.get_size() {
+                        self.gateway_entries.add_leaf(*index, leaf);
                     }
                     self.commands.add_entry(&self.verifier, registry, now, *index, entry);
                 }
@@ -189,6 +190,7 @@ impl Finality {
         if control_leaves.iter().any(|(_, leaf)| matches!(leaf.entry, Entry::Command(_))) {
             self.plan_round(view)?;
         }
+        self.prove_gateway_entries(view)?;
         self.handle_timeout(view, now)
     }
 
@@ -294,6 +296,11 @@ impl Finality {
             FromGateway::Certificate(certificate) => self.handle_certificate(view, certificate),
             FromGateway::Revocation(signed) => Ok(self.handle_revocation(&signed)?),
             FromGateway::ValidatorAddresses(_) => Ok(()),
+            FromGateway::RepeatCommands => {
+                let messages = self.list_gateway_messages(view)?;
+                self.effects.extend(messages.into_iter().map(Effect::SendToGateways));
+                Ok(())
+            }
         }
     }
 
@@ -355,6 +362,15 @@ impl Finality {
         self.prover = Arc::new(prover.ok_or(FinalityError::UnknownLog(self.log))?);
         if !self.effects.contains(&Effect::ProverChanged) {
             self.effects.push(Effect::ProverChanged);
+        }
+        Ok(())
+    }
+
+    fn prove_gateway_entries(&mut self, view: &dyn LogView) -> Result<(), FinalityError> {
+        let record = self.prover.knowledge.matching_record.as_ref();
+        if let Some(record) = record.filter(|record| record.record.checkpoint.size <= self.size) {
+            let messages = self.gateway_entries.prove_final_entries(view, record)?;
+            self.effects.extend(messages.into_iter().map(Effect::SendToGateways));
         }
         Ok(())
     }

@@ -48,7 +48,7 @@ fn deliver_through_another_antenna_without_wan() {
     let burn = fleet.submit_burn(TARGET);
     fleet.run_until(12, |fleet| {
         let mut entries = fleet.ground.gateway_entries.iter();
-        entries.any(|(center, entry)| *center == CENTERS[0] && matches!(entry, Entry::Outcome(_)))
+        entries.any(|(center, entry)| *center == CENTERS[0] && entry.get_outcome().is_some())
     });
     assert_eq!(fleet.ground.list_outcomes(TARGET, burn), [Executed]);
 }
@@ -132,6 +132,8 @@ fn send_cancellation_before_its_command() {
 #[test]
 fn queue_hazardous_commands_without_quorum_and_drain_afterwards() {
     let mut fleet = VirtualFleet::start();
+    // The status below counts the blocks of the commands alone.
+    fleet.ground.unanchored_centers.extend(CENTERS);
     fleet.run_for(HOUR_MS);
     let stopped = [NodeId(2), NodeId(4)];
     stopped.into_iter().for_each(|node| fleet.stop_node(node));
@@ -176,30 +178,4 @@ fn execute_timed_command_between_passes() {
     fleet.run_for(10 * HOUR_MS);
     let outcome = Outcome { command, center: CENTERS[0], satellite: TARGET, kind: Executed, time: execute_at };
     assert!(fleet.events.contains(&(TARGET, NodeEvent::Outcome(outcome))));
-}
-
-#[test]
-fn skip_outcome_that_validators_confirm() {
-    for (witness_count, expected_entry_count) in [(2, 2), (3, 1)] {
-        let mut fleet = VirtualFleet::start_with(
-            create_plan(24, |contact| ![contact.sender, contact.receiver].contains(&CENTERS[1])),
-            |_| {},
-        );
-        let burn = fleet.submit_burn(TARGET);
-        fleet.wait_for_outcome(TARGET, burn, Executed);
-        let list_outcomes = |fleet: &VirtualFleet| -> Vec<_> {
-            let entries = fleet.ground.gateway_entries.iter();
-            entries
-                .filter_map(|(_, entry)| if let Entry::Outcome(signed) = entry { Some(signed.clone()) } else { None })
-                .collect()
-        };
-        let (now, message) = (fleet.now, ToGateway::OutcomeLogged(list_outcomes(&fleet)[0].clone()));
-        // A repeated report counts once.
-        for number in (1..=witness_count).chain([1]) {
-            let log = LogId { center: CENTERS[0], epoch: 0 };
-            fleet.get_gateway(CENTERS[1]).handle_validator_message(now, log, ValidatorId(number), message.clone());
-        }
-        fleet.run_for(2 * HOUR_MS);
-        assert_eq!(list_outcomes(&fleet).len(), expected_entry_count);
-    }
 }

@@ -372,8 +372,8 @@ impl VirtualFleet {
                 self.wan_queue.extend(effects.wan_messages.into_iter().map(|(peer, message)| (node, peer, message)));
                 effects.validator_messages.into_iter().for_each(|sent| self.ground.handle_message(sent.message));
                 for request in effects.log_requests.into_iter().filter(|_| self.is_ledger_up) {
-                    self.ground.gateway_entries.push((node, request.entry));
                     gateway.handle_entry_logged(request.id);
+                    self.ground.log_request(now, node, request);
                     running.needs_poll = true;
                 }
                 (effects.writes, effects.transmits, effects.events)

@@ -1,6 +1,7 @@
 //! Stands in for the validators of every center.
 
 use orbital_fixtures::{FillerLog, TestFleet};
+use orbital_gateway::LogRequest;
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,6 +16,12 @@ pub struct Ground {
     pub messages: Vec<(LogId, ToGateway)>,
     /// What gateways have logged, with the center that took it.
     pub gateway_entries: Vec<(NodeId, Entry)>,
+    /// The root-final leaves other than commands, with their center.
+    pub final_entries: Vec<(NodeId, Leaf)>,
+    /// These gateways are compromised, and submit nothing.
+    pub discarding_gateways: BTreeSet<NodeId>,
+    /// These centers give receipts to gateways, and never anchor those entries.
+    pub unanchored_centers: BTreeSet<NodeId>,
 }
 
 impl Ground {
@@ -26,6 +33,9 @@ impl Ground {
             released: BTreeSet::new(),
             messages: Vec::new(),
             gateway_entries: Vec::new(),
+            final_entries: Vec::new(),
+            discarding_gateways: BTreeSet::new(),
+            unanchored_centers: BTreeSet::new(),
         }
     }
 
@@ -47,35 +57,56 @@ impl Ground {
         }
     }
 
-    /// Follows verified heads, and releases the commands that they make final.
+    /// Follows verified heads, and releases the commands and proves the other entries that they make final.
     pub fn handle_message(&mut self, message: FromGateway) {
         let FromGateway::Head(update) = message else { return };
         let snapshot = update.into_snapshot(&self.head);
         if !snapshot.is_newer_than(&self.head) || self.keys.create_verifier().verify_snapshot(&snapshot).is_err() {
             return;
         }
-        self.head = snapshot;
-        let mut bundles = Vec::new();
-        for (&center, view) in &self.logs {
-            let proof = Arc::new(self.head.prove_record(LogId { center, epoch: 0 }).unwrap());
-            for (index, _) in view.list_leaves(0).take_while(|(index, _)| *index < proof.record.checkpoint.size) {
-                bundles.push(TestFleet::create_bundle(view, index, CommandFinality::RootFinal(proof.clone())));
-            }
+        let previous = std::mem::replace(&mut self.head, snapshot);
+        for center in self.logs.keys().copied().collect::<Vec<_>>() {
+            let log = LogId { center, epoch: 0 };
+            self.release_final_entries(log, previous.state.chain.logs[&log].get_size());
         }
-        bundles
-            .into_iter()
-            .filter(|bundle| bundle.get_command().is_ok())
-            .for_each(|bundle| self.release_bundle(bundle));
+    }
+
+    /// Takes the request of `gateway` at the center that it names, or else at the first that it can reach and is open.
+    pub fn log_request(&mut self, now: MissionTime, gateway: NodeId, request: LogRequest) {
+        let state = &self.head.state;
+        let is_usable = |center: &NodeId| {
+            (*center == gateway || state.registry.parameters.has_wan)
+                && state.get_active_validators(LogId { center: *center, epoch: 0 }).is_some()
+        };
+        let center = [request.center].iter().chain(self.logs.keys()).copied().find(is_usable);
+        let Some(center) = center.filter(|_| !self.discarding_gateways.contains(&gateway)) else { return };
+        self.gateway_entries.push((center, request.entry.clone()));
+        // Heads stay unanchored, so that the root is idle between the steps of a test.
+        if !self.unanchored_centers.contains(&center) && !matches!(request.entry, Entry::ChainHead(_)) {
+            self.log_entry(now, center, request.entry);
+        }
+    }
+
+    fn release_final_entries(&mut self, log: LogId, first_index: u64) {
+        let (view, record) = (&self.logs[&log.center], Arc::new(self.head.prove_record(log).unwrap()));
+        let indexes = view.list_leaves(first_index).map(|(index, _)| index);
+        let bundles = (indexes.take_while(|index| *index < record.record.checkpoint.size))
+            .map(|index| TestFleet::create_bundle(view, index, CommandFinality::RootFinal(record.clone())));
+        let (commands, others): (Vec<_>, _) = bundles.partition(|bundle| bundle.get_command().is_ok());
+        commands.into_iter().for_each(|bundle| self.release_bundle(bundle));
+        for CommandBundle { leaf, index, inclusion, .. } in others {
+            self.final_entries.push((log.center, leaf.clone()));
+            let (record, leaves) = (record.clone(), vec![IncludedLeaf { leaf, index, inclusion }]);
+            self.messages.push((log, ToGateway::FinalEntries { record, leaves }));
+        }
     }
 
     /// Lists the distinct outcomes that `satellite` has signed for `command` and that a gateway has logged.
     pub fn list_outcomes(&self, satellite: NodeId, command: CommandId) -> Vec<OutcomeKind> {
-        let kinds = self.gateway_entries.iter().filter_map(|(_, entry)| match entry {
-            Entry::Outcome(signed) if (signed.outcome.satellite, signed.outcome.command) == (satellite, command) => {
-                Some(signed.outcome.kind)
-            }
-            _ => None,
-        });
+        let outcomes = self.gateway_entries.iter().filter_map(|(_, entry)| entry.get_outcome());
+        let kinds = outcomes
+            .filter(|outcome| (outcome.satellite, outcome.command) == (satellite, command))
+            .map(|outcome| outcome.kind);
         kinds.collect::<BTreeSet<_>>().into_iter().collect()
     }
 

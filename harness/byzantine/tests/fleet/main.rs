@@ -1,5 +1,6 @@
 //! Satellites and gateways as a whole, on virtual time, over lossy links.
 
+mod accounting;
 mod adversaries;
 mod delivery;
 mod fleet;

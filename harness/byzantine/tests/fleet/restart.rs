@@ -134,7 +134,6 @@ fn execute_held_burn_after_confirmation_without_root_quorum() {
 }
 
 #[test]
-#[ignore = "needs the courier's new retention rules"]
 fn finish_accepted_burn_after_wipe() {
     let mut fleet = VirtualFleet::start();
     let order = create_timed_burn(&mut fleet, 30 * HOUR_MS, None);
@@ -185,7 +184,6 @@ fn execute_routine_command_in_first_uplink_only_pass_after_restart() {
 }
 
 #[test]
-#[ignore = "needs the courier's new retention rules"]
 fn execute_recovery_command_without_transmitter_and_with_clock_one_year_ahead() {
     for is_wiped in [false, true] {
         let plan = create_plan(120, |contact| contact.sender != TARGET || contact.start.0 < 10 * HOUR_MS);

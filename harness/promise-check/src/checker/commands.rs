@@ -61,17 +61,12 @@ impl Checker<'_> {
                 Entry::Delivery(delivery) if matches!(delivery.event, DeliveryEvent::Uplinked { .. }) => {
                     commands.entry(delivery.command).or_default().is_uplink_logged = true;
                 }
-                Entry::Outcome(signed) if !is_orphaned => {
-                    let (outcome, statement) = (&signed.outcome, codec::encode(&signed.outcome));
+                Entry::ChainedOutcome(signed) if !is_orphaned => {
+                    let Some(outcome) = signed.link.get_outcome() else { continue };
+                    let (domain, statement) = ("orbital/1/chain-link", codec::encode(&signed.link));
                     let is_signed =
                         self.run.genesis.registry.committee.get_keys(outcome.satellite).is_some_and(|keys| {
-                            verify_statement(
-                                self.genesis_hash,
-                                "orbital/1/outcome",
-                                &statement,
-                                &keys.ed25519,
-                                &signed.signature,
-                            )
+                            verify_statement(self.genesis_hash, domain, &statement, &keys.ed25519, &signed.signature)
                         });
                     self.require(Rule::OutcomeIsTrue, is_signed, || format!("{location:?} has an invalid signature"));
                     commands.entry(outcome.command).or_default().outcomes.insert(outcome.kind);

@@ -1,0 +1,317 @@
+//! A satellite's own outcome chain: it numbers and signs events, and keeps each link until that is proven root-final.
+//!
+//! No clock and no bound removes a link. Memory is bounded because a full share admits no further command.
+
+use super::report::{Report, ReportKey};
+use super::shares::{Share, ShareUsage};
+use crate::HOUR_MS;
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{codec::Statement, *};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+pub const MAX_CHAIN_BYTES: usize = 8 << 20;
+/// A smaller link is charged this size, which bounds the number of links.
+pub const MIN_LINK_CHARGE_BYTES: usize = 2048;
+const HEARTBEAT_INTERVAL_MS: u64 = 24 * HOUR_MS;
+/// After this time without a proof, a satellite asks through crosslinks even if it meets enough gateways.
+const PROOF_TIMEOUT_MS: u64 = 7 * 24 * HOUR_MS;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UnprovenLink {
+    pub report: Arc<Report>,
+    pub key: ReportKey,
+    /// The centers at which the link is proven root-final.
+    pub final_centers: BTreeSet<NodeId>,
+    share: Share,
+    charge_bytes: usize,
+}
+
+/// An event that waits for a key, for the incarnation of a rejoin, or for capacity.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct UnsignedEvent {
+    boot: BootId,
+    time: MissionTime,
+    event: ChainEvent,
+    share: Share,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct ChainTip {
+    incarnation: u32,
+    link_count: u64,
+    hash: Hash,
+}
+
+/// What the chain must find again after a restart. It must be written atomically with the gate's state.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OutcomeChainState {
+    tip: Option<ChainTip>,
+    /// In chain order. Only the first link is ever removed.
+    unproven: VecDeque<UnprovenLink>,
+    unsigned: VecDeque<UnsignedEvent>,
+    /// The bundles that the gate has admitted, until their first outcome.
+    admitted: BTreeMap<CommandId, (Share, Box<CommandCopy>)>,
+    /// The time of the last two-way pass with each gateway.
+    ground_pass_times: BTreeMap<NodeId, MissionTime>,
+    last_heartbeat_time: Option<MissionTime>,
+}
+
+/// What identifies one run of the chain.
+pub struct ChainConfig {
+    pub boot: BootId,
+    /// See [`ChainEvent::Start`].
+    pub is_disk_current: bool,
+}
+
+pub struct OutcomeChain {
+    satellite: NodeId,
+    boot: BootId,
+    context: CryptoContext,
+    signer: Option<Arc<dyn Signer>>,
+    state: Arc<OutcomeChainState>,
+    /// `None` after a change of `state`.
+    usage: Option<ShareUsage>,
+    is_dirty: bool,
+    /// Whether a link was released since the last heartbeat.
+    has_released_link: bool,
+}
+
+impl OutcomeChain {
+    /// Queues the link that starts this boot.
+    pub fn new(
+        now: MissionTime,
+        satellite: NodeId,
+        context: CryptoContext,
+        config: ChainConfig,
+        state: Arc<OutcomeChainState>,
+    ) -> Self {
+        let ChainConfig { boot, mut is_disk_current } = config;
+        let mut chain = Self {
+            satellite,
+            boot,
+            context,
+            signer: None,
+            state,
+            usage: None,
+            is_dirty: false,
+            has_released_link: false,
+        };
+        // Boots that signed nothing and only held commands merge into this one, so that a restart loop takes no memory.
+        let state = chain.get_state_mut();
+        while let Some(superseded) = state.unsigned.pop_back_if(|last| is_repeated_by_next_boot(&last.event)) {
+            is_disk_current &= superseded.event != ChainEvent::Start { is_disk_current: false };
+        }
+        state.last_heartbeat_time.get_or_insert(now);
+        chain.queue_event(now, ChainEvent::Start { is_disk_current }, None);
+        chain
+    }
+
+    pub fn has_capacity(&mut self, share: Share) -> bool {
+        let usage = self.get_usage();
+        !usage.is_full() && !usage.is_exhausted(share)
+    }
+
+    pub fn admit_command(&mut self, command: CommandId, share: Share, copy: CommandCopy) {
+        self.get_state_mut().admitted.insert(command, (share, Box::new(copy)));
+    }
+
+    pub fn queue_outcome(&mut self, now: MissionTime, outcome: Outcome) {
+        assert_eq!(outcome.satellite, self.satellite, "a chain holds only outcomes of its own satellite");
+        let (share, copy) = self.get_state_mut().admitted.remove(&outcome.command).unzip();
+        self.queue_event(now, ChainEvent::Outcome { outcome, copy }, share);
+    }
+
+    /// Signs again each unproven link that has another key's signature. Returns the old key and new report of each.
+    pub fn set_signer(&mut self, signer: &Arc<dyn Signer>) -> Vec<(ReportKey, Arc<Report>)> {
+        if self.signer.as_ref().is_some_and(|current| Arc::ptr_eq(current, signer)) {
+            return Vec::new();
+        }
+        self.signer = Some(signer.clone());
+        let mut replacements = Vec::new();
+        for index in 0..self.state.unproven.len() {
+            let signed = self.state.unproven[index].get_signed_link();
+            if self.context.verify_ed25519(&signer.get_ed25519_key(), &signed.link, &signed.signature) {
+                continue;
+            }
+            let report = Arc::new(Report::Link(signed.link.clone().sign(&self.context, &**signer)));
+            let unproven = &mut self.get_state_mut().unproven[index];
+            replacements.push((unproven.key, report.clone()));
+            (unproven.key, unproven.report, unproven.final_centers) = (report.compute_key(), report, BTreeSet::new());
+        }
+        replacements
+    }
+
+    /// Appends the queued events and returns their links. `incarnation` is absent while the satellite rejoins: then the
+    /// chain on the disk continues, or the events wait if there is none.
+    pub fn sign_links(&mut self, now: MissionTime, incarnation: Option<u32>) -> Vec<Arc<Report>> {
+        let Some(signer) = self.signer.clone() else { return Vec::new() };
+        if let Some(incarnation) = incarnation.filter(|new| self.state.tip.is_none_or(|tip| tip.incarnation < *new)) {
+            self.begin_incarnation(now, incarnation);
+        }
+        let mut reports = Vec::new();
+        while let Some(ChainTip { incarnation, link_count: sequence, hash: previous }) = self.state.tip
+            && self.is_next_event_due()
+            && let Some(UnsignedEvent { boot, time, event, share }) = self.get_state_mut().unsigned.pop_front()
+        {
+            let (satellite, final_count) = (self.satellite, self.get_final_count());
+            let link = ChainLink { satellite, incarnation, boot, sequence, previous, final_count, time, event };
+            let tip = ChainTip { incarnation, link_count: sequence + 1, hash: link.compute_hash() };
+            let charge_bytes = compute_charge(&link.event);
+            let report = Arc::new(Report::Link(link.sign(&self.context, &*signer)));
+            let (state, key) = (self.get_state_mut(), report.compute_key());
+            state.tip = Some(tip);
+            reports.push(report.clone());
+            state.unproven.push_back(UnprovenLink { report, key, final_centers: BTreeSet::new(), share, charge_bytes });
+        }
+        reports
+    }
+
+    /// Returns `None` while an event is unsigned, because the head would deny it.
+    pub fn sign_head(&self, now: MissionTime) -> Option<SignedChainHead> {
+        let ChainTip { incarnation, link_count, hash } = self.state.tip.filter(|_| self.state.unsigned.is_empty())?;
+        let (satellite, boot, final_count) = (self.satellite, self.boot, self.get_final_count());
+        let head = ChainHead { satellite, incarnation, boot, link_count, hash, final_count, time: now };
+        Some(head.sign(&self.context, &**self.signer.as_ref()?))
+    }
+
+    pub fn list_unproven_links(&self) -> impl Iterator<Item = &UnprovenLink> {
+        self.state.unproven.iter()
+    }
+
+    pub fn get_unproven_link(&self, key: ReportKey) -> Option<&UnprovenLink> {
+        self.state.unproven.get(self.find_index(key)?)
+    }
+
+    /// Records a verified proof. Returns the keys of the links that are no longer kept.
+    pub fn record_finality(&mut self, key: ReportKey, center: NodeId, required_center_count: usize) -> Vec<ReportKey> {
+        let Some(index) = self.find_index(key) else { return Vec::new() };
+        let (unproven, mut released) = (&mut self.get_state_mut().unproven, Vec::new());
+        unproven[index].final_centers.insert(center);
+        while let Some(link) = unproven.pop_front_if(|link| link.final_centers.len() >= required_center_count) {
+            released.push(link.key);
+        }
+        self.has_released_link |= !released.is_empty();
+        released
+    }
+
+    /// The time is written with the next change of the state.
+    pub fn record_ground_pass(&mut self, now: MissionTime, gateway: NodeId) {
+        Arc::make_mut(&mut self.state).ground_pass_times.insert(gateway, now);
+    }
+
+    /// Queues a heartbeat if ground passes do not suffice to deliver a head or to collect proofs.
+    pub fn queue_due_heartbeat(&mut self, now: MissionTime, required_center_count: usize) {
+        let Some(tip) = self.state.tip.filter(|_| self.state.unsigned.is_empty()) else { return };
+        let get_age_ms = |time: MissionTime| now.0.abs_diff(time.0);
+        let is_recent = |time: MissionTime| get_age_ms(time) < HEARTBEAT_INTERVAL_MS;
+        let gateway_count = self.state.ground_pass_times.values().filter(|time| is_recent(**time)).count();
+        let oldest_key = self.state.unproven.front().map(|oldest| oldest.key);
+        let timeout_ms = if gateway_count < required_center_count { HEARTBEAT_INTERVAL_MS } else { PROOF_TIMEOUT_MS };
+        let is_proof_overdue = oldest_key.is_some_and(|key| get_age_ms(key.time) >= timeout_ms);
+        let is_due = match self.state.last_heartbeat_time.is_some_and(is_recent) {
+            // One heartbeat collects the proofs of one window, so a longer backlog needs several.
+            true => {
+                is_proof_overdue && self.has_released_link && self.state.unproven.len() > super::REQUEST_WINDOW_SIZE
+            }
+            false => is_proof_overdue || gateway_count == 0,
+        };
+        if is_due && self.has_capacity(Share::Satellite(self.satellite)) {
+            let (oldest_incarnation, oldest_sequence) =
+                oldest_key.and_then(|key| key.position).unwrap_or((tip.incarnation, tip.link_count));
+            self.get_state_mut().last_heartbeat_time = Some(now);
+            self.has_released_link = false;
+            self.queue_event(now, ChainEvent::Heartbeat { oldest_incarnation, oldest_sequence }, None);
+        }
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        self.is_dirty
+    }
+
+    pub fn take_state(&mut self) -> Arc<OutcomeChainState> {
+        self.is_dirty = false;
+        self.state.clone()
+    }
+
+    fn begin_incarnation(&mut self, now: MissionTime, incarnation: u32) {
+        let (boot, share) = (self.boot, Share::Satellite(self.satellite));
+        let state = self.get_state_mut();
+        state.tip = Some(ChainTip { incarnation, link_count: 0, hash: Hash::default() });
+        if !matches!(state.unsigned.front(), Some(UnsignedEvent { event: ChainEvent::Start { .. }, .. })) {
+            let (boot, time) = state.unsigned.front().map_or((boot, now), |first| (first.boot, first.time));
+            let event = ChainEvent::Start { is_disk_current: false };
+            state.unsigned.push_front(UnsignedEvent { boot, time, event, share });
+        }
+    }
+
+    /// Once the satellite's own share is exhausted, a boot stays unsigned until it decides a command.
+    fn is_next_event_due(&mut self) -> bool {
+        let has_decision = self.state.unsigned.iter().any(|unsigned| !is_repeated_by_next_boot(&unsigned.event));
+        has_decision || (!self.state.unsigned.is_empty() && self.has_capacity(Share::Satellite(self.satellite)))
+    }
+
+    fn queue_event(&mut self, time: MissionTime, event: ChainEvent, share: Option<Share>) {
+        let (boot, share) = (self.boot, share.unwrap_or(Share::Satellite(self.satellite)));
+        self.get_state_mut().unsigned.push_back(UnsignedEvent { boot, time, event, share });
+    }
+
+    fn get_final_count(&self) -> u64 {
+        let Some(tip) = self.state.tip else { return 0 };
+        match self.state.unproven.front().and_then(|oldest| oldest.key.position) {
+            None => tip.link_count,
+            Some((incarnation, sequence)) if incarnation == tip.incarnation => sequence,
+            Some(_) => 0,
+        }
+    }
+
+    fn find_index(&self, key: ReportKey) -> Option<usize> {
+        self.state.unproven.binary_search_by_key(&key, |link| link.key).ok()
+    }
+
+    fn get_usage(&mut self) -> &ShareUsage {
+        self.usage.get_or_insert_with(|| {
+            let links = self.state.unproven.iter().map(|link| (link.share, link.charge_bytes));
+            let events = self.state.unsigned.iter().map(|unsigned| (unsigned.share, compute_charge(&unsigned.event)));
+            let copies = self.state.admitted.values().map(|(share, copy)| (*share, compute_charge(copy)));
+            ShareUsage::new(MAX_CHAIN_BYTES, links.chain(events).chain(copies))
+        })
+    }
+
+    fn get_state_mut(&mut self) -> &mut OutcomeChainState {
+        (self.is_dirty, self.usage) = (true, None);
+        Arc::make_mut(&mut self.state)
+    }
+}
+
+impl OutcomeChainState {
+    /// Returns whether no chain has ever run on this state, as after provisioning or an upgrade.
+    pub fn is_new(&self) -> bool {
+        self.last_heartbeat_time.is_none()
+    }
+
+    /// Lists the links that are not proven root-final yet.
+    pub fn list_unproven_links(&self) -> impl Iterator<Item = &ChainLink> {
+        self.unproven.iter().map(|unproven| &unproven.get_signed_link().link)
+    }
+}
+
+impl UnprovenLink {
+    fn get_signed_link(&self) -> &SignedLink {
+        match &*self.report {
+            Report::Link(signed) => signed,
+            Report::Unchained(_) => unreachable!("the chain holds only links"),
+        }
+    }
+}
+
+fn compute_charge(value: &impl BorshSerialize) -> usize {
+    codec::get_encoded_size(value).max(MIN_LINK_CHARGE_BYTES)
+}
+
+fn is_repeated_by_next_boot(event: &ChainEvent) -> bool {
+    match event {
+        ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => true,
+        ChainEvent::Outcome { outcome, copy } => outcome.kind == OutcomeKind::Held && copy.is_none(),
+    }
+}

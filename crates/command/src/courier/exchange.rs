@@ -1,0 +1,162 @@
+//! Selects the reports and proofs that a peer lacks, and the tags with which this node lists its own.
+
+use super::queue::{Item, Rank};
+use super::report::{ReportKey, get_required_center_count};
+use super::report_store::{HeldReport, ReportStore};
+use super::reports::StoreId;
+use super::{Courier, Event, ForwardedReport, OVERDUE_MS, Share, Tag};
+use orbital_protocol::*;
+use std::collections::BTreeSet;
+
+/// A satellite requests the proofs of its oldest links, this many in one pass.
+const MAX_PROOF_REQUEST_COUNT: usize = 256;
+/// Returned outcomes precede cancellations, so they get a small part of the pass.
+const MAX_RETURNED_BYTES: usize = 32 * 1024;
+
+impl Courier {
+    /// Lists this node's requests for proofs, then the reports and proofs that it holds, those of `peer` first.
+    pub(super) fn list_report_tags(&self, now: MissionTime, peer: NodeId) -> Vec<Tag> {
+        let (node, mut tags) = (self.config.node, Vec::new());
+        for unproven in self.chain.iter().flat_map(|chain| chain.list_unproven_links()).take(MAX_PROOF_REQUEST_COUNT) {
+            tags.push(unproven.key.tag.to_request_tag());
+            tags.extend(unproven.final_centers.iter().map(|center| unproven.key.tag.to_proof_tag(*center)));
+        }
+        let mut listed = Vec::new();
+        for (id, store) in &self.reports {
+            let is_offered_by_signer = id.satellite == peer && node.is_center();
+            // A carrier offers no more than its window, however many links this satellite keeps.
+            let window = (id.satellite != peer && peer.is_satellite()).then(|| store.compute_window(now));
+            let is_listed = |held: &&HeldReport| match &window {
+                // The peer returns every outcome of a starting satellite that this list omits.
+                _ if id.satellite == node && !self.has_returned_outcomes => held.report.is_some(),
+                Some(window) => window.contains(&held.key),
+                None => is_offered_by_signer || held.is_circulating(now),
+            };
+            let reports = store.get_reports().values().rev().filter(is_listed);
+            listed.extend(reports.enumerate().map(|(rank, held)| (!is_offered_by_signer, rank, id, held)));
+            for held in store.list_requested_keys(now).filter_map(|key| store.get_reports().get(&key)) {
+                tags.extend(held.proofs.iter().map(|proof| proof.get_tag()));
+            }
+        }
+        // The satellites take turns, so that a truncated inventory omits only reports of the busiest ones.
+        listed.sort_by_key(|(is_carried, rank, ..)| (*is_carried, *rank));
+        tags.extend(listed.iter().map(|(.., held)| held.key.tag));
+        // A command that has just been retired here is listed too, since the peer may not have the outcome yet.
+        for (_, _, id, held) in listed {
+            if let Some(outcome) = &held.outcome
+                && now.get_ms_since(held.received_at) <= OVERDUE_MS
+                && self
+                    .find_kind(id.satellite, outcome.command)
+                    .is_some_and(|kind| self.is_retiring(id.satellite, kind))
+            {
+                tags.push(Tag::from_command(id.satellite, outcome.command));
+            }
+        }
+        tags
+    }
+
+    /// Lists the reports and proofs to send to `peer`, which has the `known` tags. `is_repetition_due` takes the time at
+    /// which a report arrived.
+    pub(super) fn list_report_items(
+        &self,
+        now: MissionTime,
+        peer: NodeId,
+        known: &BTreeSet<Tag>,
+        is_repetition_due: impl Fn(MissionTime) -> bool,
+    ) -> Vec<(Rank, Item)> {
+        let mut items = Vec::new();
+        for (id, store) in self.reports.iter().filter(|(id, _)| id.satellite == peer || !self.is_retired_peer(peer)) {
+            let is_own = id.satellite == self.config.node;
+            let window = peer.is_satellite().then(|| store.compute_window(now));
+            for held in store.get_reports().values().filter(|held| !known.contains(&held.key.tag)) {
+                let is_offered = match &window {
+                    Some(window) => window.contains(&held.key),
+                    None => held.is_circulating(now) || (is_own && !held.listed_by.contains(&peer)),
+                };
+                if is_offered && is_repetition_due(held.received_at) {
+                    let rank = if is_own { Rank::OwnReport } else { Rank::CarriedReport };
+                    let lifetime_ms = held.forward_until.get_ms_since(now);
+                    items.extend(held.report.clone().map(|report| (rank, Item::Report { report, lifetime_ms })));
+                }
+            }
+            let (rank, requested): (_, Vec<_>) = match id.satellite == peer {
+                true => (Rank::DirectProof, list_directly_requested(store, known).collect()),
+                false => {
+                    let requested = store.list_requested_keys(now).filter_map(|key| store.get_reports().get(&key));
+                    (Rank::CarriedProof, requested.filter(|held| is_repetition_due(held.received_at)).collect())
+                }
+            };
+            for held in requested {
+                let proofs = held.proofs.iter().filter(|proof| !known.contains(&proof.get_tag()));
+                let proofs = proofs.take(self.count_missing_proofs(held, known));
+                items.extend(proofs.map(|proof| (rank, Item::Proof(proof.clone()))));
+            }
+        }
+        items
+    }
+
+    /// Lists the outcomes that `peer` has signed and may have lost with its disk, newest first.
+    pub(super) fn list_returned_reports(
+        &self,
+        now: MissionTime,
+        peer: NodeId,
+        known: &BTreeSet<Tag>,
+    ) -> Vec<ForwardedReport> {
+        let (mut returned, mut returned_bytes) = (Vec::new(), 0);
+        let reports = self.get_store(peer).into_iter().flat_map(|store| store.get_reports().values().rev());
+        for held in reports.filter(|held| held.outcome.is_some() && !known.contains(&held.key.tag)) {
+            let Some(report) = &held.report else { continue };
+            returned_bytes += codec::get_encoded_size(&**report);
+            if returned_bytes > MAX_RETURNED_BYTES {
+                break;
+            }
+            returned.push(ForwardedReport::new((**report).clone(), held.forward_until.get_ms_since(now)));
+        }
+        returned
+    }
+
+    /// Acts on the `known` tags of the inventory of `peer`.
+    pub(super) fn handle_report_tags(&mut self, now: MissionTime, peer: NodeId, known: &BTreeSet<Tag>) {
+        let node = self.config.node;
+        if peer.is_center() && node.is_satellite() {
+            self.chain.iter_mut().for_each(|chain| chain.record_ground_pass(now, peer));
+            let own_reports = self.reports.entry(StoreId::for_last_key(node)).or_default().list_reports_mut();
+            for held in own_reports.filter(|held| known.contains(&held.key.tag)) {
+                self.is_dirty |= held.listed_by.insert(peer);
+            }
+        }
+        if node.is_center()
+            && let Some(store) = self.reports.get_mut(&StoreId::for_last_key(peer))
+        {
+            // After a start from an old disk, the signer asks again for proofs that it had verified. It resends the links.
+            store.reopen_reports(|held| known.contains(&held.key.tag.to_request_tag()));
+            let lacks_proof = |held: &&HeldReport| !known.contains(&held.key.tag.to_proof_tag(node));
+            let keys: Vec<_> = list_directly_requested(store, known).filter(lacks_proof).map(|held| held.key).collect();
+            self.request_logging(peer, keys);
+        }
+    }
+
+    /// On a gateway: asks its outbox for each of the requested links that it cannot prove, as after a restart.
+    pub(super) fn request_logging(&mut self, satellite: NodeId, keys: Vec<ReportKey>) {
+        let (share, node) = (Share::Satellite(satellite), self.config.node);
+        let Some(store) = self.reports.get(&StoreId::for_last_key(satellite)) else { return };
+        for held in keys.iter().filter_map(|key| store.get_reports().get(key)) {
+            let is_proven = held.proofs.len() >= get_required_center_count(&self.root.registry)
+                || held.proofs.iter().any(|proof| proof.get_center() == node);
+            if let Some(report) = held.report.clone().filter(|_| !is_proven && !self.exhausted_shares.contains(&share))
+            {
+                self.events.push_back(Event::Report { report, peer: None, share, is_key_replaced: false });
+            }
+        }
+    }
+
+    fn count_missing_proofs(&self, held: &HeldReport, known: &BTreeSet<Tag>) -> usize {
+        let centers = self.root.registry.centers.keys();
+        let known_count = centers.filter(|center| known.contains(&held.key.tag.to_proof_tag(**center))).count();
+        get_required_center_count(&self.root.registry).saturating_sub(known_count)
+    }
+}
+
+fn list_directly_requested<'a>(store: &'a ReportStore, known: &BTreeSet<Tag>) -> impl Iterator<Item = &'a HeldReport> {
+    store.get_reports().values().filter(|held| known.contains(&held.key.tag.to_request_tag()))
+}

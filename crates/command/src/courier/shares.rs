@@ -1,0 +1,47 @@
+//! The division of a bounded queue among the signers that fill it.
+
+use super::bundles::Priority;
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{NodeId, PrincipalId};
+use std::collections::BTreeMap;
+
+/// Whom an item of a queue is charged to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Share {
+    Operator(PrincipalId, Priority),
+    Satellite(NodeId),
+    /// Reports that others can replay or forge: those that are already root-final, unchained, or under a replaced key.
+    Superseded,
+}
+
+/// Usage by share. A share may grow while it is smaller than the free capacity (the dynamic threshold of Choudhury and
+/// Hahne), so one share gets at most half, and `n` busy shares leave `1 / (n + 1)` or, if they fill in turn, `1 / 2^n`.
+#[derive(Debug, Clone)]
+pub struct ShareUsage {
+    capacity: usize,
+    total_size: usize,
+    sizes: BTreeMap<Share, usize>,
+}
+
+impl ShareUsage {
+    pub fn new(capacity: usize, items: impl IntoIterator<Item = (Share, usize)>) -> Self {
+        let mut sizes = BTreeMap::new();
+        for (share, size) in items {
+            *sizes.entry(share).or_default() += size;
+        }
+        Self { capacity, total_size: sizes.values().sum(), sizes }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.total_size >= self.capacity
+    }
+
+    /// An empty share is never exhausted.
+    pub fn is_exhausted(&self, share: Share) -> bool {
+        self.sizes.get(&share).is_some_and(|size| *size >= self.capacity.saturating_sub(self.total_size))
+    }
+
+    pub fn list_exhausted_shares(&self) -> impl Iterator<Item = Share> + '_ {
+        self.sizes.keys().copied().filter(|share| self.is_exhausted(*share))
+    }
+}

@@ -1,0 +1,99 @@
+//! Connects a satellite's own [`OutcomeChain`] to its courier.
+
+use super::chain::{ChainConfig, OutcomeChain, OutcomeChainState};
+use super::report::{Report, ReportProof, get_required_center_count};
+use super::report_store::HeldReport;
+use super::reports::StoreId;
+use super::{Courier, FORWARDING_PERIOD_MS};
+use orbital_protocol::*;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+impl Courier {
+    /// A satellite must call this once, before the other methods of the chain.
+    pub fn start_chain(&mut self, now: MissionTime, config: ChainConfig, state: Arc<OutcomeChainState>) {
+        let context = self.config.verifier.get_context().clone();
+        self.chain = Some(OutcomeChain::new(now, self.config.node, context, config, state));
+        self.renew_unproven_links(now);
+    }
+
+    /// Returns whether the chain can keep the outcomes of the held `command`. If not, the gate must not admit it yet.
+    pub fn has_chain_capacity(&mut self, command: &CommandId) -> bool {
+        let share = self.get_command_share(command);
+        self.get_chain_mut().has_capacity(share)
+    }
+
+    /// Keeps a copy of `bundle`, which the gate has admitted, for the first outcome of its command.
+    pub fn record_admission(&mut self, bundle: &CommandBundle) {
+        let copy = CommandCopy::from_bundle(bundle).expect("an admitted bundle holds a command");
+        let command = copy.command.order.compute_id();
+        let share = self.get_command_share(&command);
+        self.get_chain_mut().admit_command(command, share, copy);
+    }
+
+    pub fn record_outcome(&mut self, now: MissionTime, outcome: Outcome) {
+        self.get_chain_mut().queue_outcome(now, outcome);
+    }
+
+    /// Signs what has been recorded. `incarnation` is absent while the satellite rejoins. The caller must make the result
+    /// of [`Self::take_chain_state`] durable before any later message leaves.
+    pub fn sign_links(&mut self, now: MissionTime, signer: &Arc<dyn Signer>, incarnation: Option<u32>) {
+        let (replaced_keys, mut reports): (BTreeSet<_>, Vec<_>) =
+            self.get_chain_mut().set_signer(signer).into_iter().unzip();
+        if !replaced_keys.is_empty() {
+            let store = self.reports.entry(StoreId::for_last_key(self.config.node)).or_default();
+            store.remove_reports(|held| replaced_keys.contains(&held.key));
+        }
+        reports.extend(self.get_chain_mut().sign_links(now, incarnation));
+        for report in reports {
+            self.store_own_link(now, report);
+        }
+    }
+
+    pub fn is_chain_dirty(&self) -> bool {
+        self.chain.as_ref().is_some_and(OutcomeChain::is_dirty)
+    }
+
+    pub fn take_chain_state(&mut self) -> Arc<OutcomeChainState> {
+        self.get_chain_mut().take_state()
+    }
+
+    /// `proof` must be verified.
+    pub(super) fn record_own_finality(&mut self, proof: &ReportProof) {
+        let required_center_count = get_required_center_count(&self.root.registry);
+        let chain = self.get_chain_mut();
+        let released_keys = chain.record_finality(proof.inclusion.key, proof.get_center(), required_center_count);
+        let store = self.reports.entry(StoreId::for_last_key(self.config.node)).or_default();
+        for key in released_keys {
+            if let Some(held) = store.get_report_mut(key) {
+                held.is_settled = true;
+                self.is_dirty = true;
+            }
+        }
+    }
+
+    /// Makes every link that the chain keeps circulate for a full period, whatever the store has dropped.
+    pub(super) fn renew_unproven_links(&mut self, now: MissionTime) {
+        let Some(chain) = &self.chain else { return };
+        let store = self.reports.entry(StoreId::for_last_key(self.config.node)).or_default();
+        let mut missing_reports = Vec::new();
+        for unproven in chain.list_unproven_links() {
+            match store.get_report_mut(unproven.key).filter(|held| !held.is_settled) {
+                Some(held) => held.forward_until = now.add_ms(FORWARDING_PERIOD_MS),
+                None => missing_reports.push(unproven.report.clone()),
+            }
+        }
+        for report in missing_reports {
+            self.store_own_link(now, report);
+        }
+    }
+
+    fn store_own_link(&mut self, now: MissionTime, report: Arc<Report>) {
+        let held = HeldReport::new(now, report, FORWARDING_PERIOD_MS);
+        self.store_report(now, StoreId::for_last_key(self.config.node), held);
+    }
+
+    fn get_chain_mut(&mut self) -> &mut OutcomeChain {
+        self.chain.as_mut().expect("start_chain precedes every other use of the chain")
+    }
+}

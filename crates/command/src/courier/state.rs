@@ -1,0 +1,46 @@
+//! What a courier keeps across restarts, besides its blobs and its own chain. Peers can replace all of it.
+
+use super::bundles::HeldBundle;
+use super::report_store::{HeldReport, ReportStore};
+use super::reports::StoreId;
+use super::{FORWARDING_PERIOD_MS, Report, Tag};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// The record of format version 2.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CourierState {
+    pub(super) bundles: Vec<HeldBundle>,
+    pub(super) reports: BTreeMap<StoreId, ReportStore>,
+    pub(super) uploads: BTreeMap<BlobId, MissionTime>,
+}
+
+/// The record of format version 1.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CourierStateV1 {
+    bundles: Vec<HeldBundle>,
+    outcomes: Vec<HeldOutcomeV1>,
+    uploads: BTreeMap<BlobId, MissionTime>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct HeldOutcomeV1 {
+    signed: SignedOutcome,
+    tag: Tag,
+    received_at: MissionTime,
+    listed_by: BTreeSet<NodeId>,
+}
+
+impl CourierStateV1 {
+    /// Version 1 never learned whether an outcome became root-final, so each one circulates again from `now`.
+    pub fn migrate_state(self, now: MissionTime) -> CourierState {
+        let mut reports: BTreeMap<_, ReportStore> = BTreeMap::new();
+        for HeldOutcomeV1 { signed, .. } in self.outcomes {
+            let store = reports.entry(StoreId::for_last_key(signed.outcome.satellite)).or_default();
+            store.insert_report(HeldReport::new(now, Arc::new(Report::Unchained(signed)), FORWARDING_PERIOD_MS));
+        }
+        CourierState { bundles: self.bundles, reports, uploads: self.uploads }
+    }
+}

@@ -1,0 +1,120 @@
+//! Connects the courier to the outbox: what a gateway logs, where, and what it accepts as proof of that.
+
+use crate::ValidatorMessage;
+use crate::outbox::Outbox;
+use orbital_command::courier::{Event, Report, Share};
+use orbital_protocol::*;
+use orbital_relay::{Records, Relay};
+use orbital_root::Item;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// A validator that connects gets this many receipts, those of the largest trees.
+const MAX_INITIAL_RECEIPT_COUNT: usize = 4096;
+
+pub struct Accounting {
+    pub outbox: Outbox,
+    /// The logs that take no further anchor.
+    closed_logs: BTreeSet<LogId>,
+}
+
+impl Accounting {
+    pub fn new(relay: &Relay, records: &mut Records) -> Self {
+        let (mut outbox, is_complete) = Outbox::from_records(records);
+        for (report, share) in relay.get_courier().list_unsettled_reports().filter(|_| !is_complete) {
+            outbox.queue_entry(relay.get_setup().node, Arc::new(report.to_entry()), share);
+        }
+        Self { outbox, closed_logs: list_closed_logs(relay.get_root_state()) }
+    }
+
+    /// Queues what the courier reports. Every gateway logs every report at its own center, whichever center the report
+    /// names, so that no center can suppress or divert one.
+    pub fn handle_courier_events(&mut self, now: MissionTime, relay: &mut Relay) -> Vec<ValidatorMessage> {
+        let (own_center, mut messages) = (relay.get_setup().node, Vec::new());
+        while let Some(event) = relay.get_courier_mut().poll_event() {
+            match event {
+                Event::Delivery { center, delivery, share } => {
+                    let is_responsible = center == own_center || relay.list_peers().all(|peer| peer != center);
+                    if delivery.event != DeliveryEvent::Expired || is_responsible {
+                        self.outbox.queue_entry(center, Arc::new(Entry::Delivery(Box::new(delivery))), share);
+                    }
+                }
+                Event::Report { report, share, .. } => {
+                    self.outbox.queue_entry(own_center, Arc::new(report.to_entry()), share);
+                }
+                Event::ChainHead(received) => {
+                    let share = Share::Satellite(received.signed.head.satellite);
+                    self.outbox.queue_entry(own_center, Arc::new(Entry::ChainHead(Box::new(received))), share);
+                }
+                Event::Receipt(receipt) => messages.extend(check_receipt(now, relay, receipt)),
+                Event::BundlesDropped => {
+                    messages.push(ValidatorMessage { center: None, message: FromGateway::RepeatCommands });
+                }
+            }
+        }
+        messages
+    }
+
+    pub fn handle_head(&mut self, now: MissionTime, root: &RootState) {
+        let previous_logs = std::mem::replace(&mut self.closed_logs, list_closed_logs(root));
+        self.outbox.handle_head(now, previous_logs != self.closed_logs);
+    }
+
+    /// Verifies each of a validator's proofs that the outbox or a satellite needs, up to the first invalid one.
+    pub fn handle_final_entries(
+        &mut self,
+        now: MissionTime,
+        relay: &mut Relay,
+        record: &Arc<RecordProof>,
+        leaves: &[IncludedLeaf],
+    ) -> Result<(), ProofError> {
+        let (own_center, center) = (relay.get_setup().node, record.record.checkpoint.log.center);
+        for included in leaves {
+            let entry = &included.leaf.entry;
+            let report = Report::from_entry(entry).filter(|report| relay.get_courier().needs_proof(report, center));
+            if report.is_none() && !self.outbox.needs_proof(entry, center) {
+                continue;
+            }
+            included.verify_root_final(relay.get_verifier(), record)?;
+            self.outbox.record_finality(entry, center, own_center);
+            if let Some(report) = report
+                && let Err(error) = relay.get_courier_mut().insert_final_report(now, report, record.clone(), included)
+            {
+                tracing::debug!(%center, index = included.index, %error, "ignored a logged report");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Lists the receipts that a validator of `center` must compare with its log when it connects.
+pub fn list_receipt_messages(relay: &Relay, center: NodeId) -> impl Iterator<Item = FromGateway> {
+    let receipts = relay.get_courier().list_receipts().filter(|receipt| {
+        let log = receipt.checkpoint.log;
+        log.center == center && relay.get_root_state().get_active_validators(log).is_some()
+    });
+    let receipts: BTreeMap<_, _> =
+        receipts.map(|receipt| ((receipt.checkpoint.size, receipt.checkpoint.root), receipt)).collect();
+    let receipts = receipts.into_values().rev().take(MAX_INITIAL_RECEIPT_COUNT);
+    receipts.map(|receipt| FromGateway::Certificate(CheckpointCertificate::Receipt(receipt.clone())))
+}
+
+/// Submits evidence if an anchor of the same size contradicts `receipt`. At other sizes the evidence needs hashes of the
+/// log, so the result asks the center's validators to compare.
+fn check_receipt(now: MissionTime, relay: &mut Relay, receipt: Receipt) -> Option<ValidatorMessage> {
+    let Checkpoint { log, size, root } = receipt.checkpoint;
+    let state = relay.get_root_state().chain.logs.get(&log)?;
+    let rival = (state.certificate.iter().chain(relay.get_replica().list_pending_certificates(log)))
+        .find(|anchor| anchor.statement.checkpoint.size == size && anchor.statement.checkpoint.root != root);
+    let (rival, receipt) = (rival.cloned(), CheckpointCertificate::Receipt(receipt));
+    if let Some(anchor) = rival {
+        let evidence =
+            ForkEvidence { smaller: receipt.clone(), larger: CheckpointCertificate::Anchor(anchor), prefix: None };
+        relay.get_replica_mut().submit_item(now, Item::Evidence(evidence.into()));
+    }
+    Some(ValidatorMessage { center: Some(log.center), message: FromGateway::Certificate(receipt) })
+}
+
+fn list_closed_logs(root: &RootState) -> BTreeSet<LogId> {
+    root.chain.logs.iter().filter(|(_, state)| !state.status.is_active()).map(|(log, _)| *log).collect()
+}

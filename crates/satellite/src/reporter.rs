@@ -1,0 +1,60 @@
+//! Passes the gate's decisions to the outcome chain, and selects the key and incarnation that sign them.
+
+use orbital_command::Gate;
+use orbital_command::courier::{ChainConfig, OutcomeChainState};
+use orbital_protocol::*;
+use orbital_relay::Relay;
+use orbital_root::Standing;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub(crate) struct Reporter {
+    /// The committee epoch for which `signer` was selected.
+    committee_epoch: Option<u32>,
+    signer: Option<Arc<dyn Signer>>,
+}
+
+impl Reporter {
+    /// Starts the chain. One that is new takes over what the gate remembers from a record of format version 1.
+    pub fn new(now: MissionTime, relay: &mut Relay, gate: &Gate, state: Arc<OutcomeChainState>) -> Self {
+        let (boot, is_new) = (BootId::derive(&relay.get_setup().entropy), state.is_new());
+        let courier = relay.get_courier_mut();
+        courier.start_chain(now, ChainConfig { boot, is_disk_current: gate.is_disk_current() }, state);
+        if is_new {
+            gate.list_outcomes().for_each(|outcome| courier.record_outcome(now, outcome));
+            gate.list_pending_bundles().for_each(|bundle| courier.record_admission(bundle));
+        }
+        Self::default()
+    }
+
+    /// The links get `gate_time`, which ignores steps of the clock that reads `now`.
+    pub fn report_outcomes(
+        &mut self,
+        now: MissionTime,
+        gate_time: MissionTime,
+        relay: &mut Relay,
+        outcomes: &[Outcome],
+    ) {
+        for outcome in outcomes {
+            relay.get_courier_mut().record_outcome(gate_time, outcome.clone());
+        }
+        let (root, satellite) = (relay.get_root_state(), relay.get_setup().node);
+        if self.committee_epoch != Some(root.registry.committee.epoch) {
+            (self.committee_epoch, self.signer) = (Some(root.registry.committee.epoch), find_last_signer(relay));
+        }
+        let is_rejoining = matches!(relay.get_replica().get_standing(), Standing::Rejoining | Standing::Readmitted);
+        let incarnation = (!is_rejoining).then(|| root.get_incarnation(satellite));
+        if let Some(signer) = &self.signer {
+            relay.get_courier_mut().sign_links(now, signer, incarnation);
+        }
+    }
+}
+
+/// Returns the satellite's key in the newest committee that lists one which it holds. A retired satellite has one too.
+fn find_last_signer(relay: &Relay) -> Option<Arc<dyn Signer>> {
+    let setup = relay.get_setup();
+    (0..=relay.get_root_state().registry.committee.epoch).rev().find_map(|epoch| {
+        let key = relay.get_verifier().get_committee(epoch).ok()?.get_keys(setup.node)?.ed25519;
+        setup.signers.iter().find(|signer| signer.get_ed25519_key() == key).cloned()
+    })
+}
