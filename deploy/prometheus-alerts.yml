@@ -45,7 +45,10 @@ groups:
         annotations: { summary: "The gateway of center {{ $labels.center }} lacks a software image or contact plan. Upload it again." }
       - alert: OrbitalQuorumMargin
         # A gateway that has just started needs a sweep of the fleet to hear from every satellite.
-        expr: max(orbital_gateway_voting_satellites) - max(orbital_root_quorum_size) < 4
+        # In a fleet of fewer than 13, the margin is below 4 even while all vote.
+        expr: >-
+          max(orbital_gateway_voting_satellites) - max(orbital_root_quorum_size) < 4
+          and max(orbital_gateway_voting_satellites) < max(orbital_root_satellites)
         for: 12h
         labels: { severity: warning }
         annotations: { summary: "Few satellites vote beyond the quorum. Retire dead ones while a quorum remains." }

@@ -88,8 +88,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [epoch, sequence]
-                properties: { epoch: { $ref: "#/components/schemas/Count" }, sequence: { $ref: "#/components/schemas/Count" } }
+                required: [epoch, sequence, proof]
+                properties:
+                  epoch: { $ref: "#/components/schemas/Count" }
+                  sequence: { $ref: "#/components/schemas/Count" }
+                  proof:
+                    type: [object, "null"]
+                    description: The proof of the epoch's last entry, if it has one. Whatever takes `sequence` lies beyond its `tree_size`.
         default: { $ref: "#/components/responses/Error" }
   /v1/centers/{center}/entries:
     parameters: [{ $ref: "#/components/parameters/Center" }]
@@ -97,14 +102,14 @@ paths:
       operationId: searchEntries
       summary: Find the entries that satisfy every given filter.
       parameters: &search
-        - { name: kind, in: query, schema: { $ref: "#/components/schemas/EntryKind" } }
-        - { name: satellite, in: query, schema: { $ref: "#/components/schemas/Node" } }
-        - { name: client, in: query, description: The principal that submitted the entry., schema: { type: integer, minimum: 0, maximum: 4294967295 } }
-        - { name: from_ms, in: query, description: Inclusive., schema: { $ref: "#/components/schemas/Count" } }
-        - { name: to_ms, in: query, description: Exclusive., schema: { $ref: "#/components/schemas/Count" } }
-        - { name: packet_digest, in: query, description: The SHA-256 of a packet or image., schema: { $ref: "#/components/schemas/Hash" } }
-        - { name: cursor, in: query, description: Results come after this position., schema: { $ref: "#/components/schemas/Position" } }
-        - { name: order, in: query, schema: { enum: [ascending, descending], default: descending } }
+        - &kind { name: kind, in: query, schema: { $ref: "#/components/schemas/EntryKind" } }
+        - &satellite { name: satellite, in: query, schema: { $ref: "#/components/schemas/Node" } }
+        - &client { name: client, in: query, description: The principal that submitted the entry., schema: { type: integer, minimum: 0, maximum: 4294967295 } }
+        - &from_ms { name: from_ms, in: query, description: Inclusive., schema: { $ref: "#/components/schemas/Count" } }
+        - &to_ms { name: to_ms, in: query, description: Exclusive., schema: { $ref: "#/components/schemas/Count" } }
+        - &packet_digest { name: packet_digest, in: query, description: The SHA-256 of a packet or image., schema: { $ref: "#/components/schemas/Hash" } }
+        - &cursor { name: cursor, in: query, description: Results come after this position., schema: { $ref: "#/components/schemas/Position" } }
+        - &order { name: order, in: query, schema: { enum: [ascending, descending], default: descending } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
       responses:
         "200":
@@ -133,6 +138,51 @@ paths:
         - { name: wait_s, in: query, description: Wall seconds to wait for root-final or orphaned., schema: { type: integer, minimum: 0, maximum: 60, default: 0 } }
       responses:
         "200": { description: The entry., content: { application/json: { schema: { $ref: "#/components/schemas/ProvenEntry" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/batches:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    get:
+      operationId: searchBatches
+      summary: The search of searchEntries, with the results as batch proofs.
+      parameters: [*kind, *satellite, *client, *from_ms, *to_ms, *packet_digest, *cursor, *order,
+                   &batch_limit { name: limit, in: query, description: Counts entries., schema: { type: integer, minimum: 1, maximum: 32768, default: 100 } }]
+      responses:
+        "200":
+          description: One page. `order` applies to the proofs; within each, entries are in log order.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Page"
+                properties: { items: { type: array, items: { $ref: "#/components/schemas/BatchProof" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/batches/{position}:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    get:
+      operationId: readRange
+      summary: Consecutive entries of one epoch, from the position on, as batch proofs. It does not use the search index.
+      parameters:
+        - { name: position, in: path, required: true, schema: { $ref: "#/components/schemas/Position" } }
+        - *batch_limit
+      responses:
+        "200":
+          description: One page. `next_position` is null at the end of the center's log.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next_position]
+                properties:
+                  items: { type: array, items: { $ref: "#/components/schemas/BatchProof" } }
+                  next_position: { oneOf: [{ $ref: "#/components/schemas/Position" }, { type: "null" }] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/batch-events:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    get:
+      operationId: subscribeBatches
+      summary: The stream of subscribeEntries, with `batch` events that hold a BatchProof instead of `entry` events.
+      parameters: *search
+      responses:
+        "200": { description: The stream., content: { text/event-stream: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/centers/{center}/events:
     parameters: [{ $ref: "#/components/parameters/Center" }]
@@ -217,22 +267,27 @@ components:
     Hash: { type: string, pattern: "^[0-9a-fA-F]{64}$" }
     Position: { type: string, pattern: "^[0-9]+:[0-9]+$", description: "EPOCH:INDEX" }
     Status: { enum: [ground-final, root-final, contested, orphaned] }
-    EntryKind: { enum: [telemetry, command-record, operator-action, command, delivery, outcome, governance, closing] }
+    EntryKind: { enum: [telemetry, command-record, operator-action, command, delivery, outcome, governance, closing, chain-link, chain-head] }
     Error:
       type: object
       required: [code, message]
       properties:
         code:
           description: After `retry`, repeat the identical request; a submission may or may not have been logged.
-          enum: [invalid-request, unauthorized, forbidden, not-found, retry, sequence-gap, sequence-conflict, epoch-closed,
+          enum: [invalid-request, unauthorized, forbidden, not-found, method-not-allowed, retry, sequence-gap, sequence-conflict, epoch-closed,
                  forked, orphaned, unavailable, too-late, conflicting-heads]
         message: { type: string }
     Page:
       type: object
-      required: [items, next_cursor, indexed_until]
+      required: [items, next_cursor, indexed_until, is_complete]
       properties:
         next_cursor: { oneOf: [{ $ref: "#/components/schemas/Position" }, { type: "null" }] }
-        indexed_until: { $ref: "#/components/schemas/Position", description: Later entries are not searchable yet. }
+        indexed_until: { $ref: "#/components/schemas/Position", description: "Every entry below it is indexed, in all epochs." }
+        is_complete:
+          type: boolean
+          description: >-
+            True if the page accounts for every entry that was ground-final when the request arrived. False if it passes
+            over entries that the server cannot read, because the center is down, has forked or withholds them.
     Entry:
       type: object
       required: [center, position, status, leaf]
@@ -249,6 +304,7 @@ components:
             sequence: { $ref: "#/components/schemas/Count" }
             position: { $ref: "#/components/schemas/Count", description: The entry's index within its submission. }
             entry: { type: object, required: [kind], properties: { kind: { $ref: "#/components/schemas/EntryKind" } } }
+    BatchProof: { type: string, contentEncoding: base64, description: An encoded BatchProof; docs/http-api.md describes it. }
     ProvenEntry:
       $ref: "#/components/schemas/Entry"
       required: [proof]
@@ -297,9 +353,15 @@ components:
       additionalProperties: { $ref: "#/components/schemas/Count" }
     Overview:
       type: object
-      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, centers, forks]
+      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, age_ms, head_age_ms, blocks_in_flight, centers, forks]
       properties:
         time_ms: { $ref: "#/components/schemas/Count" }
+        age_ms: { type: integer, description: Wall milliseconds since the collection of the nodes' reports began. }
+        head_age_ms: { type: integer, description: Wall milliseconds since validators last confirmed `head`. }
+        blocks_in_flight:
+          type: [array, "null"]
+          description: The votes known to the gateway with the newest head. Null if no gateway answers; newer heads may then exist in orbit.
+          items: { type: object, required: [height, prepare_count, commit_count] }
         clock_speed: { type: number, description: Mission seconds per wall second. }
         genesis_hash: { $ref: "#/components/schemas/Hash" }
         head: { type: object, required: [committee_epoch, view, height, hash] }
@@ -309,9 +371,12 @@ components:
           type: array
           items:
             type: object
-            required: [center, epoch, size, root_final_size, indexed_size, unavailable_count, root_lag_ms, is_accepting, validator_count, validators, gateway]
+            required: [center, epoch, state, size, root_final_size, indexed_size, unavailable_count, root_lag_ms, is_accepting, validator_count, validators, gateway]
             properties:
-              root_lag_ms: { type: [integer, "null"], description: The age of the oldest entry that is not root-final. }
+              state: { enum: [accepting, stopped, forked, unknown], description: It is `unknown` if no validator answers this server. }
+              size: { type: [integer, "null"], description: Null if unknown. }
+              unavailable_count: { type: [integer, "null"], description: Null if unknown. }
+              root_lag_ms: { type: [integer, "null"], description: The age of the oldest entry that is not root-final. Null if unknown. }
               validators: { type: array, description: The unproven reports of those that answer., items: { type: object } }
               gateway: { type: [object, "null"], description: The gateway's unproven report. }
         forks:

@@ -1,8 +1,8 @@
 """A client for the Orbital ledger that signs its own submissions and verifies every proof itself."""
 
-from .client import ApiError, Client, CommandStatus, OrphanedError
+from .client import Client, CommandStatus
 from .entries import Entry, Position, VerifiedEntry, create_command_record, create_operator_action, create_telemetry
-from .errors import ProofError
+from .errors import ApiError, OrphanedError, ProofError
 from .genesis import Genesis
 from .keys import SecretKey
 from .proof import Verifier

@@ -2,7 +2,15 @@
 
 from typing import Self, final
 
-__all__ = ["Genesis", "SigningKey", "Verifier", "compute_command_id", "create_cancellation", "normalize_entries"]
+__all__ = [
+    "Batch",
+    "Genesis",
+    "SigningKey",
+    "Verifier",
+    "compute_command_id",
+    "create_cancellation",
+    "normalize_entries",
+]
 
 @final
 class Genesis:
@@ -11,10 +19,18 @@ class Genesis:
     def format_registry(self) -> str: ...
 
 @final
+class Batch:
+    def __len__(self) -> int: ...
+    def format_header(self) -> str: ...
+    def format_rows(self, start: int, end: int) -> str: ...
+    def format_proof(self, index: int) -> str: ...
+
+@final
 class Verifier:
     def __new__(cls, genesis: Genesis) -> Self: ...
     def verify_proof(self, proof_json: str) -> tuple[str, str]: ...
-    def verify_outcome(self, entry_json: str) -> str: ...
+    def verify_batch(self, batch_base64: str, filter_json: str) -> Batch: ...
+    def verify_outcome(self, leaf_bytes: bytes) -> str: ...
 
 @final
 class SigningKey:

@@ -13,33 +13,17 @@ import httpx
 
 from . import _native
 from .entries import Entry, Position, VerifiedEntry, compute_command_id
-from .errors import require
+from .errors import ApiError, require
 from .genesis import Genesis
 from .keys import SecretKey
 from .proof import Verifier
+from .reader import RULED_STATUSES, LogReader
+from .submitter import Submitter
+from .transport import Json, Transport
 
 TOKEN_LIFETIME_S = 900
 LONG_POLL_S = 20
-RETRY_DELAY_S = 0.25
 DEFAULT_VALIDITY_MS = 48 * 3_600_000
-
-Json = dict[str, Any]
-
-
-class ApiError(Exception):
-    """The server refused a request. `code` is stable; openapi.yaml lists the values."""
-
-    def __init__(self, code: str, message: str) -> None:
-        super().__init__(f"{code}: {message}")
-        self.code = code
-
-
-class OrphanedError(Exception):
-    """The entries from `position` to the end of its epoch may have lost a fork. Those that won are delivered again."""
-
-    def __init__(self, position: Position) -> None:
-        super().__init__(f"entries from position {position} may be orphaned")
-        self.position = position
 
 
 @dataclass(frozen=True)
@@ -79,10 +63,10 @@ class Client:
         self.verifier = Verifier(genesis)
         self._key = key._native
         self._genesis = genesis._native
-        self._timeout_s = timeout_s
         self._http = httpx.Client(base_url=url, timeout=timeout_s + LONG_POLL_S, verify=tls or True)
-        self._path = f"v1/centers/{center}"
-        self._newest_head = (0, 0)
+        self._transport = Transport(self._http, self.create_token, timeout_s)
+        self._reader = LogReader(self._transport, self.verifier, center)
+        self._submitter = Submitter(self._transport, self._reader, principal, self._sign_submission)
 
     def __enter__(self) -> Self:
         return self
@@ -96,52 +80,37 @@ class Client:
 
     def get_overview(self) -> Json:
         """Return the server's unproven view of the fleet."""
-        return self._send_request("GET", "v1/overview")
+        return self._transport.send_request("GET", "v1/overview")
 
     def submit_entries(self, entries: list[Entry]) -> VerifiedEntry:
         """Log the entries at consecutive indexes, exactly once, and return the last one."""
-        return self._submit_entries("entries", entries)
+        return self._submitter.submit_entries("entries", entries)
 
     def get_entry(self, position: Position, leaf_hash: str | None = None, *, wait_s: int = 0) -> VerifiedEntry:
         """Read an entry. After a fork, leaf_hash selects the entry of a branch that lost."""
-        parameters = {"leaf_hash": leaf_hash, "wait_s": wait_s}
-        entry = self._verify_answer(self._send_request("GET", f"{self._path}/entries/{position}", parameters))
-        require(entry.position == position and leaf_hash in (None, entry.leaf_hash), "proof is for another entry")
-        return entry
+        return self._reader.get_entry(position, leaf_hash, wait_s)
+
+    def read_entries(self, start: Position | None = None) -> Iterator[VerifiedEntry]:
+        """Yield every entry from `start`, by default the first, to the current end of the center's log."""
+        return self._reader.read_entries(start or Position(0, 0))
 
     def wait_until_ruled(self, entry: VerifiedEntry) -> VerifiedEntry:
         """Wait, without a timeout, until the entry is root-final or orphaned."""
-        while entry.status not in ("root-final", "orphaned"):
+        while entry.status not in RULED_STATUSES:
             entry = self.get_entry(entry.position, entry.leaf_hash, wait_s=LONG_POLL_S)
         return entry
 
     def search_entries(self, **parameters: str | int) -> Iterator[VerifiedEntry]:
         """Yield the entries that match, newest first. The parameters are those of the HTTP search."""
-        return (self.get_entry(Position.parse_text(item["position"])) for item in self._list_items(parameters))
+        return self._reader.search_entries(parameters)
 
     def find_packet(self, packet: bytes) -> list[VerifiedEntry]:
         """Return every entry that records this telemetry or command packet."""
-        digest = hashlib.sha256(packet).hexdigest()
-        entries = list(self.search_entries(packet_digest=digest))
-        require(all(_find_packet_digest(found.entry) == digest for found in entries), "entry is of another packet")
-        return entries
+        return list(self.search_entries(packet_digest=hashlib.sha256(packet).hexdigest()))
 
     def subscribe_entries(self, cursor: Position | None = None, **filters: str | int) -> Iterator[VerifiedEntry]:
         """Yield each entry after `cursor` that matches, forever, resuming after a lost connection."""
-        while True:
-            parameters = filters | ({} if cursor is None else {"cursor": str(cursor)})
-            try:
-                for name, data in self._read_events(parameters):
-                    if name == "orphaned":
-                        raise OrphanedError(Position.parse_text(data))
-                    if name == "entry":
-                        position = Position.parse_text(data["position"])
-                        yield self.get_entry(position)
-                        cursor = position
-                    elif data["code"] not in ("unauthorized", "retry"):
-                        raise ApiError(data["code"], data["message"])
-            except httpx.TransportError:
-                time.sleep(RETRY_DELAY_S)
+        return self._reader.subscribe_entries(cursor, filters)
 
     def issue_command(
         self,
@@ -152,46 +121,61 @@ class Client:
         execute_at_ms: int | None = None,
         predecessor: str | None = None,
         now_ms: int | None = None,
+        tolerance_ms: int | None = None,
     ) -> str:
         """Sign and log a CCSDS packet for the satellite, and return the command's identifier.
 
-        The validity window starts at now_ms, by default the server's mission time.
+        The validity window starts at now_ms, by default the server's mission time. A timed command starts at most
+        tolerance_ms (by default 60,000) after execute_at_ms, or never.
         """
         action = {"kind": "packet", "bytes": packet.hex()}
-        return self._issue_action(satellite, action, valid_for_ms, execute_at_ms, predecessor, now_ms)
+        return self._issue_action(satellite, action, valid_for_ms, execute_at_ms, predecessor, now_ms, tolerance_ms)
 
     def issue_software_load(self, satellite: int, image: bytes, *, valid_for_ms: int = DEFAULT_VALIDITY_MS) -> str:
-        self._send_request("POST", "v1/blobs", content=image)
+        self._transport.send_request("POST", "v1/blobs", content=image)
         action = {"kind": "software-load", "image": {"digest": hashlib.sha256(image).hexdigest(), "size": len(image)}}
         return self._issue_action(satellite, action, valid_for_ms, None, None, None)
 
     def approve_command(self, command_id: str) -> VerifiedEntry:
         """Add this principal's signature. Read the order with get_command first."""
-        command = self.get_command(command_id).command.entry
+        command = _extract_command(self.get_command(command_id).command)
         return self._submit_command(f"commands/{command_id}/approvals", command["order"], command["signatures"])
 
     def cancel_command(self, command_id: str) -> str:
         """Log a cancellation and return its identifier. It holds only once the outcome is "cancelled"."""
-        target = self.get_command(command_id).command.entry["order"]
+        target = _extract_command(self.get_command(command_id).command)["order"]
         order = json.loads(_native.create_cancellation(json.dumps(target), secrets.token_bytes(16)))
         self._submit_command(f"commands/{command_id}/cancellations", order, [])
         return compute_command_id(order)
 
     def get_command(self, command_id: str) -> CommandStatus:
-        report = self._send_request("GET", f"{self._path}/commands/{command_id}")
-        command = self.get_entry(Position(report["location"]["log"]["epoch"], report["location"]["index"]))
-        is_expected = command.entry["kind"] == "command" and compute_command_id(command.entry["order"]) == command_id
-        require(is_expected, f"entry is not command {command_id}")
-        outcome = self._find_outcome(command_id, command, report["stage"]) if report["outcomes"] else None
-        return CommandStatus(command_id, command, outcome, report["stage"], report.get("forecast"))
+        report = self._transport.send_request("GET", f"{self._reader.path}/commands/{command_id}")
+        log, index = report["location"]["log"], report["location"]["index"]
+        command = self._get_reader(log["center"]).get_entry(Position(log["epoch"], index))
+        order = _extract_command(command)["order"]
+        require(compute_command_id(order) == command_id, f"entry is not command {command_id}")
+        kind = report["outcomes"][-1]["kind"] if report["outcomes"] else None
+        if kind is not None:
+            self._verify_outcome({"command": command_id, "satellite": order["satellite"], "kind": kind})
+        return CommandStatus(command_id, command, kind, report["stage"], report.get("forecast"))
 
-    def _find_outcome(self, command_id: str, command: VerifiedEntry, kind: str) -> str | None:
-        expected = {"command": command_id, "satellite": command.entry["order"]["satellite"], "kind": kind}
-        for item in self._list_items({"kind": "outcome", "satellite": expected["satellite"]}):
-            entry = self.get_entry(Position.parse_text(item["position"]))
-            if expected.items() <= self.verifier.verify_outcome(entry).items():
-                return kind
-        return None
+    def _get_reader(self, center: int) -> LogReader:
+        return self._reader if center == self.center else LogReader(self._transport, self.verifier, center)
+
+    def _verify_outcome(self, expected: Json) -> None:
+        """Find the signed outcome that the server reports. Any center may have logged it."""
+        failures = []
+        for center in dict.fromkeys([self.center, *(item["center"] for item in self.get_overview()["centers"])]):
+            try:
+                for entry in self._get_reader(center).search_entries(
+                    {"kind": "outcome", "satellite": expected["satellite"]}
+                ):
+                    if expected.items() <= entry.entry["outcome"].items():
+                        self.verifier.verify_outcome(entry)
+                        return
+            except ApiError as error:
+                failures.append(f"; center {center}: {error}")
+        raise ApiError("unavailable", f"the server reports outcome {expected} without its entry{''.join(failures)}")
 
     def _issue_action(
         self,
@@ -201,6 +185,7 @@ class Client:
         execute_at_ms: int | None,
         predecessor: str | None,
         now_ms: int | None,
+        tolerance_ms: int | None = None,
     ) -> str:
         overview = self.get_overview()
         incarnations = {item["satellite"]: item["incarnation"] for item in overview["satellites"]}
@@ -213,6 +198,8 @@ class Client:
             "not_after": not_before + valid_for_ms,
             "execute_at": execute_at_ms,
             "predecessor": predecessor,
+            "issued_at": min(not_before, overview["time_ms"]),
+            "tolerance_ms": tolerance_ms,
             "action": action,
         }
         self._submit_command("commands", order, [])
@@ -220,87 +207,17 @@ class Client:
 
     def _submit_command(self, path: str, order: Json, signatures: list[list[Any]]) -> VerifiedEntry:
         command_json = json.dumps({"order": order, "signatures": signatures})
-        return self._submit_entries(
+        return self._submitter.submit_entries(
             path, [json.loads(self._key.sign_command(self._genesis, self.principal, command_json))]
         )
 
-    def _submit_entries(self, path: str, entries: list[Entry]) -> VerifiedEntry:
-        start = self._send_request("GET", f"{self._path}/sequence")
-        entries_json = _native.normalize_entries(json.dumps(entries))
-        signed = self._key.sign_submission(
-            self._genesis, self.center, start["epoch"], self.principal, start["sequence"], entries_json
-        )
-        body = {"submission_hex": signed.hex()}
-        last = self._verify_answer(self._send_request("POST", f"{self._path}/{path}", json=body))
-        require(
-            (last.position.epoch, last.client, last.sequence) == (start["epoch"], self.principal, start["sequence"])
-            and last.entry == json.loads(entries_json)[-1],
-            "proof is for another submission",
-        )
-        return last
-
-    def _verify_answer(self, answer: Json) -> VerifiedEntry:
-        entry = self.verifier.verify_proof(answer["proof"])
-        require(entry.center == self.center, f"proof is for center {entry.center}, expected {self.center}")
-        is_ruled = entry.status in ("root-final", "orphaned")
-        require(
-            is_ruled or entry.head >= self._newest_head, "status is older than a root head that this client has seen"
-        )
-        self._newest_head = max(self._newest_head, entry.head)
-        return entry
-
-    def _list_items(self, parameters: Json) -> Iterator[Json]:
-        while True:
-            page = self._send_request("GET", f"{self._path}/entries", parameters)
-            yield from page["items"]
-            if page["next_cursor"] is None:
-                return
-            parameters = parameters | {"cursor": page["next_cursor"]}
-
-    def _create_headers(self) -> dict[str, str]:
-        return {"Authorization": f"Bearer {self.create_token()}"}
-
-    def _send_request(self, method: str, path: str, parameters: Json | None = None, **body: Any) -> Json:
-        """Repeat the identical request through temporary failures until the timeout. Every request is idempotent."""
-        present = {name: value for name, value in (parameters or {}).items() if value is not None}
-        deadline = time.monotonic() + self._timeout_s
-        while True:
-            try:
-                response = self._http.request(method, path, params=present, headers=self._create_headers(), **body)
-                _check_response(response)
-                answer: Json = response.json()
-                return answer
-            except (httpx.TransportError, ApiError) as error:
-                if (isinstance(error, ApiError) and error.code != "retry") or time.monotonic() >= deadline:
-                    raise
-            time.sleep(RETRY_DELAY_S)
-
-    def _read_events(self, parameters: Json) -> Iterator[tuple[str, Any]]:
-        with self._http.stream(
-            "GET", f"{self._path}/events", params=parameters, headers=self._create_headers()
-        ) as response:
-            _check_response(response)
-            name = ""
-            for line in response.iter_lines():
-                field, _, value = line.partition(": ")
-                if field == "event":
-                    name = value
-                elif field == "data":
-                    yield name, json.loads(value)
+    def _sign_submission(self, epoch: int, sequence: int, entries_json: str) -> bytes:
+        return self._key.sign_submission(self._genesis, self.center, epoch, self.principal, sequence, entries_json)
 
 
-def _check_response(response: httpx.Response) -> None:
-    if response.is_success:
-        return
-    response.read()
-    if response.headers.get("content-type") != "application/json":
-        raise ApiError("retry" if response.is_server_error else "http-error", f"HTTP status {response.status_code}")
-    raise ApiError(response.json()["code"], response.json()["message"])
-
-
-def _find_packet_digest(entry: Entry) -> str | None:
-    content = entry["order"]["action"] if entry["kind"] == "command" else entry
-    if content["kind"] in ("packet", "command-record"):
-        return hashlib.sha256(bytes.fromhex(content["bytes"])).hexdigest()
-    digest: str | None = content.get("image", content).get("digest")
-    return digest
+def _extract_command(entry: VerifiedEntry) -> Json:
+    """Return the order and the signatures of a command entry, or of the copy in a satellite's outcome."""
+    if entry.entry["kind"] == "command":
+        return entry.entry
+    require(entry.entry.get("copy") is not None, "entry holds no command")
+    return dict(entry.entry["copy"]["command"])

@@ -2,8 +2,8 @@
 
 import hashlib
 import json
-from dataclasses import dataclass, field
-from typing import Any, Literal, NamedTuple, Self
+from dataclasses import dataclass, field, fields
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self
 
 from . import _native
 
@@ -43,6 +43,17 @@ class VerifiedEntry:
     head: tuple[int, int]
     # What `orbital verify` accepts, once saved as JSON.
     proof: dict[str, Any] = field(repr=False)
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> Any:
+            """An entry from a batch derives its proof on first use."""
+            if name != "proof":
+                raise AttributeError(f"'VerifiedEntry' object has no attribute {name!r}")
+            return vars(self).setdefault(name, json.loads(self._batch.format_proof(self.position.entry_index)))
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {item.name: getattr(self, item.name) for item in fields(self)}
 
 
 def create_telemetry(satellite: int, packet: bytes) -> Entry:

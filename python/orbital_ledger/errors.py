@@ -1,8 +1,29 @@
-"""The error of every failed check."""
+"""The exceptions of the package."""
+
+from .entries import Position
 
 
 class ProofError(Exception):
     """A proof or an answer is malformed, or does not show what it claims."""
+
+
+class ApiError(Exception):
+    """The server refused a request. `code` is stable; openapi.yaml lists the values."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+
+    def __str__(self) -> str:
+        return ": ".join(self.args)
+
+
+class OrphanedError(Exception):
+    """The entries from `position` to the end of its epoch may have lost a fork. Those that won are delivered again."""
+
+    def __init__(self, position: Position) -> None:
+        super().__init__(f"entries from position {position} may be orphaned")
+        self.position = position
 
 
 def require(condition: bool, reason: str) -> None:

@@ -1,12 +1,16 @@
 """Verifies proofs from genesis, with the code of `orbital verify`."""
 
 import json
+from collections.abc import Iterator
 from typing import Any, Self
 
 from . import _native
 from .entries import Position, VerifiedEntry
 from .errors import ProofError
 from .genesis import Genesis
+
+# Decoding a few rows at a time keeps them out of the garbage collector's older generations.
+DECODED_ROW_COUNT = 256
 
 
 class Verifier:
@@ -41,7 +45,36 @@ class Verifier:
             proof=proof,
         )
 
+    def verify_batch(
+        self, batch_base64: str, filters: dict[str, Any] | None = None, *, is_descending: bool = False
+    ) -> Iterator[VerifiedEntry]:
+        """Return the entries of a batch proof. Raise ProofError unless it is valid and all of them match `filters`."""
+        return _list_entries(self._native.verify_batch(batch_base64, json.dumps(filters or {})), is_descending)
+
     def verify_outcome(self, entry: VerifiedEntry) -> dict[str, Any]:
         """Return the outcome in the entry if its satellite has signed it, with any key that it ever had."""
-        outcome: dict[str, Any] = json.loads(self._native.verify_outcome(json.dumps(entry.entry)))
+        outcome: dict[str, Any] = json.loads(self._native.verify_outcome(bytes.fromhex(entry.proof["entry_hex"])))
         return outcome
+
+
+def _list_entries(batch: _native.Batch, is_descending: bool) -> Iterator[VerifiedEntry]:
+    status, center, epoch, committee_epoch, height = json.loads(batch.format_header())
+    head, step = (committee_epoch, height), -1 if is_descending else 1
+    for offset in range(0, len(batch), DECODED_ROW_COUNT)[::step]:
+        rows = json.loads(batch.format_rows(offset, offset + DECODED_ROW_COUNT))
+        for index, time_ms, client, sequence, content, leaf_hash in rows[::step]:
+            # The constructor would need the proof, which costs far more than all other fields.
+            entry = object.__new__(VerifiedEntry)
+            vars(entry).update(
+                status=status,
+                center=center,
+                position=Position(epoch, index),
+                time_ms=time_ms,
+                client=client,
+                sequence=sequence,
+                entry=content,
+                leaf_hash=leaf_hash,
+                head=head,
+                _batch=batch,
+            )
+            yield entry

@@ -1,6 +1,10 @@
 """Starts a small cluster and an HTTP server from the binary that ORBITAL_BINARY names."""
 
+import json
 import os
+import re
+import secrets
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -29,7 +33,7 @@ def wait_until(get_result, timeout_s=120):
 class Deployment:
     def __init__(self, directory):
         self.directory = directory
-        self.url = None
+        self.server = self.url = None
 
     def run_orbital(self, *arguments, check=True):
         result = subprocess.run(
@@ -42,6 +46,37 @@ class Deployment:
         command = [BINARY, "serve", *map(str, arguments)]
         server = subprocess.Popen(command, cwd=self.directory, text=True, stdout=subprocess.PIPE)
         return server, server.stdout.readline().split()[-1]
+
+    def start_main_server(self):
+        self.server, self.url = self.start_server("--listen", "127.0.0.1:0")
+
+    def stop_main_server(self):
+        if self.server:
+            self.server.kill()
+            self.server.communicate()
+            self.server = None
+
+    def kill_nodes(self, name_pattern):
+        status = json.loads(self.run_orbital("cluster", "status", "--json", check=False).stdout)
+        process_ids = [node["pid"] for node in status["nodes"] if re.match(name_pattern, node["name"])]
+        assert process_ids
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGKILL)
+
+    def apply_operation(self, *action):
+        path = f"operation-{secrets.token_hex(4)}.json"
+        self.run_orbital("governance", "draft", path, *action)
+        for number in (1, 2):
+            key = f"cluster/governance/governor-{number}.key"
+            self.run_orbital("governance", "sign", path, "--key", key, "--genesis", "cluster/genesis.json")
+        self.run_orbital("governance", "submit", path, "--wait")
+
+    def replace_validators(self):
+        """Start a new epoch with the same keys."""
+        paths = [self.directory / f"validator-{CENTER}-{number}.pub" for number in range(1, 8)]
+        for path in paths:
+            path.write_text(self.run_orbital("key", "show", f"cluster/{path.stem}/secret.key").stdout)
+        self.apply_operation("replace-validators", CENTER, *paths)
 
     def read_genesis(self):
         return Genesis.read_file(self.directory / "cluster/genesis.json")
@@ -65,23 +100,30 @@ def format_plan():
     )
 
 
-@pytest.fixture(scope="session")
-def deployment(tmp_path_factory):
-    deployment = Deployment(tmp_path_factory.mktemp("deployment"))
+def run_deployment(directory):
+    deployment = Deployment(directory)
     (deployment.directory / "plan.ionrc").write_text(format_plan())
     fleet = ("--satellite-count", len(SATELLITES), "--center-count", 1)
     deployment.run_orbital("cluster", "init", *fleet, "--plan", "plan.ionrc", "--speed", 600)
     deployment.run_orbital("cluster", "up")
     try:
-        server, deployment.url = deployment.start_server("--listen", "127.0.0.1:0")
-        with server:
-            try:
-                wait_until(lambda: httpx.get(f"{deployment.url}/health", timeout=60).is_success)
-                yield deployment
-            finally:
-                server.terminate()
+        deployment.start_main_server()
+        wait_until(lambda: httpx.get(f"{deployment.url}/health", timeout=60).is_success)
+        yield deployment
     finally:
+        deployment.stop_main_server()
         deployment.run_orbital("cluster", "down")
+
+
+@pytest.fixture(scope="session")
+def deployment(tmp_path_factory):
+    yield from run_deployment(tmp_path_factory.mktemp("deployment"))
+
+
+@pytest.fixture
+def private_deployment(tmp_path):
+    """For a test that changes the epoch or stops nodes."""
+    yield from run_deployment(tmp_path)
 
 
 @pytest.fixture

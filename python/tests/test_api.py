@@ -90,6 +90,26 @@ def test_name_cause_of_bad_request(deployment, specification, path, status_code,
     validate_body(specification, {"$ref": "#/components/schemas/Error"}, response.json())
 
 
+@pytest.mark.parametrize(
+    ("method", "path", "body", "status_code"),
+    [
+        ("DELETE", f"/v1/centers/{CENTER}/entries", {}, 405),
+        ("POST", "/v1/overview", {}, 405),
+        ("PUT", "/health", {}, 405),
+        ("POST", f"/v1/centers/{CENTER}/events", {}, 405),
+        ("GET", "/v2", {}, 404),
+        ("GET", "/v1/centers/%ff/entries", {}, 400),
+        ("POST", f"/v1/centers/{CENTER}/entries", {"content": "text"}, 415),
+        ("POST", f"/v1/centers/{CENTER}/entries", {"json": {}}, 422),
+        ("POST", f"/v1/centers/{CENTER}/entries", {"json": "0" * 530_000}, 413),
+    ],
+)
+def test_describe_every_error_in_json(deployment, specification, method, path, body, status_code):
+    response = deployment.open_http("auditor").request(method, path, **body)
+    assert response.status_code == status_code and ("allow" in response.headers) == (status_code == 405)
+    validate_body(specification, {"$ref": "#/components/schemas/Error"}, response.json())
+
+
 def test_require_tls_beyond_loopback(deployment):
     assert "needs a TLS certificate" in deployment.run_orbital("serve", "--listen", "0.0.0.0:0", check=False).stderr
     request = "req -x509 -newkey ed25519 -nodes -subj /CN=orbital -addext subjectAltName=IP:127.0.0.1"

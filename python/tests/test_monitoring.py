@@ -21,10 +21,14 @@ CASES = {
     "OrbitalValidatorDown": ({"orbital_center_ready_validators": 7, "orbital_center_validators": 7}, "6x900"),
     "OrbitalGatewayDown": ({"orbital_gateway_up": 1}, "0x900"),
     "OrbitalBlobMissing": ({"orbital_gateway_missing_blobs": 0}, "1x900"),
-    "OrbitalQuorumMargin": ({"orbital_gateway_voting_satellites": 31, "orbital_root_quorum_size": 21}, "24x900"),
+    "OrbitalQuorumMargin": (
+        {"orbital_gateway_voting_satellites": 31, "orbital_root_quorum_size": 21, "orbital_root_satellites": 31},
+        "24x900",
+    ),
     "OrbitalScrubError": ({"orbital_validator_scrub_errors": 3}, "3x770 4x130"),
     "OrbitalDiskLow": ({"orbital_validator_available_disk_bytes": 10**12}, "1000000x900"),
 }
+FLEET_OF_FOUR = {"orbital_gateway_voting_satellites": 4, "orbital_root_quorum_size": 3, "orbital_root_satellites": 4}
 
 
 def read_metrics(deployment):
@@ -42,7 +46,7 @@ def test_export_every_metric_that_a_rule_reads(deployment, operator):
 def test_fire_each_alert_only_on_its_condition(tmp_path):
     assert CASES.keys() == {rule["alert"] for rule in yaml.safe_load(RULE_FILE.read_text())["groups"][0]["rules"]}
     tests = []
-    for alert, (healthy, faulty_values) in CASES.items():
+    for alert, (healthy, faulty_values) in [*CASES.items(), ("OrbitalQuorumMargin", (FLEET_OF_FOUR, "3x900"))]:
         for is_faulty in (False, True):
             series = [{"series": name, "values": f"{value}x900"} for name, value in healthy.items()]
             if is_faulty:

@@ -6,7 +6,7 @@ import { formatCount, formatDuration, formatTime } from "./dom.js";
 /**
  * @typedef {{height: number, prepare_count: number, commit_count: number}} BlockVotes
  * @typedef {{blocks_in_flight: BlockVotes[], root_view: {term: number, rank: number}}} Gateway
- * @typedef {{center: number, epoch: number, size: number, root_final_size: number, root_lag_ms: number | null,
+ * @typedef {{center: number, epoch: number, size: number | null, root_final_size: number, root_lag_ms: number | null,
  *   is_accepting: boolean, validator_count: number, validators: {is_ready: boolean}[], gateway: Gateway | null}} Center
  * @typedef {{center: number, epoch: number, is_ruled: boolean, culprits: number[], root_final_size: number,
  *   branches: {size: number, root: string, signers: number[]}[]}} Fork
@@ -58,7 +58,7 @@ export function renderCenters({ centers }) {
     center.is_accepting ? createLabel("good", "accepting") : createLabel("bad", "stopped"),
     `${center.validators.filter((validator) => validator.is_ready).length} of ${center.validator_count}`,
     center.gateway ? "up" : createLabel("bad", "down"),
-    formatCount(center.size),
+    center.size === null ? "unknown" : formatCount(center.size),
     formatCount(center.root_final_size),
     center.root_lag_ms === null ? "unknown" : formatDuration(center.root_lag_ms),
   ]);

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 pub(crate) type ApiResult<T> = Result<T, ApiError>;
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Clone, Serialize)]
 pub(crate) struct ApiError {
     #[serde(skip)]
     status: StatusCode,

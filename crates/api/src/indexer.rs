@@ -1,23 +1,31 @@
 //! Keeps one search index per log up to date.
 
+use crate::error::{ApiError, ApiResult};
 use orbital_client::{Client, ClientError, EntryLocation, Refusal};
 use orbital_net::ledger::MAX_BATCH_ENTRY_COUNT;
-use orbital_protocol::{EpochStatus, LogId};
-use orbital_search::{DEFAULT_BLOCK_SIZE, SearchError, SearchIndex};
+use orbital_protocol::{EpochStatus, LogId, LogState};
+use orbital_search::{DEFAULT_BLOCK_SIZE, Filter, Order, SearchError, SearchIndex};
 use std::{
     fs,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
-use tokio::task::block_in_place;
+use tokio::{
+    task::block_in_place,
+    time::{Instant, sleep, timeout_at},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a search waits for the index.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Marks an index from which the entries of a lost branch have been removed.
 const FORK_MARKER_FILE: &str = "fork-resolved";
 
@@ -29,12 +37,41 @@ enum IndexerError {
     Search(#[from] SearchError),
 }
 
+pub(crate) struct Coverage {
+    /// The index holds every ground-final or root-final entry below this size.
+    pub indexed_size: u64,
+    pub state: IndexState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IndexState {
+    Current,
+    CatchingUp {
+        log_size: u64,
+    },
+    /// The center does not answer, has forked or withholds entries.
+    Stalled,
+}
+
+/// Returns the number of entries that were ground-final or root-final before the call, or `known_size` if that is more.
+pub(crate) async fn fetch_log_size(client: &Client, log: LogId, known_size: u64) -> Result<u64, ClientError> {
+    let head = client.get_session().get_head();
+    let state = head.state.chain.logs.get(&log).ok_or(ClientError::UnknownCenter(log.center))?;
+    let known_size = known_size.max(state.get_size());
+    if !state.status.is_active() || client.get_session().get_evidence(log).is_some() {
+        return Ok(known_size);
+    }
+    Ok(client.find_last_entry(log, known_size).await?.map_or(known_size, |last| last.entry.index + 1))
+}
+
 pub(crate) struct Indexer {
     pub index: SearchIndex,
     pub log: LogId,
     fork_marker_path: PathBuf,
     /// The first index of the lowest block that a query found corrupt, or `u64::MAX`.
     repair_index: AtomicU64,
+    /// Whether the last attempt to extend the index failed.
+    is_stalled: AtomicBool,
 }
 
 impl Indexer {
@@ -46,25 +83,79 @@ impl Indexer {
             log,
             fork_marker_path: directory.join(FORK_MARKER_FILE),
             repair_index: u64::MAX.into(),
+            is_stalled: false.into(),
         });
         tokio::spawn(Arc::clone(&indexer).follow_log(client));
         Ok(indexer)
     }
 
-    /// Has the index rebuilt from the block that `error` names.
-    pub fn request_repair(&self, error: &SearchError) {
-        if let SearchError::CorruptBlock { first_index, .. } = error {
-            self.repair_index.fetch_min(*first_index, Ordering::Relaxed);
+    /// Waits, for a limited time, until the index holds every entry that was ground-final before the call.
+    pub async fn wait_until_current(&self, client: &Client) -> Coverage {
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        let log_size = timeout_at(deadline, fetch_log_size(client, self.log, self.get_valid_size(client))).await;
+        loop {
+            let indexed_size = self.get_valid_size(client);
+            let session = client.get_session();
+            let is_contested = session.get_evidence(self.log).is_some()
+                && session.get_head().state.get_active_validators(self.log).is_some();
+            let state = match log_size {
+                Ok(Ok(log_size)) if indexed_size >= log_size => IndexState::Current,
+                Ok(Ok(log_size)) if !is_contested && !self.is_stalled.load(Ordering::Relaxed) => {
+                    IndexState::CatchingUp { log_size }
+                }
+                _ => IndexState::Stalled,
+            };
+            if !matches!(state, IndexState::CatchingUp { .. }) || Instant::now() >= deadline {
+                return Coverage { indexed_size, state };
+            }
+            sleep(CATCH_UP_POLL_INTERVAL).await;
         }
+    }
+
+    /// Queries the index, which must still hold `indexed_size` entries. A corrupt block is scheduled for repair.
+    pub fn find_entries(
+        &self,
+        filter: &Filter,
+        indexes: Range<u64>,
+        order: Order,
+        limit: usize,
+        indexed_size: u64,
+    ) -> ApiResult<Vec<u64>> {
+        let size_before = self.index.get_size();
+        let result = block_in_place(|| self.index.find_entries(filter, indexes, order, limit));
+        if let Err(SearchError::CorruptBlock { first_index, .. }) = result {
+            self.repair_index.fetch_min(first_index, Ordering::Relaxed);
+        }
+        if size_before.min(self.index.get_size()) < indexed_size {
+            return Err(ApiError::from_temporary_failure("the search index is being repaired"));
+        }
+        Ok(result?)
+    }
+
+    /// Returns the number of indexed entries, without those that may belong to a branch that lost.
+    fn get_valid_size(&self, client: &Client) -> u64 {
+        match client.get_session().get_head().state.chain.logs.get(&self.log) {
+            Some(state) if !self.may_hold_lost_branch(client, state) => self.index.get_size(),
+            _ => self.index.get_final_size(),
+        }
+    }
+
+    fn may_hold_lost_branch(&self, client: &Client, state: &LogState) -> bool {
+        let has_forked =
+            matches!(state.status, EpochStatus::Forked { .. }) || client.get_session().get_evidence(self.log).is_some();
+        let exceeds_closed_log = !state.status.is_active() && self.index.get_size() > state.get_size();
+        (has_forked || exceeds_closed_log) && !self.fork_marker_path.exists()
     }
 
     async fn follow_log(self: Arc<Self>, client: Client) {
         loop {
-            let delay = self.index_next_batch(&client).await.unwrap_or_else(|error| {
+            let result = self.index_next_batch(&client).await;
+            self.is_stalled.store(result.is_err(), Ordering::Relaxed);
+            let delay = result.unwrap_or_else(|error| {
                 tracing::debug!(log = %self.log, %error, "indexing paused");
                 RETRY_INTERVAL
             });
-            tokio::time::sleep(delay).await;
+            sleep(delay).await;
         }
     }
 
@@ -72,10 +163,7 @@ impl Indexer {
     async fn index_next_batch(&self, client: &Client) -> Result<Duration, IndexerError> {
         let head = client.get_session().get_head();
         let state = head.state.chain.logs.get(&self.log).ok_or(ClientError::UnknownCenter(self.log.center))?;
-        // Whatever was indexed before the epoch closed may belong to a branch that lost.
-        let may_have_lost =
-            matches!(state.status, EpochStatus::Forked { .. }) || self.index.get_size() > state.get_size();
-        if !state.status.is_active() && may_have_lost && !self.fork_marker_path.exists() {
+        if !state.status.is_active() && self.may_hold_lost_branch(client, state) {
             self.index.truncate_entries(self.index.get_final_size())?;
             let path = self.fork_marker_path.clone();
             fs::write(&path, []).map_err(|cause| SearchError::Io { path, cause })?;
@@ -89,7 +177,11 @@ impl Indexer {
             return Ok(RETRY_INTERVAL);
         }
         let batch = match client.read_entries(start, MAX_BATCH_ENTRY_COUNT).await {
-            Err(ClientError::EntryNotFound(_) | ClientError::Refused(Refusal::Pending)) => return Ok(IDLE_INTERVAL),
+            Err(ClientError::EntryNotFound(_) | ClientError::Refused(Refusal::Pending))
+                if start.index >= state.get_size() =>
+            {
+                return Ok(IDLE_INTERVAL);
+            }
             result => result?,
         };
         // Once a fork is known, the earlier entries may not be on the branch that this batch extends.

@@ -3,9 +3,11 @@
 //! The server is an ordinary verifying client of the ledger, with a key that can read and relay but not author. Users
 //! sign their own submissions and can verify every proof, so a compromised server can withhold or delay, but not forge.
 
+mod batches;
 mod connections;
 mod error;
 mod forecasts;
+mod freshness;
 mod indexer;
 mod metrics;
 mod overview;

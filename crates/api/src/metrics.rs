@@ -23,22 +23,21 @@ const FLEET_METRICS: &[Metric<Overview>] = &[
     ("root_view_rank", "Proposer rank of that block; 0 is the sequencer", |overview| {
         Some(overview.head.view.rank.into())
     }),
+    ("root_satellites", "Satellites in the committee", |overview| Some(overview.satellites.len() as u64)),
     ("root_quorum_size", "Satellites needed to finalize a block", |overview| Some(overview.quorum_size as u64)),
     ("forks_pending", "Forks on which the root has not ruled", |overview| {
-        Some(overview.forks.iter().filter(|fork| !fork.is_ruled).count() as u64)
+        Some(overview.report.forks.iter().filter(|fork| !fork.is_ruled).count() as u64)
     }),
     ("forks_ruled", "Epochs that the root closed on evidence", |overview| {
-        Some(overview.forks.iter().filter(|fork| fork.is_ruled).count() as u64)
+        Some(overview.report.forks.iter().filter(|fork| fork.is_ruled).count() as u64)
     }),
 ];
 
 const CENTER_METRICS: &[Metric<CenterOverview>] = &[
     ("center_accepting", "1 if the center can acknowledge entries", |center| Some(center.is_accepting.into())),
-    ("center_entries", "Entries in the current epoch", |center| Some(center.size)),
+    ("center_entries", "Entries in the current epoch", |center| center.size),
     ("center_root_final_entries", "Root-final entries in the current epoch", |center| Some(center.root_final_size)),
-    ("center_unavailable_entries", "Root-final entries that no validator serves", |center| {
-        Some(center.unavailable_count)
-    }),
+    ("center_unavailable_entries", "Root-final entries that no validator serves", |center| center.unavailable_count),
     ("center_indexed_entries", "Searchable entries in the current epoch", |center| Some(center.indexed_size)),
     ("center_root_lag_seconds", "Mission age of the oldest entry that is not root-final", |center| {
         Some(center.root_lag_ms? / 1000)
@@ -79,7 +78,7 @@ const VALIDATOR_METRICS: &[Metric<ValidatorStatus>] = &[
 
 pub(crate) fn format_metrics(overview: &Overview) -> String {
     let label_center = |center: &CenterOverview| vec![("center", center.center.to_string())];
-    let centers: Vec<_> = overview.centers.iter().map(|center| (label_center(center), center)).collect();
+    let centers: Vec<_> = overview.report.centers.iter().map(|center| (label_center(center), center)).collect();
     let gateways: Vec<_> =
         centers.iter().filter_map(|(labels, center)| Some((labels.clone(), center.gateway.as_ref()?))).collect();
     let mut validators = Vec::new();

@@ -3,10 +3,13 @@
 use crate::{indexer::Indexer, state::ServerState};
 use futures::future::join_all;
 use orbital_client::{Client, ClientError, EntryLocation, Refusal, ValidatorStatus};
-use orbital_net::gateway::GatewayStatus;
+use orbital_net::gateway::{BlockVotes, GatewayStatus};
 use orbital_protocol::*;
 use serde::Serialize;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::time::timeout;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,8 +24,60 @@ pub(crate) struct Overview {
     pub head: BlockId,
     pub satellites: Vec<SatelliteOverview>,
     pub quorum_size: usize,
+    /// The wall time since validators last confirmed `head`.
+    pub head_age_ms: Option<u64>,
+    /// The wall time since the collection of `report` began.
+    pub age_ms: u64,
+    /// From the gateway with the newest head. `None` if no gateway answers; newer heads may then exist in orbit.
+    pub blocks_in_flight: Option<Vec<BlockVotes>>,
+    #[serde(flatten)]
+    pub report: Arc<FleetReport>,
+}
+
+/// The part of the overview that takes requests to the nodes.
+#[derive(Debug, Serialize)]
+pub(crate) struct FleetReport {
+    #[serde(skip)]
+    pub start_time: Instant,
     pub centers: Vec<CenterOverview>,
     pub forks: Vec<ForkOverview>,
+}
+
+impl Overview {
+    pub fn new(state: &ServerState, report: Arc<FleetReport>) -> Self {
+        let head = state.client.get_session().get_head();
+        let committee = &head.state.registry.committee;
+        let describe_satellite = |member: &Satellite| SatelliteOverview {
+            satellite: member.id,
+            incarnation: head.state.get_incarnation(member.id),
+        };
+        let gateways = report.centers.iter().filter_map(|center| center.gateway.as_ref());
+        Self {
+            time_ms: state.clock.get_time(),
+            clock_speed: state.clock.get_speed(),
+            genesis_hash: state.client.get_session().get_context().genesis_hash,
+            head: head.head.header.compute_id(),
+            satellites: committee.members.iter().map(describe_satellite).collect(),
+            quorum_size: committee.get_quorum_size(),
+            head_age_ms: state.heads.get_head_age().map(|age| age.as_millis() as u64),
+            age_ms: report.start_time.elapsed().as_millis() as u64,
+            blocks_in_flight: gateways
+                .max_by_key(|gateway| gateway.root_height)
+                .map(|gateway| gateway.blocks_in_flight.clone()),
+            report,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum CenterState {
+    Accepting,
+    /// Fewer than a quorum of validators are ready, or governance has closed the epoch.
+    Stopped,
+    Forked,
+    /// No validator answers this server.
+    Unknown,
 }
 
 #[derive(Debug, Serialize)]
@@ -36,11 +91,14 @@ pub(crate) struct SatelliteOverview {
 pub(crate) struct CenterOverview {
     pub center: NodeId,
     pub epoch: u32,
-    pub size: u64,
+    pub state: CenterState,
+    /// `None` if the epoch is active and no validator is ready.
+    pub size: Option<u64>,
     pub root_final_size: u64,
     pub indexed_size: u64,
     /// In epochs whose last root-final entry is unavailable, the entries beyond those that could be indexed.
-    pub unavailable_count: u64,
+    /// `None` if such an entry can be neither read nor shown to be unavailable.
+    pub unavailable_count: Option<u64>,
     /// The age of the oldest entry that is not root-final; 0 if there is none, and `None` if it cannot be read.
     pub root_lag_ms: Option<u64>,
     pub is_accepting: bool,
@@ -70,22 +128,15 @@ pub(crate) struct BranchOverview {
 
 pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
     loop {
+        state.heads.detect_resume_time();
+        let start_time = Instant::now();
+        let _unreachable_centers = state.heads.catch_up(state.home_center).await;
         let centers = join_all(state.centers.iter().map(|center| collect_center(&state, *center))).await;
         let head = state.client.get_session().get_head();
         let logs = head.state.chain.logs.keys().filter(|log| state.centers.contains(&log.center));
         let forks = join_all(logs.map(|log| collect_fork(&state.client, &head, *log))).await;
-        let committee = &head.state.registry.committee;
-        let describe_satellite = |member: &Satellite| SatelliteOverview {
-            satellite: member.id,
-            incarnation: head.state.get_incarnation(member.id),
-        };
-        state.overview.send_replace(Some(Arc::new(Overview {
-            time_ms: state.clock.get_time(),
-            clock_speed: state.clock.get_speed(),
-            genesis_hash: state.client.get_session().get_context().genesis_hash,
-            head: head.head.header.compute_id(),
-            satellites: committee.members.iter().map(describe_satellite).collect(),
-            quorum_size: committee.get_quorum_size(),
+        state.fleet_report.send_replace(Some(Arc::new(FleetReport {
+            start_time,
             centers: centers.into_iter().flatten().collect(),
             forks: forks.into_iter().flatten().collect(),
         })));
@@ -100,9 +151,6 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
         timeout(STATUS_TIMEOUT, client.get_gateway_status(center)),
     );
     let validators: Vec<_> = statuses.ok()?.into_iter().filter_map(|(_, status)| status.ok()).collect();
-    if validators.iter().any(|status| status.root_height > client.get_session().get_head().head.header.height) {
-        let _unreachable_center = timeout(STATUS_TIMEOUT, client.refresh_head(center)).await;
-    }
     let head = client.get_session().get_head();
     let log = head.state.registry.get_current_log(center)?;
     let (validator_set, log_state) = (head.state.registry.get_validators(log)?, head.state.chain.logs.get(&log)?);
@@ -114,8 +162,9 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
         validators.iter().filter(|status| status.log == log && status.is_ready).map(|status| status.size).collect();
     sizes.sort_unstable();
     let root_final_size = log_state.get_size();
-    let size = sizes.get(sizes.len() / 2).map_or(root_final_size, |size| root_final_size.max(*size));
-    let root_lag_ms = if size == root_final_size && !sizes.is_empty() {
+    let size = sizes.get(sizes.len() / 2).map(|size| root_final_size.max(*size));
+    let size = if log_state.status.is_active() { size } else { Some(root_final_size) };
+    let root_lag_ms = if size == Some(root_final_size) {
         Some(0)
     } else {
         // Reading the entry with its proof also brings the evidence, if the center has forked.
@@ -123,37 +172,48 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
             timeout(STATUS_TIMEOUT, client.get_entry(EntryLocation { log, index: root_final_size }, None)).await;
         oldest.ok().and_then(Result::ok).map(|oldest| state.clock.get_time().get_ms_since(oldest.entry.leaf.time))
     };
+    let has_forked =
+        matches!(log_state.status, EpochStatus::Forked { .. }) || client.get_session().get_evidence(log).is_some();
+    let center_state = if has_forked {
+        CenterState::Forked
+    } else if log_state.status.is_active() && validators.is_empty() {
+        CenterState::Unknown
+    } else if log_state.status.is_active() && sizes.len() >= validator_set.get_quorum_size() {
+        CenterState::Accepting
+    } else {
+        CenterState::Stopped
+    };
     Some(CenterOverview {
         center,
         epoch: log.epoch,
+        state: center_state,
         size,
         root_final_size,
         indexed_size: indexers.last().map_or(0, |indexer| indexer.index.get_size()),
         unavailable_count: join_all(indexers.iter().map(|indexer| count_unavailable(client, &head, indexer)))
             .await
-            .iter()
+            .into_iter()
             .sum(),
         root_lag_ms,
-        is_accepting: sizes.len() >= validator_set.get_quorum_size()
-            && log_state.status.is_active()
-            && client.get_session().get_evidence(log).is_none(),
+        is_accepting: center_state == CenterState::Accepting,
         validator_count: validator_set.members.len(),
         validators,
         gateway: gateway.ok().and_then(Result::ok),
     })
 }
 
-async fn count_unavailable(client: &Client, head: &RootSnapshot, indexer: &Indexer) -> u64 {
+async fn count_unavailable(client: &Client, head: &RootSnapshot, indexer: &Indexer) -> Option<u64> {
     let final_size = head.state.chain.logs.get(&indexer.log).map_or(0, LogState::get_size);
     let missing_count = final_size.saturating_sub(indexer.index.get_final_size());
     if missing_count == 0 {
-        return 0;
+        return Some(0);
     }
     match timeout(STATUS_TIMEOUT, client.get_entry(EntryLocation { log: indexer.log, index: final_size - 1 }, None))
         .await
     {
-        Ok(Err(ClientError::Refused(Refusal::Unavailable))) => missing_count,
-        _ => 0,
+        Ok(Err(ClientError::Refused(Refusal::Unavailable))) => Some(missing_count),
+        Ok(Ok(_)) => Some(0),
+        _ => None,
     }
 }
 

@@ -1,6 +1,9 @@
 //! Binds the listener and runs the server.
 
-use crate::{connections::serve_connections, forecasts::ForecastCache, overview, routes, state::ServerState};
+use crate::{
+    connections::serve_connections, forecasts::ForecastCache, freshness::HeadTracker, overview, routes,
+    state::ServerState,
+};
 use axum_server::tls_rustls::RustlsConfig;
 use orbital_client::{Client, ClientError};
 use orbital_config::{ClientProfile, ConfigError};
@@ -67,19 +70,21 @@ impl Server {
         let (address, listener) =
             bind_listener.await.map_err(|cause| ServerError::Listen { address: listen, cause })?;
         let clock = profile.read_clock()?;
+        let centers =
+            Vec::from_iter(profile.validators.iter().map(|validator| validator.center).collect::<BTreeSet<_>>());
         let client = Client::from_profile(&profile)?;
+        let heads = HeadTracker::new(client.clone(), &centers, profile.data_directory.clone());
         let state = ServerState {
             commands: client.follow_commands(),
             client,
             clock,
             forecasts: ForecastCache::new(clock.convert_to_wall_duration(MAX_FORECAST_AGE).max(MIN_FORECAST_INTERVAL)),
             home_center: profile.center,
-            centers: Vec::from_iter(
-                profile.validators.iter().map(|validator| validator.center).collect::<BTreeSet<_>>(),
-            ),
+            heads,
+            centers,
             index_directory: profile.data_directory.join("search"),
             indexers: Default::default(),
-            overview: watch::Sender::new(None),
+            fleet_report: watch::Sender::new(None),
             plan: Default::default(),
             history_permits: Semaphore::new(MAX_CONCURRENT_HISTORY_COUNT),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
@@ -94,6 +99,8 @@ impl Server {
 
     /// Serves until the runtime stops.
     pub async fn serve_requests(self) -> Result<(), ServerError> {
+        let state = Arc::clone(&self.state);
+        tokio::spawn(async move { state.heads.follow_heads().await });
         tokio::spawn(overview::refresh_overview(Arc::clone(&self.state)));
         let tls = self.tls.map(|tls| tls.get_inner().into());
         match serve_connections(self.listener, tls, routes::create_router(self.state), Default::default()).await {}

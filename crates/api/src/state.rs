@@ -3,8 +3,9 @@
 use crate::{
     error::{ApiError, ApiResult},
     forecasts::ForecastCache,
+    freshness::HeadTracker,
     indexer::Indexer,
-    overview::Overview,
+    overview::{FleetReport, Overview},
 };
 use orbital_client::{Client, CommandFollower};
 use orbital_config::MissionClock;
@@ -27,7 +28,8 @@ pub(crate) struct ServerState {
     pub centers: Vec<NodeId>,
     pub index_directory: PathBuf,
     pub indexers: Mutex<HashMap<LogId, Arc<Indexer>>>,
-    pub overview: watch::Sender<Option<Arc<Overview>>>,
+    pub heads: HeadTracker,
+    pub fleet_report: watch::Sender<Option<Arc<FleetReport>>>,
     pub plan: Mutex<Option<(BlobId, Arc<ContactPlan>)>>,
     pub commands: CommandFollower,
     pub history_permits: Semaphore,
@@ -54,10 +56,12 @@ impl ServerState {
         }))
     }
 
-    pub async fn get_overview(&self) -> Arc<Overview> {
-        let mut receiver = self.overview.subscribe();
-        let overview = receiver.wait_for(Option::is_some).await.ok().and_then(|overview| overview.clone());
-        overview.expect("the state owns the sender")
+    /// After a start or a pause, waits for a new report.
+    pub async fn get_overview(&self) -> Overview {
+        let (mut receiver, resume_time) = (self.fleet_report.subscribe(), self.heads.detect_resume_time());
+        let report = receiver.wait_for(|report| report.as_ref().is_some_and(|report| report.start_time >= resume_time));
+        let report = report.await.ok().and_then(|report| report.clone());
+        Overview::new(self, report.expect("the state owns the sender"))
     }
 
     /// Returns the plan that the root head names, from any gateway.

@@ -35,6 +35,7 @@
 //! 5. A signed submission is repeated unchanged until its result is known, so it is logged at most once.
 //! 6. While a center is down, its mirrors answer reads. They prove entries, and never an absence.
 
+mod batch_proof;
 mod channel;
 mod client;
 mod command;

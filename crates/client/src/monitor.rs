@@ -60,7 +60,7 @@ impl Client {
     }
 
     /// Takes the newest root head that an honest validator of `center` has.
-    pub(crate) async fn refresh_head_from(&self, center: NodeId) -> Result<(), ClientError> {
+    pub async fn refresh_head_from(&self, center: NodeId) -> Result<(), ClientError> {
         let query = create_head_query(center);
         self.query_validators(query, |channel| async move { self.fetch_head(&channel).await }).await.map(drop)
     }

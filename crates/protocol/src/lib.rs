@@ -5,6 +5,7 @@
 //! ties one entry to such a head.
 
 mod anchor;
+mod batch_proof;
 mod bitmap;
 mod block;
 mod chain;
@@ -39,6 +40,7 @@ mod token;
 mod vote;
 
 pub use anchor::*;
+pub use batch_proof::*;
 pub use bitmap::*;
 pub use block::*;
 pub use chain::*;

@@ -3,6 +3,7 @@
 //! Structured values cross the boundary as JSON text. Python therefore uses the same parser as the command line, and
 //! a new entry kind or registry field needs no change here.
 
+mod batch;
 mod signing;
 mod verifier;
 
@@ -13,6 +14,7 @@ use serde::{Serialize, de::DeserializeOwned};
 mod _native {
     #[pymodule_export]
     use crate::{
+        batch::Batch,
         signing::{SigningKey, compute_command_id, create_cancellation, normalize_entries},
         verifier::{Genesis, Verifier},
     };

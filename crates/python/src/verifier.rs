@@ -1,7 +1,7 @@
 //! Verifies proofs from genesis.
 
-use crate::{create_value_error, format_json};
-use orbital_protocol::{CryptoContext, Entry, EntryProof, RootVerifier, StandardScheme};
+use crate::{batch::Batch, create_value_error, format_json, parse_json};
+use orbital_protocol::{CryptoContext, EntryProof, Leaf, RootVerifier, StandardScheme, codec};
 use pyo3::prelude::*;
 use std::sync::Arc;
 
@@ -51,9 +51,14 @@ impl Verifier {
         Ok((format_json(&entry), entry.leaf.compute_hash().to_string()))
     }
 
+    fn verify_batch(&self, python: Python<'_>, batch_base64: &str, filter_json: &str) -> PyResult<Batch> {
+        let filter = parse_json("filter", filter_json)?;
+        python.detach(|| Batch::verify(&self.0, batch_base64, &filter))
+    }
+
     /// Returns the outcome that the entry holds. Accepts any key that the satellite has in a verified committee.
-    fn verify_outcome(&self, entry_json: &str) -> PyResult<String> {
-        let entry: Entry = serde_json::from_str(entry_json).map_err(create_proof_error)?;
+    fn verify_outcome(&self, leaf_bytes: &[u8]) -> PyResult<String> {
+        let Leaf { entry, .. } = codec::decode(leaf_bytes).map_err(create_proof_error)?;
         let outcome = entry.get_outcome().ok_or_else(|| create_proof_error("entry is not an outcome"))?;
         entry.verify_satellite_signature(&self.0).map_err(create_proof_error)?;
         Ok(format_json(outcome))

@@ -87,7 +87,10 @@ pub(crate) struct BlockReader {
 
 impl BlockReader {
     pub fn open(path: PathBuf, first_index: u64) -> Result<Self, SearchError> {
-        let file = File::open(&path).map_err(|cause| SearchError::Io { path: path.clone(), cause })?;
+        let file = File::open(&path).map_err(|cause| match cause.kind() {
+            std::io::ErrorKind::NotFound => SearchError::CorruptBlock { path: path.clone(), first_index },
+            _ => SearchError::Io { path: path.clone(), cause },
+        })?;
         let file = BlockFile { file, path, first_index };
         let bytes = file.read_checked(0, HEADER_BYTES)?;
         let header = codec::decode_versioned(FORMAT_VERSION, &bytes).map_err(|_| file.create_corruption_error())?;

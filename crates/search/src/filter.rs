@@ -20,14 +20,17 @@ pub enum EntryKind {
 }
 
 /// An entry matches if it satisfies every field that is set.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Filter {
     pub kind: Option<EntryKind>,
     pub satellite: Option<NodeId>,
     pub client: Option<PrincipalId>,
     /// Inclusive.
+    #[serde(rename = "from_ms")]
     pub from_time: Option<MissionTime>,
     /// Exclusive.
+    #[serde(rename = "to_ms")]
     pub to_time: Option<MissionTime>,
     /// The SHA-256 digest of a telemetry or command packet.
     pub packet_digest: Option<Hash>,

@@ -17,6 +17,6 @@ pub enum SearchError {
     #[error("cannot access {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     /// [`SearchIndex::truncate_entries`] to `first_index` removes the block; append the entries again afterwards.
-    #[error("index block {} is corrupt or has another format_version", path.display())]
+    #[error("index block {} is missing, is corrupt or has another format_version", path.display())]
     CorruptBlock { path: PathBuf, first_index: u64 },
 }

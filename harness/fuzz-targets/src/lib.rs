@@ -27,6 +27,7 @@ const fn define_borsh_target<T: BorshSerialize + BorshDeserialize>(name: &'stati
 pub const TARGETS: &[Target] = &[
     // Proofs and files.
     define_target("proof-binary", |bytes| check_proof(decode_canonical(bytes))),
+    define_target("batch-proof", check_batch_proof),
     define_target("proof-json", |bytes| check_proof(EntryProof::from_json(&String::from_utf8_lossy(bytes)).ok())),
     define_target("genesis", |bytes| {
         drop(Genesis::from_json(&String::from_utf8_lossy(bytes), &*SAMPLES.fleet.context.scheme))
@@ -93,6 +94,18 @@ fn load_state_copies(bytes: &[u8]) {
 fn check_proof(proof: Option<EntryProof>) {
     if let Some(proof) = proof.filter(|proof| proof.verify(&SAMPLES.fleet.create_verifier()).is_ok()) {
         assert!(SAMPLES.proofs.iter().any(|sample| sample.leaf_bytes == proof.leaf_bytes), "a forged entry verifies");
+    }
+}
+
+fn check_batch_proof(bytes: &[u8]) {
+    let verifier = SAMPLES.fleet.create_verifier();
+    let Some(batch) = decode_canonical::<BatchProof>(bytes).filter(|batch| batch.verify(&verifier).is_ok()) else {
+        return;
+    };
+    let prover = BatchProver::new(&batch).expect("the batch is verified");
+    for (index, leaf_bytes) in batch.list_leaves() {
+        let proof = prover.prove_entry(index, leaf_bytes.to_vec()).expect("the batch has the leaf");
+        assert!(proof.verify(&verifier).is_ok(), "an entry verifies only within its batch");
     }
 }
 

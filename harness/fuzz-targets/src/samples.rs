@@ -17,6 +17,7 @@ pub(crate) struct Samples {
     pub fleet: TestFleet,
     pub head: RootSnapshot,
     pub proofs: Vec<EntryProof>,
+    batch_proof: BatchProof,
     pub gateway_inputs: Vec<ToGateway>,
 }
 
@@ -42,6 +43,9 @@ impl Samples {
         let prove_entry =
             |index| prover.prove_entry(&log, Some(&receipt), None, index).expect("the entry is certified");
         let proofs = vec![prove_entry(index), prove_entry(1200)];
+        let frontier = orbital_merkle::CompactRange::read(&log, 0, 1200).expect("the log has 1200 entries");
+        let leaves = [(proofs[1].leaf_bytes.clone(), true)];
+        let batch_proof = BatchProof::new(prove_entry(1201), frontier, leaves.into_iter());
         let rival = sign_receipt(Checkpoint { root: Hash::default(), ..checkpoint });
         let finality = CommandFinality::RootFinal(Arc::clone(prover.get_record()));
         let gateway_inputs = vec![
@@ -50,7 +54,7 @@ impl Samples {
             ToGateway::Governance(fleet.sign_governance(0, vec![GovernanceAction::RetireSatellite { id: NodeId(4) }])),
             ToGateway::Command(Box::new(TestFleet::create_bundle(&log, index, finality))),
         ];
-        Self { fleet, head, proofs, gateway_inputs }
+        Self { fleet, head, proofs, batch_proof, gateway_inputs }
     }
 
     pub fn encode_seeds(&self) -> Vec<Vec<u8>> {
@@ -65,6 +69,7 @@ impl Samples {
             codec::encode(&RootKnowledge::from_snapshot(Arc::new(self.head.clone()))),
         ];
         seeds.extend(self.proofs.iter().flat_map(|proof| [codec::encode(proof), proof.to_json().into()]));
+        seeds.push(codec::encode(&self.batch_proof));
         seeds.extend(self.gateway_inputs.iter().map(codec::encode));
         seeds.extend(self.record_root_messages().iter().map(codec::encode));
         seeds

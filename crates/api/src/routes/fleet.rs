@@ -9,11 +9,10 @@ use crate::{
 use axum::{Json, extract::State, http::header, response::IntoResponse};
 use orbital_protocol::{Hashed, MissionTime, NodeId, Registry};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 
 const MAX_PASS_COUNT: usize = 20_000;
 
-pub(super) async fn get_overview(State(state): SharedState) -> Json<Arc<Overview>> {
+pub(super) async fn get_overview(State(state): SharedState) -> Json<Overview> {
     Json(state.get_overview().await)
 }
 
@@ -22,12 +21,13 @@ pub(super) async fn get_registry(State(state): SharedState) -> Json<Hashed<Regis
 }
 
 pub(super) async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::format_metrics(&*state.get_overview().await))
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::format_metrics(&state.get_overview().await))
 }
 
 pub(super) async fn get_health(State(state): SharedState) -> ApiResult<&'static str> {
     let overview = state.get_overview().await;
-    let is_accepting = overview.centers.iter().any(|center| center.center == state.home_center && center.is_accepting);
+    let is_accepting =
+        overview.report.centers.iter().any(|center| center.center == state.home_center && center.is_accepting);
     is_accepting
         .then_some("ok\n")
         .ok_or_else(|| ApiError::from_temporary_failure("the center cannot acknowledge entries"))

@@ -3,7 +3,9 @@
 mod command_lists;
 mod commands;
 mod entries;
+mod events;
 mod fleet;
+mod search;
 mod submissions;
 
 use crate::{
@@ -12,13 +14,17 @@ use crate::{
     state::ServerState,
 };
 use axum::{
-    Router,
-    extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request, State},
-    http::{StatusCode, header},
+    Extension, Router,
+    extract::{
+        DefaultBodyLimit, FromRequest, FromRequestParts, RawPathParams, Request, State,
+        rejection::RawPathParamsRejection,
+    },
+    http::{Method, StatusCode, header},
     middleware::{self, Next},
     response::Response,
     routing::{MethodRouter, get, post},
 };
+use events::EventFormat;
 use orbital_config::get_unix_time;
 use orbital_protocol::{AccessToken, MAX_BLOB_BYTES, MAX_SUBMISSION_BYTES, PrincipalId, TokenError};
 use std::sync::Arc;
@@ -48,9 +54,13 @@ struct Query<T>(T);
 struct JsonBody<T>(T);
 
 pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
-    Router::new()
+    let require_token = |head_policy| middleware::from_fn_with_state((Arc::clone(&state), head_policy), admit_request);
+    let serve_events = |format| get(events::subscribe_entries).layer(Extension(format));
+    let monitoring_routes = Router::new()
         .route("/metrics", get(fleet::get_metrics))
         .route("/v1/overview", get(fleet::get_overview))
+        .route_layer(require_token(HeadPolicy::LastConfirmed));
+    Router::new()
         .route("/v1/registry", get(fleet::get_registry))
         .route("/v1/passes", get(fleet::list_passes))
         .route("/v1/commands", get(command_lists::list_fleet_commands))
@@ -58,14 +68,18 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route("/v1/blobs", post(submissions::upload_blob).layer(DefaultBodyLimit::max(MAX_BLOB_BYTES as usize)))
         .route("/v1/centers/{center}/checkpoint", get(entries::get_checkpoint))
         .route("/v1/centers/{center}/sequence", get(submissions::get_next_sequence))
-        .route("/v1/centers/{center}/entries", get(entries::search_entries).post(submissions::submit_entries))
+        .route("/v1/centers/{center}/entries", get(search::search_entries).post(submissions::submit_entries))
         .route("/v1/centers/{center}/entries/{position}", get(entries::get_entry))
-        .route("/v1/centers/{center}/events", get(entries::subscribe_entries))
+        .route("/v1/centers/{center}/events", serve_events(EventFormat::Entries))
+        .route("/v1/centers/{center}/batches", get(search::search_batches))
+        .route("/v1/centers/{center}/batches/{position}", get(search::read_range))
+        .route("/v1/centers/{center}/batch-events", serve_events(EventFormat::Batches))
         .route("/v1/centers/{center}/commands", get(command_lists::list_center_commands).post(commands::issue_command))
         .route("/v1/centers/{center}/commands/{id}", get(commands::get_command))
         .route("/v1/centers/{center}/commands/{id}/approvals", post(commands::approve_command))
         .route("/v1/centers/{center}/commands/{id}/cancellations", post(commands::cancel_command))
-        .route_layer(middleware::from_fn_with_state(Arc::clone(&state), admit_request))
+        .route_layer(require_token(HeadPolicy::Current))
+        .merge(monitoring_routes)
         .route("/health", get(fleet::get_health))
         .route("/openapi.yaml", serve_file("application/yaml", include_str!("../../openapi.yaml")))
         .route("/", serve_file("text/html; charset=utf-8", include_str!("../../console/index.html")))
@@ -73,6 +87,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route("/console.js", serve_file("text/javascript", include_str!("../../console/console.js")))
         .route("/panels.js", serve_file("text/javascript", include_str!("../../console/panels.js")))
         .route("/dom.js", serve_file("text/javascript", include_str!("../../console/dom.js")))
+        .method_not_allowed_fallback(reject_method)
         .fallback(async || ApiError::from_not_found("no such path; /openapi.yaml lists the API"))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .with_state(state)
@@ -88,8 +103,34 @@ fn serve_file(content_type: &'static str, text: &'static str) -> MethodRouter<Ar
     get(async move || (headers, text))
 }
 
-async fn admit_request(State(state): SharedState, mut request: Request, next: Next) -> ApiResult<Response> {
+/// The router adds the `Allow` header.
+async fn reject_method(method: Method) -> ApiError {
+    let message = format!("this path does not support method {method}; /openapi.yaml lists the API");
+    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method-not-allowed", message)
+}
+
+/// The root head under which a route answers.
+#[derive(Clone, Copy)]
+enum HeadPolicy {
+    /// One that validators have confirmed since the request arrived.
+    Current,
+    /// The same, unless no center answers. The routes that report such an outage then use the last confirmed head.
+    LastConfirmed,
+}
+
+async fn admit_request(
+    State((state, head_policy)): State<(Arc<ServerState>, HeadPolicy)>,
+    path_parameters: Result<RawPathParams, RawPathParamsRejection>,
+    mut request: Request,
+    next: Next,
+) -> ApiResult<Response> {
     let token = parse_token(&request).map_err(convert_token_error)?;
+    let path_center = path_parameters.iter().flatten().find(|(name, _)| *name == "center");
+    let center = path_center.and_then(|(_, text)| text.parse().ok()).filter(|center| state.centers.contains(center));
+    match (state.heads.catch_up(center.unwrap_or(state.home_center)).await, head_policy) {
+        (Err(_), HeadPolicy::LastConfirmed) if state.heads.get_head_age().is_some() => {}
+        (result, _) => result?,
+    }
     let caller = verify_token(&state, &token)?;
     if let Some(connection) = request.extensions().get::<ConnectionHandle>() {
         connection.remove_limits();

@@ -10,7 +10,7 @@ use axum::{
     body::Bytes,
     extract::{State, rejection::BytesRejection},
 };
-use orbital_client::EntryLocation;
+use orbital_client::{ClientError, EntryLocation};
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +81,9 @@ pub(super) async fn submit_entries(
 pub(super) struct NextSequence {
     epoch: u32,
     sequence: u64,
+    /// Of the epoch's last entry. Whatever takes `sequence` lies beyond its tree, so a client that distrusts a refusal
+    /// needs to read the log only from there.
+    proof: Option<EntryProof>,
 }
 
 pub(super) async fn get_next_sequence(
@@ -89,8 +92,13 @@ pub(super) async fn get_next_sequence(
     Path(center): Path<NodeId>,
 ) -> ApiResult<Json<NextSequence>> {
     let log = state.get_current_log(center)?;
+    let session = state.client.get_session();
+    if session.get_head().state.get_active_validators(log).is_none() || session.get_evidence(log).is_some() {
+        return Err(ClientError::Forked(log).into());
+    }
+    let proof = state.client.find_last_entry(log, 0).await?.map(|proven| proven.proof);
     let newest = state.client.find_submission(log, caller.0, None).await?;
-    Ok(Json(NextSequence { epoch: log.epoch, sequence: newest.map_or(0, |(_, leaf)| leaf.sequence + 1) }))
+    Ok(Json(NextSequence { epoch: log.epoch, sequence: newest.map_or(0, |(_, leaf)| leaf.sequence + 1), proof }))
 }
 
 pub(super) async fn upload_blob(

@@ -1,0 +1,109 @@
+//! Reads the entries at a list of positions, with one proof for each span of nearby ones.
+
+use crate::position::Position;
+use futures::{StreamExt, stream};
+use orbital_client::{Client, ClientError, EntryLocation};
+use orbital_protocol::{BatchProof, Leaf, NodeId, codec};
+use orbital_search::{Filter, Order};
+use tokio_util::task::AbortOnDropHandle;
+
+const MAX_SPAN_LENGTH: u64 = 8192;
+/// Reading this many entries that do not match costs about as much as one more proof.
+const MAX_GAP_LENGTH: u64 = 1024;
+const MAX_SPAN_BYTES: usize = 1 << 20;
+/// A page ends with the span that takes it over this size.
+const MAX_PAGE_BYTES: usize = 8 << 20;
+const CONCURRENT_SPAN_COUNT: usize = 16;
+
+enum SpanResult {
+    Proofs(Vec<BatchProof>),
+    /// The caller must divide the span.
+    TooLong {
+        max_length: u64,
+    },
+}
+
+/// Proves the entries at a prefix of `positions` that match `filter`. Returns the proofs in `order`, which is that of
+/// `positions`, and the length of the prefix.
+pub(crate) async fn prove_positions(
+    client: &Client,
+    center: NodeId,
+    positions: &[Position],
+    order: Order,
+    filter: Filter,
+) -> Result<(Vec<BatchProof>, usize), ClientError> {
+    let (mut page, mut byte_count, mut position_count) = (Vec::new(), 0, 0);
+    let mut max_span_length = MAX_SPAN_LENGTH;
+    while position_count < positions.len() && byte_count < MAX_PAGE_BYTES {
+        let start_task = |span: Vec<Position>| {
+            let client = client.clone();
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                (span.len(), prove_span(&client, center, span, filter).await)
+            }))
+        };
+        let spans = split_spans(&positions[position_count..], max_span_length);
+        let mut results = stream::iter(spans).map(start_task).buffered(CONCURRENT_SPAN_COUNT);
+        while byte_count < MAX_PAGE_BYTES
+            && let Some(result) = results.next().await
+        {
+            let (span_position_count, result) = result.expect("the task is not aborted and does not panic");
+            match result? {
+                SpanResult::Proofs(mut proofs) => {
+                    if order == Order::Descending {
+                        proofs.reverse();
+                    }
+                    position_count += span_position_count;
+                    byte_count += codec::get_encoded_size(&proofs);
+                    page.extend(proofs);
+                }
+                SpanResult::TooLong { max_length } => {
+                    assert!((1..max_span_length).contains(&max_length), "max_length {max_length} makes no progress");
+                    max_span_length = max_length;
+                    break;
+                }
+            }
+        }
+    }
+    Ok((page, position_count))
+}
+
+fn split_spans(positions: &[Position], max_length: u64) -> Vec<Vec<Position>> {
+    let is_same_span = |first: &Position, second: &Position| {
+        (first.epoch, first.index / max_length) == (second.epoch, second.index / max_length)
+            && first.index.abs_diff(second.index) <= MAX_GAP_LENGTH
+    };
+    positions.chunk_by(is_same_span).map(<[_]>::to_vec).collect()
+}
+
+async fn prove_span(
+    client: &Client,
+    center: NodeId,
+    mut span: Vec<Position>,
+    filter: Filter,
+) -> Result<SpanResult, ClientError> {
+    span.sort_unstable();
+    let (first, end_index) = (span[0].to_location(center), span[span.len() - 1].index + 1);
+    if span.len() == 1 {
+        let proven = client.get_entry(first, None).await?;
+        let proof = BatchProof { last_entry: proven.proof, runs: Vec::new() };
+        return Ok(SpanResult::Proofs(Vec::from_iter(filter.matches_leaf(&proven.entry.leaf).then_some(proof))));
+    }
+    let is_selected = |index, leaf: &Leaf| {
+        filter.matches_leaf(leaf) && span.binary_search_by_key(&index, |position| position.index).is_ok()
+    };
+    let (mut proofs, mut byte_count, mut index) = (Vec::new(), 0, first.index);
+    while index < end_index {
+        if byte_count >= MAX_SPAN_BYTES {
+            return Ok(SpanResult::TooLong { max_length: index - first.index });
+        }
+        let batch = match client.read_entries(EntryLocation { index, ..first }, (end_index - index) as u32).await {
+            // Validators serve contested and orphaned entries only one at a time.
+            Err(ClientError::Forked(_) | ClientError::Orphaned(_)) => return Ok(SpanResult::TooLong { max_length: 1 }),
+            batch => batch?,
+        };
+        proofs.extend(client.prove_batch(&batch, is_selected).await?);
+        index += batch.leaves.len() as u64;
+        byte_count += codec::get_encoded_size(&batch.leaves);
+    }
+    Ok(SpanResult::Proofs(proofs))
+}

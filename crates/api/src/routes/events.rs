@@ -1,0 +1,149 @@
+//! Subscriptions as server-sent events. An event's identifier is the cursor from which to resume.
+
+use super::{
+    Path, Query, SharedState,
+    entries::EntryBody,
+    search::{SearchParameters, encode_batch},
+    verify_token,
+};
+use crate::{
+    error::{ApiError, ApiResult},
+    position::Position,
+    state::ServerState,
+};
+use axum::{
+    Extension,
+    extract::State,
+    http::HeaderMap,
+    response::sse::{Event, KeepAlive, Sse},
+};
+use futures::Stream;
+use orbital_client::{ClientError, EntryLocation, Subscription, VerifiedBatch};
+use orbital_protocol::{AccessToken, BatchProof, NodeId};
+use orbital_search::Filter;
+use serde::Serialize;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// An idle subscription ends within this time after its token has become invalid.
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// An extension of the route.
+#[derive(Clone, Copy)]
+pub(super) enum EventFormat {
+    Entries,
+    Batches,
+}
+
+pub(super) async fn subscribe_entries(
+    State(state): SharedState,
+    Extension(token): Extension<AccessToken>,
+    Extension(format): Extension<EventFormat>,
+    Path(center): Path<NodeId>,
+    Query(parameters): Query<SearchParameters>,
+    headers: HeaderMap,
+) -> ApiResult<Sse<impl Stream<Item = Result<Event, Infallible>>>> {
+    state.get_current_log(center)?;
+    let last_event_id =
+        headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
+    let cursor = last_event_id
+        .map(Position::try_from)
+        .transpose()
+        .map_err(ApiError::from_invalid_request)?
+        .or(parameters.cursor);
+    let start = cursor.map_or(Position { epoch: 0, index: 0 }, |cursor| Position { index: cursor.index + 1, ..cursor });
+    let permit = Arc::clone(&state.subscription_permits).try_acquire_owned();
+    let permit = permit.map_err(|_| ApiError::from_temporary_failure("too many subscriptions"))?;
+    let subscription = state.client.subscribe_entries(start.to_location(center));
+    let mut source = EventSource { state, token, format, filter: parameters.create_filter(), subscription };
+    let events = async_stream::stream! {
+        let _permit = permit;
+        loop {
+            match source.receive_events().await {
+                Ok(events) => for event in events { yield Ok(event) },
+                Err(error) => break yield Ok(create_event("error", error)),
+            }
+        }
+    };
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+}
+
+struct EventSource {
+    state: Arc<ServerState>,
+    token: AccessToken,
+    format: EventFormat,
+    filter: Filter,
+    subscription: Subscription,
+}
+
+impl EventSource {
+    async fn receive_events(&mut self) -> ApiResult<Vec<Event>> {
+        let result = tokio::select! {
+            result = self.subscription.receive_batch() => result,
+            error = wait_until_invalid(&self.state, &self.token) => return Err(error),
+        };
+        match result {
+            Ok(batch) => {
+                self.state.heads.catch_up(batch.start.log.center).await?;
+                verify_token(&self.state, &self.token)?;
+                self.create_events(batch).await
+            }
+            Err(ClientError::SubscriptionRewound(first)) => {
+                Ok(vec![create_orphaned_event(Position::from_location(first))])
+            }
+            Err(error) if error.is_retryable() || matches!(error, ClientError::Forked(_)) => {
+                sleep(RETRY_DELAY).await;
+                verify_token(&self.state, &self.token)?;
+                Ok(Vec::new())
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn create_events(&self, batch: VerifiedBatch) -> ApiResult<Vec<Event>> {
+        let start = batch.start;
+        let format_id = |index| Position { epoch: start.log.epoch, index }.to_string();
+        Ok(match self.format {
+            EventFormat::Entries => {
+                let leaves = batch.leaves.into_iter().zip(start.index..);
+                let convert_leaf = |(leaf, index)| {
+                    let entry = EntryBody::from_batch(EntryLocation { index, ..start }, leaf, batch.root_final_size);
+                    create_event("entry", entry).id(format_id(index))
+                };
+                leaves.filter(|(leaf, _)| self.filter.matches_leaf(leaf)).map(convert_leaf).collect()
+            }
+            EventFormat::Batches => {
+                let proofs = self.state.client.prove_batch(&batch, |_, leaf| self.filter.matches_leaf(leaf)).await;
+                // The subscriber resumes from its cursor, and then learns of a fork that caused the failure.
+                let proofs = proofs.map_err(ApiError::from_temporary_failure)?;
+                let convert_proof = |proof: &BatchProof| {
+                    create_event("batch", encode_batch(proof)).id(format_id(proof.last_entry.index))
+                };
+                proofs.iter().map(convert_proof).collect()
+            }
+        })
+    }
+}
+
+async fn wait_until_invalid(state: &ServerState, token: &AccessToken) -> ApiError {
+    loop {
+        sleep(TOKEN_CHECK_INTERVAL).await;
+        if let Err(error) = verify_token(state, token) {
+            return error;
+        }
+    }
+}
+
+fn create_event(name: &str, data: impl Serialize) -> Event {
+    Event::default().event(name).json_data(data).expect("all map keys are numbers or strings")
+}
+
+/// The identifier rewinds the subscriber's cursor. No cursor precedes index 0.
+fn create_orphaned_event(first: Position) -> Event {
+    let event = create_event("orphaned", first);
+    match first.index.checked_sub(1) {
+        Some(index) => event.id(Position { index, ..first }.to_string()),
+        None => event,
+    }
+}

@@ -1,0 +1,181 @@
+//! Pages of entries: searches, and ranges of the log.
+
+use super::{Path, Query, SharedState, entries::EntryBody};
+use crate::{
+    batches::prove_positions,
+    error::{ApiError, ApiResult},
+    indexer::{Coverage, IndexState, fetch_log_size},
+    position::Position,
+    state::ServerState,
+};
+use axum::{Json, extract::State};
+use base64::prelude::*;
+use futures::future::try_join_all;
+use orbital_protocol::*;
+use orbital_search::{EntryKind, Filter, Order};
+use serde::{Deserialize, Serialize};
+
+const DEFAULT_PAGE_SIZE: usize = 100;
+const MAX_PAGE_SIZE: usize = 1000;
+const MAX_BATCH_PAGE_SIZE: usize = 32_768;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SearchParameters {
+    kind: Option<EntryKind>,
+    satellite: Option<NodeId>,
+    client: Option<PrincipalId>,
+    from_ms: Option<MissionTime>,
+    to_ms: Option<MissionTime>,
+    packet_digest: Option<Hash>,
+    /// The results come after this position.
+    pub cursor: Option<Position>,
+    #[serde(default)]
+    order: Order,
+    limit: Option<usize>,
+}
+
+impl SearchParameters {
+    pub fn create_filter(&self) -> Filter {
+        let Self { kind, satellite, client, from_ms: from_time, to_ms: to_time, packet_digest, .. } = *self;
+        Filter { kind, satellite, client, from_time, to_time, packet_digest }
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct Page<T> {
+    items: Vec<T>,
+    /// `None` on the last page.
+    next_cursor: Option<Position>,
+    /// Every entry below this position is indexed, in all epochs.
+    indexed_until: Position,
+    /// `false` if the page passes over a part of the log that the server cannot read.
+    is_complete: bool,
+}
+
+impl<T> Page<T> {
+    fn replace_items<U>(&self, items: Vec<U>) -> Page<U> {
+        Page { items, next_cursor: self.next_cursor, indexed_until: self.indexed_until, is_complete: self.is_complete }
+    }
+}
+
+pub(super) async fn search_entries(
+    State(state): SharedState,
+    Path(center): Path<NodeId>,
+    Query(parameters): Query<SearchParameters>,
+) -> ApiResult<Json<Page<EntryBody>>> {
+    let page = find_batches(&state, center, &parameters, MAX_PAGE_SIZE).await?;
+    let mut items: Vec<_> = page.items.iter().flat_map(EntryBody::list_from_proof).collect();
+    if parameters.order == Order::Descending {
+        items.sort_unstable_by_key(|item| std::cmp::Reverse(item.position));
+    }
+    Ok(Json(page.replace_items(items)))
+}
+
+pub(super) async fn search_batches(
+    State(state): SharedState,
+    Path(center): Path<NodeId>,
+    Query(parameters): Query<SearchParameters>,
+) -> ApiResult<Json<Page<String>>> {
+    let page = find_batches(&state, center, &parameters, MAX_BATCH_PAGE_SIZE).await?;
+    Ok(Json(page.replace_items(page.items.iter().map(encode_batch).collect())))
+}
+
+pub(super) fn encode_batch(proof: &BatchProof) -> String {
+    BASE64_STANDARD.encode(codec::encode(proof))
+}
+
+async fn find_batches(
+    state: &ServerState,
+    center: NodeId,
+    parameters: &SearchParameters,
+    max_limit: usize,
+) -> ApiResult<Page<BatchProof>> {
+    let limit = check_limit(parameters.limit, max_limit)?;
+    let (filter, order) = (parameters.create_filter(), parameters.order);
+    let wait_for_index = async |epoch| {
+        let indexer = state.get_indexer(LogId { center, epoch })?;
+        ApiResult::Ok((epoch, indexer.wait_until_current(&state.client).await, indexer))
+    };
+    let mut epochs = try_join_all((0..=state.get_current_log(center)?.epoch).map(wait_for_index)).await?;
+    let first_incomplete = epochs.iter().find(|(_, coverage, _)| coverage.state != IndexState::Current);
+    let (epoch, coverage, _) = first_incomplete.or(epochs.last()).expect("a center has epoch 0");
+    let indexed_until = Position { epoch: *epoch, index: coverage.indexed_size };
+    if order == Order::Descending {
+        epochs.reverse();
+    }
+    let (mut positions, mut is_complete) = (Vec::new(), true);
+    for (epoch, Coverage { indexed_size, state }, indexer) in epochs {
+        let mut indexes = match (parameters.cursor, order) {
+            _ if positions.len() == limit => break,
+            (Some(cursor), Order::Ascending) if epoch == cursor.epoch => cursor.index + 1..u64::MAX,
+            (Some(cursor), Order::Descending) if epoch == cursor.epoch => 0..cursor.index,
+            (Some(cursor), _) if (epoch < cursor.epoch) == (order == Order::Ascending) => continue,
+            _ => 0..u64::MAX,
+        };
+        let found = indexer.find_entries(&filter, indexes.clone(), order, limit - positions.len(), indexed_size)?;
+        positions.extend(found.into_iter().map(|index| Position { epoch, index }));
+        if positions.len() == limit && order == Order::Ascending {
+            indexes.end = positions[limit - 1].index + 1;
+        }
+        match state {
+            _ if indexes.end <= indexed_size => {}
+            IndexState::Current => {}
+            IndexState::Stalled => is_complete = false,
+            IndexState::CatchingUp { log_size } => {
+                return Err(ApiError::from_temporary_failure(format!(
+                    "the search index has {indexed_size} of the {log_size} entries of epoch {epoch}"
+                )));
+            }
+        }
+    }
+    let (items, position_count) = prove_positions(&state.client, center, &positions, order, filter).await?;
+    let has_more = position_count < positions.len() || position_count == limit;
+    Ok(Page { items, next_cursor: has_more.then(|| positions[position_count - 1]), indexed_until, is_complete })
+}
+
+fn check_limit(limit: Option<usize>, max_limit: usize) -> ApiResult<usize> {
+    let limit = limit.unwrap_or(DEFAULT_PAGE_SIZE);
+    if !(1..=max_limit).contains(&limit) {
+        return Err(ApiError::from_invalid_request(format!("limit {limit} is outside 1..={max_limit}")));
+    }
+    Ok(limit)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RangeParameters {
+    limit: Option<usize>,
+}
+
+#[derive(Serialize)]
+pub(super) struct RangeBody {
+    items: Vec<String>,
+    /// `None` at the end of the center's log.
+    next_position: Option<Position>,
+}
+
+/// Reads consecutive entries of one epoch. It needs no index.
+pub(super) async fn read_range(
+    State(state): SharedState,
+    Path((center, start)): Path<(NodeId, Position)>,
+    Query(parameters): Query<RangeParameters>,
+) -> ApiResult<Json<RangeBody>> {
+    let limit = check_limit(parameters.limit, MAX_BATCH_PAGE_SIZE)?;
+    let current_epoch = state.get_current_log(center)?.epoch;
+    if start.epoch > current_epoch {
+        return Ok(Json(RangeBody { items: Vec::new(), next_position: None }));
+    }
+    let log = start.to_location(center).log;
+    let anchor_size = state.client.get_session().get_head().state.chain.logs.get(&log).map_or(0, LogState::get_size);
+    // Root-final entries need no quorum, so they remain readable from a mirror.
+    let is_anchored = start.index < anchor_size;
+    let end_index = if is_anchored { anchor_size } else { fetch_log_size(&state.client, log, start.index).await? };
+    let positions: Vec<_> = (start.index..end_index).take(limit).map(|index| Position { index, ..start }).collect();
+    let (items, position_count) =
+        prove_positions(&state.client, center, &positions, Order::Ascending, Filter::default()).await?;
+    let index = start.index + position_count as u64;
+    let next_epoch = (start.epoch < current_epoch).then(|| Position { epoch: start.epoch + 1, index: 0 });
+    let next_position = if is_anchored || index < end_index { Some(Position { index, ..start }) } else { next_epoch };
+    Ok(Json(RangeBody { items: items.iter().map(encode_batch).collect(), next_position }))
+}

@@ -1,0 +1,147 @@
+"""Verified reads of one center's log."""
+
+import time
+from collections.abc import Iterator
+
+import httpx
+
+from .entries import Position, VerifiedEntry
+from .errors import ApiError, OrphanedError, require
+from .proof import Verifier
+from .transport import RETRY_DELAY_S, Json, Transport, is_temporary
+
+# Pages grow, so that a caller that stops early causes little work.
+FIRST_PAGE_SIZE = 128
+PAGE_GROWTH_FACTOR = 4
+MAX_PAGE_SIZE = 32_768
+PAGING_PARAMETERS = ("cursor", "limit", "order")
+RULED_STATUSES = ("root-final", "orphaned")
+
+
+class LogReader:
+    def __init__(self, transport: Transport, verifier: Verifier, center: int) -> None:
+        self.center = center
+        self.path = f"v1/centers/{center}"
+        self._transport = transport
+        self._verifier = verifier
+        self._newest_head = (0, 0)
+
+    def verify_proof(self, proof: Json) -> VerifiedEntry:
+        return self._accept_entry(self._verifier.verify_proof(proof), self._newest_head)
+
+    def get_entry(self, position: Position, leaf_hash: str | None = None, wait_s: int = 0) -> VerifiedEntry:
+        parameters = {"leaf_hash": leaf_hash, "wait_s": wait_s}
+        answer = self._transport.send_request("GET", f"{self.path}/entries/{position}", parameters)
+        entry = self.verify_proof(answer["proof"])
+        require(entry.position == position and leaf_hash in (None, entry.leaf_hash), "proof is for another entry")
+        return entry
+
+    def read_entries(self, start: Position) -> Iterator[VerifiedEntry]:
+        (epoch, index), limit = start, FIRST_PAGE_SIZE
+        while True:
+            page = self._transport.send_request("GET", f"{self.path}/batches/{epoch}:{index}", {"limit": limit})
+            for entry in self._verify_batches(page["items"], {}, self._newest_head):
+                require(entry.position == (epoch, index), "entries are not consecutive")
+                index += 1
+                yield entry
+            if page["next_position"] is None:
+                return
+            next_position = Position.parse_text(page["next_position"])
+            require(next_position in ((epoch, index), (epoch + 1, 0)), "next_position skips entries")
+            (epoch, index), limit = next_position, min(limit * PAGE_GROWTH_FACTOR, MAX_PAGE_SIZE)
+
+    def search_entries(self, parameters: Json) -> Iterator[VerifiedEntry]:
+        is_descending = parameters.get("order") != "ascending"
+        limit, previous = FIRST_PAGE_SIZE, None
+        incomplete_from = None
+        while True:
+            page = self._transport.send_request("GET", f"{self.path}/batches", {"limit": limit} | parameters)
+            for entry in self._verify_batches(page["items"], parameters, self._newest_head, is_descending):
+                if previous is not None:
+                    is_ordered = entry.position < previous if is_descending else entry.position > previous
+                    require(is_ordered, "entries are repeated or out of order")
+                previous = entry.position
+                yield entry
+            if not page["is_complete"]:
+                incomplete_from = page["indexed_until"]
+            if page["next_cursor"] is None:
+                break
+            parameters = parameters | {"cursor": page["next_cursor"]}
+            limit = min(limit * PAGE_GROWTH_FACTOR, MAX_PAGE_SIZE)
+        if incomplete_from is not None:
+            message = f"the server cannot search the log of center {self.center} from position {incomplete_from}"
+            raise ApiError("unavailable", message)
+
+    def subscribe_entries(self, cursor: Position | None, filters: Json) -> Iterator[VerifiedEntry]:
+        last: VerifiedEntry | None = None
+        # The first entry that was yielded from the epoch of `last`.
+        first_position = Position(0, 0)
+        while True:
+            try:
+                # A new stream starts from a position alone, so it cannot tell which branch the last one followed.
+                if last and last.status not in RULED_STATUSES and self._may_be_orphaned(last):
+                    raise OrphanedError(last.position)
+                for entry in self._follow_stream(last.position if last else cursor, filters):
+                    if last is None or last.position.epoch != entry.position.epoch:
+                        first_position = entry.position
+                    last = entry
+                    yield entry
+            except OrphanedError as error:
+                if last is None or last.status in RULED_STATUSES or last.position.epoch != error.position.epoch:
+                    raise
+                anchor_end = Position(last.position.epoch, last.proof["root_record"]["record"]["checkpoint"]["size"])
+                raise OrphanedError(min(error.position, max(first_position, anchor_end))) from None
+            except (httpx.TransportError, ApiError) as error:
+                if not is_temporary(error):
+                    raise
+            time.sleep(RETRY_DELAY_S)
+
+    def _may_be_orphaned(self, entry: VerifiedEntry) -> bool:
+        try:
+            return self.get_entry(entry.position, entry.leaf_hash).status in ("orphaned", "contested")
+        except ApiError as error:
+            if error.code in ("orphaned", "not-found", "unavailable"):
+                return True
+            raise
+
+    def _follow_stream(self, cursor: Position | None, filters: Json) -> Iterator[VerifiedEntry]:
+        """Yield the entries of one connection."""
+        min_head, is_filtered = self._newest_head, bool(_select_filters(filters))
+        previous = Position(0, -1) if cursor is None else Position.parse_text(str(cursor))
+        for name, data in self._transport.read_events(f"{self.path}/batch-events", filters | {"cursor": cursor}):
+            if name == "orphaned":
+                raise OrphanedError(Position.parse_text(data))
+            if name == "batch":
+                for entry in self._verify_batches([data], filters, min_head):
+                    epoch, index = entry.position
+                    is_next = index == (previous.entry_index + 1 if epoch == previous.epoch else 0)
+                    require(entry.position > previous and (is_filtered or is_next), "entries are not consecutive")
+                    previous = entry.position
+                    yield entry
+            # The next connection has a new token.
+            elif data["code"] != "unauthorized":
+                raise ApiError(data["code"], data["message"])
+
+    def _verify_batches(
+        self, batches: list[str], parameters: Json, min_head: tuple[int, int], is_descending: bool = False
+    ) -> Iterator[VerifiedEntry]:
+        for batch in batches:
+            for entry in self._verifier.verify_batch(batch, _select_filters(parameters), is_descending=is_descending):
+                yield self._accept_entry(entry, min_head)
+
+    def _accept_entry(self, entry: VerifiedEntry, min_head: tuple[int, int]) -> VerifiedEntry:
+        """min_head is the newest head that this reader had seen when it sent the request."""
+        require(entry.center == self.center, "proof is for another center")
+        is_current = entry.head >= min_head or entry.status in RULED_STATUSES
+        require(is_current, "status is older than a root head that this client has seen")
+        self._newest_head = max(self._newest_head, entry.head)
+        return entry
+
+
+def _select_filters(parameters: Json) -> Json:
+    """Return the filters among the parameters of a request. A number may be given as text."""
+    present = ((name, value) for name, value in parameters.items() if value is not None)
+    filters = ((name, value) for name, value in present if name not in PAGING_PARAMETERS)
+    return {
+        name: int(value) if name in ("satellite", "client", "from_ms", "to_ms") else value for name, value in filters
+    }

@@ -1,0 +1,112 @@
+"""Logs a submission at most once, whatever the server claims.
+
+A signed submission is repeated unchanged. It is signed again, for another sequence number or epoch, only after verified
+entries have shown that the log can never hold the first copy. A refusal alone proves nothing.
+"""
+
+import json
+import random
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from . import _native
+from .entries import Entry, Position, VerifiedEntry
+from .errors import ApiError, require
+from .reader import LogReader
+from .transport import RETRY_DELAY_S, Transport
+
+# Processes that share a key wait a random part of this time, so that no one of them loses every conflict.
+MAX_CONFLICT_DELAY_S = 0.02
+
+# Takes the epoch, the sequence number and the entries as JSON text.
+SignSubmission = Callable[[int, int, str], bytes]
+
+
+class Absence(Enum):
+    # Another submission has the sequence number, or the epoch has ended without it.
+    PERMANENT = auto()
+    UNDECIDED = auto()
+
+
+@dataclass(frozen=True)
+class Submission:
+    sequence: int
+    entries: list[Entry]
+    # The end of a tree that was certified before the signature existed. The submission cannot be below it.
+    min_position: Position
+    signed_bytes: bytes
+
+
+class Submitter:
+    def __init__(
+        self, transport: Transport, reader: LogReader, principal: int, sign_submission: SignSubmission
+    ) -> None:
+        self._transport = transport
+        self._reader = reader
+        self._principal = principal
+        self._sign_submission = sign_submission
+
+    def submit_entries(self, path: str, entries: list[Entry]) -> VerifiedEntry:
+        entries_json = _native.normalize_entries(json.dumps(entries))
+        deadline = time.monotonic() + self._transport.timeout_s
+        submission = self._create_submission(entries_json)
+        while True:
+            try:
+                return self._post_submission(path, submission)
+            except ApiError as error:
+                if error.code not in ("sequence-conflict", "sequence-gap", "epoch-closed"):
+                    raise
+                result = self._look_up_submission(submission)
+                if isinstance(result, VerifiedEntry):
+                    return result
+                if time.monotonic() >= deadline:
+                    if result is Absence.PERMANENT:
+                        raise
+                    name = f"submission {submission.sequence} of epoch {submission.min_position.epoch}"
+                    raise ApiError("retry", f"the result of {name} is unknown: {error}") from error
+            if result is Absence.UNDECIDED:
+                time.sleep(RETRY_DELAY_S)
+            else:
+                time.sleep(random.uniform(0, MAX_CONFLICT_DELAY_S))
+                submission = self._create_submission(entries_json)
+
+    def _create_submission(self, entries_json: str) -> Submission:
+        start = self._transport.send_request("GET", f"{self._reader.path}/sequence")
+        epoch, sequence, tree_size = start["epoch"], start["sequence"], 0
+        if (proof := start["proof"]) is not None:
+            require(self._reader.verify_proof(proof).position.epoch == epoch, "proof is for another epoch")
+            tree_size = proof["tree_size"]
+        signed_bytes = self._sign_submission(epoch, sequence, entries_json)
+        return Submission(sequence, json.loads(entries_json), Position(epoch, tree_size), signed_bytes)
+
+    def _post_submission(self, path: str, submission: Submission) -> VerifiedEntry:
+        body = {"submission_hex": submission.signed_bytes.hex()}
+        answer = self._transport.send_request("POST", f"{self._reader.path}/{path}", json=body)
+        last = self._reader.verify_proof(answer["proof"])
+        is_expected = self._has_sequence(last, submission) and last.entry == submission.entries[-1]
+        require(is_expected and last.position >= submission.min_position, "proof is for another submission")
+        return last
+
+    def _has_sequence(self, entry: VerifiedEntry, submission: Submission) -> bool:
+        expected = (submission.min_position.epoch, self._principal, submission.sequence)
+        return (entry.position.epoch, entry.client, entry.sequence) == expected
+
+    def _look_up_submission(self, submission: Submission) -> VerifiedEntry | Absence:
+        """Return the submission's last entry if it is logged."""
+        epoch, min_index = submission.min_position
+        found: list[VerifiedEntry] = []
+        # The entry before min_index may be the one that closes the epoch.
+        for entry in self._reader.read_entries(Position(epoch, max(min_index - 1, 0))):
+            if entry.position.epoch != epoch or entry.status not in ("ground-final", "root-final"):
+                raise ApiError("forked", f"epoch {epoch} did not end as planned; the submission may be orphaned")
+            if entry.position.entry_index >= min_index and self._has_sequence(entry, submission):
+                found.append(entry)
+            elif found or entry.entry["kind"] == "closing":
+                break
+        else:
+            # A certified tree never ends inside a submission.
+            if not found or found[-1].proof["tree_size"] != found[-1].position.entry_index + 1:
+                return Absence.UNDECIDED
+        return found[-1] if [entry.entry for entry in found] == submission.entries else Absence.PERMANENT

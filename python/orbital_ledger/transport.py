@@ -1,0 +1,66 @@
+"""Authenticated HTTP requests. Nothing that they return is verified yet."""
+
+import json
+import time
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import httpx
+
+from .errors import ApiError
+
+RETRY_DELAY_S = 0.25
+
+Json = dict[str, Any]
+
+
+class Transport:
+    def __init__(self, http: httpx.Client, create_token: Callable[[], str], timeout_s: float) -> None:
+        self.timeout_s = timeout_s
+        self._http = http
+        self._create_token = create_token
+
+    def send_request(self, method: str, path: str, parameters: Json | None = None, **body: Any) -> Json:
+        """Repeat the identical request through temporary failures until the timeout. Every request is idempotent."""
+        deadline = time.monotonic() + self.timeout_s
+        while True:
+            try:
+                response = self._http.request(method, path, **self._create_options(parameters or {}), **body)
+                _check_response(response)
+                answer: Json = response.json()
+                return answer
+            except (httpx.TransportError, ApiError) as error:
+                if not is_temporary(error) or time.monotonic() >= deadline:
+                    raise
+            time.sleep(RETRY_DELAY_S)
+
+    def read_events(self, path: str, parameters: Json) -> Iterator[tuple[str, Any]]:
+        """Yield the name and the data of each server-sent event."""
+        with self._http.stream("GET", path, **self._create_options(parameters)) as response:
+            _check_response(response)
+            name = ""
+            for line in response.iter_lines():
+                field, _, value = line.partition(": ")
+                if field == "event":
+                    name = value
+                elif field == "data":
+                    yield name, json.loads(value)
+
+    def _create_options(self, parameters: Json) -> Json:
+        return {
+            "params": {name: str(value) for name, value in parameters.items() if value is not None},
+            "headers": {"Authorization": f"Bearer {self._create_token()}"},
+        }
+
+
+def is_temporary(error: httpx.TransportError | ApiError) -> bool:
+    return not isinstance(error, ApiError) or error.code == "retry"
+
+
+def _check_response(response: httpx.Response) -> None:
+    if response.is_success:
+        return
+    response.read()
+    if response.headers.get("content-type") != "application/json":
+        raise ApiError("retry" if response.is_server_error else "http-error", f"HTTP status {response.status_code}")
+    raise ApiError(response.json()["code"], response.json()["message"])

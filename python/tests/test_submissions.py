@@ -1,0 +1,78 @@
+"""Each call logs its entries once: with a shared key, a server that lies, and a change of validators."""
+
+import secrets
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx
+import pytest
+
+from orbital_ledger import ApiError, Position, create_operator_action
+
+
+def list_logged_actions(client, start):
+    return [entry.entry for entry in client.read_entries(start) if entry.entry["kind"] == "operator-action"]
+
+
+def test_log_each_call_once_with_shared_key_and_change_of_validators(private_deployment):
+    is_replaced = threading.Event()
+
+    def submit_until_replaced(worker_number):
+        results = []
+        with private_deployment.create_client("submitter-1") as client:
+            while not (is_replaced.is_set() and len(results) >= 25):
+                action = create_operator_action(f"{worker_number}-{len(results)}")
+                results.append(client.submit_entries([action]))
+                assert results[-1].entry == action
+            return [*results, client.submit_entries([create_operator_action(f"{worker_number}-last")])]
+
+    with ThreadPoolExecutor(4) as executor:
+        workers = [executor.submit(submit_until_replaced, number) for number in range(4)]
+        try:
+            private_deployment.replace_validators()
+        finally:
+            is_replaced.set()
+        results = sorted((entry for worker in workers for entry in worker.result()), key=lambda entry: entry.position)
+    print(f"call_count {len(results)}")
+    assert {entry.position.epoch for entry in results} == {0, 1}
+    logged = list_logged_actions(private_deployment.create_client("auditor"), Position(0, 0))
+    assert logged == [entry.entry for entry in results]
+
+
+def refuse_every_submission(client, code):
+    """Replace the answer to each submission, after the server has logged it."""
+
+    def raise_refusal(response):
+        if response.request.method == "POST":
+            raise ApiError(code, "forged by the test")
+
+    client._http.event_hooks["response"].append(raise_refusal)
+
+
+@pytest.mark.parametrize("code", ["sequence-conflict", "epoch-closed"])
+def test_log_once_although_server_claims_refusal(operator, code):
+    entries = [create_operator_action(secrets.token_hex()) for _ in range(3)]
+    start = operator.submit_entries(entries[:1]).position
+    refuse_every_submission(operator, code)
+    assert operator.submit_entries(entries[1:]).entry == entries[-1]
+    assert list_logged_actions(operator, start) == entries
+
+
+@pytest.mark.parametrize("shown_count", [1, 2])
+def test_never_sign_again_while_server_withholds_end_of_log(deployment, operator, monkeypatch, shown_count):
+    entries = [create_operator_action(secrets.token_hex()) for _ in range(3)]
+    start = operator.submit_entries(entries[:1]).position
+    client = deployment.create_client("operator-1", timeout_s=2)
+    refuse_every_submission(client, "sequence-conflict")
+    send_request = client._http.request
+
+    def truncate_range(method, path, **options):
+        if "/batches/" not in path:
+            return send_request(method, path, **options)
+        page = send_request(method, path, **options | {"params": {"limit": shown_count}}).json()
+        return httpx.Response(200, json=page | {"next_position": None})
+
+    monkeypatch.setattr(client._http, "request", truncate_range)
+    with pytest.raises(ApiError, match="result .* is unknown"):
+        client.submit_entries(entries[1:])
+    assert list_logged_actions(operator, start) == entries
