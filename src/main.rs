@@ -1,5 +1,19 @@
 //! The `orbital` binary: the command-line interface and every node role.
 
+/// Replaces the standard macro, which panics once a reader such as `head` has closed the pipe. The subcommand continues,
+/// so its exit status still reports its result.
+macro_rules! println {
+    ($($argument:tt)*) => {
+        match std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($argument)*))) {
+            Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => {
+                eprintln!("error: cannot write to standard output: {error}");
+                std::process::exit(1)
+            }
+            _ => {}
+        }
+    };
+}
+
 mod commands;
 
 use clap::Parser;

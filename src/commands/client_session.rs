@@ -32,7 +32,7 @@ pub struct ClientArguments {
     json: bool,
 }
 
-/// A client whose root head has just been refreshed.
+/// A client with the options of its subcommand.
 pub struct ClientSession {
     pub client: Client,
     pub profile: ClientProfile,
@@ -69,6 +69,21 @@ impl ClientArguments {
         &self,
         run_action: impl AsyncFnOnce(&ClientSession) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        self.run_session_from_saved_head(async |session| {
+            session.client.refresh_head(session.center).await.map_err(|error| match error {
+                ClientError::Timeout { .. } => anyhow!(error)
+                    .context("the center is unreachable; is the cluster up? `orbital cluster status` shows it"),
+                error => error.into(),
+            })?;
+            run_action(session).await
+        })
+    }
+
+    /// Does what [`Self::run_session`] does, except that it needs no answer from the center before `run_action`.
+    pub fn run_session_from_saved_head(
+        &self,
+        run_action: impl AsyncFnOnce(&ClientSession) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let profile = self.read_profile()?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         runtime.block_on(async {
@@ -78,11 +93,6 @@ impl ClientArguments {
             )?;
             let center = self.center.unwrap_or(profile.center);
             let session = ClientSession { client, profile, center, is_json: self.json, timeout: self.timeout };
-            session.client.refresh_head(center).await.map_err(|error| match error {
-                ClientError::Timeout { .. } => anyhow!(error)
-                    .context("the center is unreachable; is the cluster up? `orbital cluster status` shows it"),
-                error => error.into(),
-            })?;
             let result = run_action(&session).await;
             for log in session.client.get_session().list_mirrored_logs() {
                 eprintln!("warning: the validators of {log} are unreachable; a mirror answered, which may lack the newest entries");

@@ -5,15 +5,16 @@ use orbital_protocol::{Hash, NodeId, Role};
 use std::path::Path;
 use std::time::Duration;
 
-/// Parses hexadecimal digits, with or without `0x`, spaces and colons.
+/// Parses hexadecimal bytes. Spaces, colons and commas may separate groups of whole bytes, each with or without `0x`.
 pub fn parse_hex_bytes(text: &str) -> Result<Box<[u8]>, String> {
-    let digits: String = text
-        .trim()
-        .trim_start_matches("0x")
-        .chars()
-        .filter(|character| !character.is_whitespace() && *character != ':')
-        .collect();
-    hex::decode(digits).map(Vec::into_boxed_slice).map_err(|error| format!("expected hexadecimal bytes: {error}"))
+    let mut bytes = Vec::new();
+    for group in text.split(|character: char| character.is_whitespace() || ":,".contains(character)) {
+        let digits = group.strip_prefix("0x").or_else(|| group.strip_prefix("0X")).unwrap_or(group);
+        bytes.extend(
+            hex::decode(digits).map_err(|error| format!("expected hexadecimal bytes in `{group:.20}`: {error}"))?,
+        );
+    }
+    Ok(bytes.into())
 }
 
 /// Parses a command identifier, a leaf hash or a digest. A prefix is rejected, because it does not bind the content.

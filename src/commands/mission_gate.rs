@@ -21,7 +21,7 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     orbital_config::initialize_logging();
     let config = GateConfig::read_file(&arguments.config)?;
-    arguments.client.run_session(async |session| {
+    arguments.client.run_session_from_saved_head(async |session| {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let (clock, data_directory) = (session.profile.read_clock()?, &session.profile.data_directory);
         let gate = MissionGate::bind_ports(config, &session.client, session.center, clock, data_directory).await?;
@@ -72,10 +72,18 @@ fn format_event(event: &GateEvent) -> String {
         GateEvent::TelemetryDropped { packet_count } => {
             format!("DROPPED: the digests of {packet_count} telemetry packets, because the queue was full")
         }
+        GateEvent::InputRejected { satellite, source, byte_count, reason, .. } => {
+            format!("REJECTED: {byte_count} bytes from {source} on a port of satellite {satellite}: {reason}")
+        }
+        GateEvent::ConnectionLost { peer, reason } => format!("LOST: the connection with {peer}: {reason}"),
         GateEvent::QueueRecovered { command_count, entry_count, has_crashed, is_damaged } => format!(
             "RECOVERED: {command_count} telecommands, which must not be sent again, and {entry_count} digests and events{}{}",
             if *has_crashed { "; the gate crashed, so its last packets may be missing" } else { "" },
-            if *is_damaged { "; the queue on disk is damaged, so earlier packets may be missing" } else { "" }
+            if *is_damaged {
+                "; the disk has damaged the queue; a packet is missing if both of its copies were hit"
+            } else {
+                ""
+            }
         ),
     }
 }

@@ -30,6 +30,7 @@ mod workload;
 
 // Shared by several subcommands.
 mod audit_history;
+mod capture;
 mod center_copy;
 mod client_session;
 mod history_file;

@@ -1,14 +1,16 @@
 //! `orbital submit`: logs telemetry digests, operator actions and command records.
 
+use super::capture::{LayoutArguments, describe_capture_error, open_capture, warn_of_truncation};
 use super::client_session::ClientArguments;
 use super::input::{parse_hash, parse_hex_bytes, parse_satellite, read_input_file};
 use super::progress::create_progress_bar;
 use anyhow::{Context, ensure};
-use orbital_ccsds::Capture;
+use orbital_ccsds::CaptureLayout;
 use orbital_protocol::{Entry, EntryStatus, Hash, NodeId};
 use serde_json::json;
 use std::collections::VecDeque;
-use std::path::PathBuf;
+use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::path::{Path, PathBuf};
 
 const BATCH_ENTRY_COUNT: usize = 1024;
 const MAX_PIPELINED_BATCH_COUNT: usize = 16;
@@ -38,6 +40,8 @@ enum Content {
         /// A digest, as 64 hexadecimal digits. Repeatable.
         #[arg(long, group = "source", value_parser = parse_hash)]
         digest: Vec<Hash>,
+        #[command(flatten)]
+        layout: LayoutArguments,
     },
     /// Log something that an operator did.
     Action { text: String },
@@ -50,57 +54,73 @@ enum Content {
     },
 }
 
+type Entries = Box<dyn ExactSizeIterator<Item = io::Result<Entry>>>;
+
 impl Content {
-    fn create_entries(self) -> anyhow::Result<Vec<Entry>> {
-        match self {
-            Self::Telemetry { satellite, files, capture, digest: mut digests } => {
+    fn create_entries(self) -> anyhow::Result<Entries> {
+        let entries = match self {
+            Self::Telemetry { satellite, capture: Some(path), layout, .. } => {
+                return hash_capture(satellite, &path, layout.create_layout());
+            }
+            Self::Telemetry { satellite, files, digest: mut digests, layout, .. } => {
+                ensure!(layout.create_layout() == CaptureLayout::default(), "the layout options need --capture");
                 for path in files {
                     digests.push(Hash::compute(&read_input_file(&path)?));
                 }
-                if let Some(path) = capture {
-                    let bytes = read_input_file(&path)?;
-                    let capture = Capture::parse_with_detected_prefix(&bytes)
-                        .with_context(|| format!("{} is not a capture", path.display()))?;
-                    ensure!(!capture.packets.is_empty(), "{} holds no whole packet", path.display());
-                    if capture.truncated_size > 0 {
-                        eprintln!(
-                            "warning: the last {} bytes are a cut-off packet, which is not logged",
-                            capture.truncated_size
-                        );
-                    }
-                    digests.extend(capture.packets.iter().map(|packet| Hash::compute(packet.get_bytes())));
-                }
-                Ok(digests.into_iter().map(|digest| Entry::Telemetry { satellite, digest }).collect())
+                digests.into_iter().map(|digest| Entry::Telemetry { satellite, digest }).collect()
             }
-            Self::Action { text } => Ok(vec![Entry::OperatorAction { bytes: text.into_bytes() }]),
-            Self::Record { satellite, bytes } => Ok(vec![Entry::CommandRecord { satellite, bytes: bytes.into() }]),
-        }
+            Self::Action { text } => vec![Entry::OperatorAction { bytes: text.into_bytes() }],
+            Self::Record { satellite, bytes } => vec![Entry::CommandRecord { satellite, bytes: bytes.into() }],
+        };
+        Ok(Box::new(entries.into_iter().map(Ok)))
     }
 }
 
+/// Nothing is logged until the whole capture has parsed, so the digests wait in a temporary file.
+fn hash_capture(satellite: NodeId, path: &Path, layout: CaptureLayout) -> anyhow::Result<Entries> {
+    const SPOOL_ERROR: &str = "cannot keep the digests in a temporary file; TMPDIR selects its directory";
+    let describe_error = |error| describe_capture_error(path, error);
+    let mut reader = open_capture(path, layout).map_err(describe_error)?;
+    let mut digests = BufWriter::new(tempfile::tempfile().context(SPOOL_ERROR)?);
+    while let Some(packet) = reader.read_packet().map_err(describe_error)? {
+        digests.write_all(&Hash::compute(packet.get_bytes()).0).context(SPOOL_ERROR)?;
+    }
+    let summary = reader.read_summary()?;
+    ensure!(summary.packet_count > 0, "{} holds no whole packet", path.display());
+    warn_of_truncation(&summary);
+    digests.rewind().context(SPOOL_ERROR)?;
+    let mut digests = BufReader::new(digests.into_inner()?);
+    Ok(Box::new((0..usize::try_from(summary.packet_count)?).map(move |_| {
+        let mut digest = Hash::default();
+        digests.read_exact(&mut digest.0)?;
+        Ok(Entry::Telemetry { satellite, digest })
+    })))
+}
+
 pub fn run_command(Arguments { content, client }: Arguments) -> anyhow::Result<()> {
-    let entries = content.create_entries()?;
+    let mut entries = content.create_entries()?.peekable();
+    let total_count = entries.len();
     client.run_session(async |session| {
         // The ledger accepts any number, because a retired satellite's telemetry must still be logged.
-        if let Some(Entry::Telemetry { satellite, .. } | Entry::CommandRecord { satellite, .. }) = entries.first()
+        if let Some(Ok(Entry::Telemetry { satellite, .. } | Entry::CommandRecord { satellite, .. })) = entries.peek()
             && session.client.get_session().get_head().state.registry.get_node_keys(*satellite).is_none()
         {
             eprintln!("warning: satellite {satellite} is not in the fleet; the entries are logged with that number");
         }
         let submitter = session.client.open_submitter(session.center);
-        let progress = create_progress_bar(entries.len() as u64, "{bar:40} {human_pos}/{human_len} entries");
-        let (mut batches, mut receipts, mut acknowledgements) =
-            (entries.chunks(BATCH_ENTRY_COUNT), VecDeque::new(), Vec::new());
+        let progress = create_progress_bar(total_count as u64, "{bar:40} {human_pos}/{human_len} entries");
+        let (mut receipts, mut acknowledgements) = (VecDeque::new(), Vec::new());
         loop {
-            let free_count = MAX_PIPELINED_BATCH_COUNT - receipts.len();
-            receipts.extend(batches.by_ref().take(free_count).map(|batch| submitter.submit_entries(batch.to_vec())));
+            while receipts.len() < MAX_PIPELINED_BATCH_COUNT && entries.peek().is_some() {
+                let batch = entries.by_ref().take(BATCH_ENTRY_COUNT).collect::<io::Result<_>>()?;
+                receipts.push_back(submitter.submit_entries(batch));
+            }
             let Some(receipt) = receipts.pop_front() else { break };
             let acknowledgement =
                 session.await_receipt(&submitter, receipt).await.map_err(|error| match progress.position() {
                     0 => error,
                     logged_count => error.context(format!(
-                        "only the first {logged_count} of {} entries are known to be logged",
-                        entries.len()
+                        "only the first {logged_count} of {total_count} entries are known to be logged"
                     )),
                 })?;
             progress.inc(acknowledgement.entry_count.into());
@@ -124,7 +144,7 @@ pub fn run_command(Arguments { content, client }: Arguments) -> anyhow::Result<(
             "status": EntryStatus::GroundFinal,
             "log": first.log,
             "index": first.first_index,
-            "entry_count": entries.len(),
+            "entry_count": total_count,
             "submissions": submissions,
         });
         session.print_result(&result, lines.join("\n"))

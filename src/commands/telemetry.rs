@@ -1,8 +1,10 @@
 //! `orbital telemetry`: tools for CCSDS capture files.
 
-use anyhow::Context;
-use orbital_ccsds::Capture;
-use std::path::PathBuf;
+use super::capture::{LayoutArguments, describe_capture_error, open_capture, warn_of_truncation};
+use orbital_ccsds::{CaptureError, CaptureLayout, CaptureSummary};
+use std::path::{Path, PathBuf};
+
+const MAX_SUGGESTED_PREFIX_BYTES: u16 = 32;
 
 /// Inspect CCSDS telemetry captures.
 #[derive(clap::Args)]
@@ -16,43 +18,32 @@ enum Command {
     /// Count the space packets of a capture, in total and per APID.
     Inspect {
         file: PathBuf,
-        /// Bytes that precede every packet. Default: 0, or the detected size if the file is not a bare packet stream.
-        #[arg(long)]
-        prefix_bytes: Option<u16>,
         /// Print one JSON object.
         #[arg(long)]
         json: bool,
+        #[command(flatten)]
+        layout: LayoutArguments,
     },
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Command::Inspect { file, prefix_bytes, json } = arguments.command;
-    let bytes = super::input::read_input_file(&file)?;
-    let capture = match prefix_bytes {
-        Some(prefix_size) => Capture::parse(&bytes, prefix_size.into()),
-        None => Capture::parse_with_detected_prefix(&bytes),
-    }
-    .with_context(|| file.display().to_string())?;
-
-    if prefix_bytes.is_none() && capture.prefix_size > 0 {
-        eprintln!("warning: detected {} bytes before every packet; --prefix-bytes overrides this", capture.prefix_size);
-    }
-    if capture.truncated_size > 0 {
-        eprintln!("warning: the last {} bytes are a truncated packet, which is not counted", capture.truncated_size);
-    }
-    let apids = capture.summarize_apids();
+    let Command::Inspect { file, json, layout } = arguments.command;
+    let (summary, prefix_bytes) =
+        summarize_capture(&file, &layout).map_err(|error| describe_capture_error(&file, error))?;
+    warn_of_truncation(&summary);
+    let apids = Vec::from_iter(summary.apids.values());
     if json {
         let summary = serde_json::json!({
-            "packet_count": capture.packets.len(),
-            "prefix_bytes": capture.prefix_size,
-            "padding_bytes": capture.padding_size,
-            "truncated_bytes": capture.truncated_size,
+            "packet_count": summary.packet_count,
+            "prefix_bytes": prefix_bytes,
+            "padding_bytes": summary.padding_bytes,
+            "truncated_bytes": summary.truncated_bytes,
             "apids": apids,
         });
         println!("{summary:#}");
         return Ok(());
     }
-    println!("{} packets, {} bytes of zero padding", capture.packets.len(), capture.padding_size);
+    println!("{} packets, {} bytes of fill", summary.packet_count, summary.padding_bytes);
     println!("APID  packets  first count  last count  gaps");
     for row in apids {
         println!(
@@ -61,4 +52,22 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+/// Returns the summary and the prefix size. Inspection logs nothing, so it may suggest a prefix size that fits.
+fn summarize_capture(path: &Path, arguments: &LayoutArguments) -> Result<(CaptureSummary, u16), CaptureError> {
+    let read_with_prefix = |prefix_bytes| {
+        Ok((
+            open_capture(path, CaptureLayout { prefix_bytes, ..arguments.create_layout() })?.read_summary()?,
+            prefix_bytes,
+        ))
+    };
+    let result = read_with_prefix(arguments.prefix_bytes.unwrap_or(0));
+    if result.is_ok() || arguments.prefix_bytes.is_some() || !path.is_file() {
+        return result;
+    }
+    let mut fits = (1..=MAX_SUGGESTED_PREFIX_BYTES).flat_map(read_with_prefix);
+    let Some(fit) = fits.find(|(summary, _)| summary.packet_count > summary.apids.len() as u64) else { return result };
+    eprintln!("warning: the file is not a bare packet stream; it was read with --prefix-bytes {}", fit.1);
+    Ok(fit)
 }

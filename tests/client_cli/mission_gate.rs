@@ -139,3 +139,15 @@ fn log_each_packet_once_when_gate_crashes_with_submission_in_flight() {
     assert_eq!(list_logged_values(&cluster, "/order/action/bytes"), commands);
     assert_eq!(reported_ids.len(), commands.len());
 }
+
+#[test]
+fn pass_on_and_queue_packets_when_started_during_outage() {
+    let cluster = TestCluster::create_cluster();
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_command(1);
+    let digest = gate.exchange_telemetry(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator"));
+    gate.wait_for_event("command-logged");
+    gate.end_gate(Signal::TERM);
+    assert_eq!(list_logged_values(&cluster, "/digest"), [digest]);
+}

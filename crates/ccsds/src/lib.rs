@@ -2,6 +2,8 @@
 
 mod capture;
 mod packet;
+mod summary;
 
-pub use capture::{ApidSummary, Capture, CaptureError, MIN_PADDING_SIZE};
+pub use capture::{CaptureError, CaptureLayout, CaptureReader};
 pub use packet::{Packet, PacketError};
+pub use summary::{ApidSummary, CaptureSummary};

@@ -1,4 +1,4 @@
-const PRIMARY_HEADER_SIZE: usize = 6;
+pub(crate) const PRIMARY_HEADER_SIZE: usize = 6;
 
 /// One whole space packet of 7 to 65,542 bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,6 +12,8 @@ pub enum PacketError {
     UnsupportedVersion(u8),
     #[error("the input ends inside a packet")]
     Truncated,
+    #[error("found zero fill where a packet should start")]
+    ZeroFill,
 }
 
 impl<'a> Packet<'a> {
@@ -22,13 +24,19 @@ impl<'a> Packet<'a> {
 
     /// Parses the packet at the start of `input`.
     pub fn parse_first(input: &'a [u8]) -> Result<Self, PacketError> {
-        if let Some(version @ 1..) = input.first().map(|byte| byte >> 5) {
-            return Err(PacketError::UnsupportedVersion(version));
+        input.get(..Self::read_size(input)?).map(|bytes| Self { bytes }).ok_or(PacketError::Truncated)
+    }
+
+    /// Returns the size of the packet whose primary header starts `input`.
+    pub(crate) fn read_size(input: &[u8]) -> Result<usize, PacketError> {
+        match *input {
+            [first @ 0x20..=0xff, ..] => Err(PacketError::UnsupportedVersion(first >> 5)),
+            // Two or more bytes of fill would parse as a continuation segment of APID 0.
+            [0, 0, 0..0x40, ..] => Err(PacketError::ZeroFill),
+            // Section 4.1.3.5: the length field is the size of the data field minus 1.
+            [_, _, _, _, high, low, ..] => Ok(PRIMARY_HEADER_SIZE + usize::from(u16::from_be_bytes([high, low])) + 1),
+            _ => Err(PacketError::Truncated),
         }
-        let &[.., high, low] = input.first_chunk::<PRIMARY_HEADER_SIZE>().ok_or(PacketError::Truncated)?;
-        // Section 4.1.3.5: the length field is the size of the data field minus 1.
-        let size = PRIMARY_HEADER_SIZE + usize::from(u16::from_be_bytes([high, low])) + 1;
-        input.get(..size).map(|bytes| Self { bytes }).ok_or(PacketError::Truncated)
     }
 
     /// Returns the packet with its primary header.
@@ -41,10 +49,14 @@ impl<'a> Packet<'a> {
     }
 
     pub fn get_apid(&self) -> u16 {
-        u16::from_be_bytes([self.bytes[0], self.bytes[1]]) & 0x07ff
+        read_apid(self.bytes).expect("a packet has a primary header")
     }
 
     pub fn get_sequence_count(&self) -> u16 {
         u16::from_be_bytes([self.bytes[2], self.bytes[3]]) % Self::SEQUENCE_COUNT_MODULUS
     }
+}
+
+pub(crate) fn read_apid(header: &[u8]) -> Option<u16> {
+    header.first_chunk().map(|bytes| u16::from_be_bytes(*bytes) & 0x07ff)
 }

@@ -2,9 +2,10 @@
 
 use orbital_config::{ConfigFile, FormatVersion};
 use orbital_protocol::NodeId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use std::fmt;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 /// The ports of one gate. Whoever may send to one of them acts as the gate's principal.
@@ -23,11 +24,11 @@ pub struct GateConfig {
 #[serde(rename_all = "snake_case")]
 pub enum Endpoint {
     /// As an input, the gate receives at this address. As an output, it sends to it.
-    Udp(SocketAddr),
+    Udp(#[serde(deserialize_with = "resolve_address")] SocketAddr),
     /// The gate accepts connections at this address.
-    TcpServer(SocketAddr),
+    TcpServer(#[serde(deserialize_with = "resolve_address")] SocketAddr),
     /// The gate connects to this address, and reconnects.
-    TcpClient(SocketAddr),
+    TcpClient(#[serde(deserialize_with = "resolve_address")] SocketAddr),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +47,9 @@ pub struct CommandPort {
     /// The validity window of each command, in mission seconds from its arrival.
     #[serde(default = "get_default_validity_s")]
     pub valid_for_s: u32,
+    /// The longest pause inside a packet over TCP, in wall time. Default: 500.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub packet_timeout_ms: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +63,21 @@ pub struct TelemetryPort {
     /// The hosts that may send to `input` or connect to `output`. Empty: this machine only.
     #[serde(default)]
     pub allowed_hosts: Vec<IpAddr>,
+    /// The longest pause inside a packet over TCP, in wall time. Default: 30,000.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub packet_timeout_ms: Option<NonZeroU32>,
+    /// Skips zero bytes between the packets of a TCP stream. Off by default, because the header of a packet with an
+    /// APID below 256 and no secondary header starts with one; turn it on for a front end that pads other packets. See
+    /// `journal/unaltered-input.md`.
+    #[serde(default)]
+    pub zero_fill: bool,
+}
+
+/// Resolves `HOST:PORT` once, to an IPv4 address if the host has one.
+fn resolve_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SocketAddr, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    let addresses = text.to_socket_addrs().map_err(|error| D::Error::custom(format!("address `{text}`: {error}")))?;
+    addresses.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| D::Error::custom(format!("`{text}` has no IP address")))
 }
 
 fn get_default_validity_s() -> u32 {
@@ -163,6 +182,12 @@ mod tests {
         assert_eq!(validate_port(tcp, hosts), Ok(()));
         assert!(validate_port(udp, hosts).unwrap_err().contains("allow_remote_udp"));
         assert_eq!(validate_port(udp, &format!("{hosts}\nallow_remote_udp = true")), Ok(()));
+    }
+
+    #[test]
+    fn resolve_host_name() {
+        let endpoint: Endpoint = toml::from_str(r#"udp = "localhost:1""#).unwrap();
+        assert_eq!(endpoint, Endpoint::Udp("127.0.0.1:1".parse().unwrap()));
     }
 
     #[test]

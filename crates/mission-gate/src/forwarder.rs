@@ -1,7 +1,7 @@
 //! Passes telemetry on to the mission control system, whether or not the ledger is available.
 
-use crate::Endpoint;
 use crate::input::{Connector, FailureCounter};
+use crate::{Endpoint, GateEvent};
 use anyhow::Context;
 use bytes::Bytes;
 use std::io;
@@ -57,9 +57,9 @@ impl Forwarder {
     }
 
     /// Serves TCP consumers forever. Each gets the packets that arrive while it is connected.
-    pub async fn serve_consumers(&self) {
+    pub async fn serve_consumers(&self, log_event: &dyn Fn(&GateEvent)) {
         if let Self::Tcp { connector, packets } = self {
-            connector.serve_connections(|stream, _| write_packets(stream, packets.subscribe())).await;
+            connector.serve_connections(|stream, _| write_packets(stream, packets.subscribe()), log_event).await;
         }
     }
 }

@@ -1,9 +1,10 @@
 //! Joins the ports to the ledger.
 
 use crate::forwarder::Forwarder;
-use crate::input::{Arrival, Input};
+use crate::input::Input;
 use crate::queue::{Queue, QueueState, QueueWriter, QueuedCommand, open_unlocked_queue};
 use crate::recorder::Recorder;
+use crate::stream::{Arrival, Rejection, StreamKind};
 use crate::{CommandPort, GateConfig, GateEvent, TelemetryPort};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -11,6 +12,9 @@ use futures::future::{join, join_all};
 use orbital_client::{Client, OrderOptions, Submitter};
 use orbital_config::MissionClock;
 use orbital_protocol::{CommandAction, Entry, Hash, NodeId, Role};
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -22,6 +26,12 @@ const FORWARD_QUEUE_LENGTH: usize = 4096;
 const MAX_FORWARD_DELAY: Duration = Duration::from_millis(250);
 /// How long the gate waits for the receipts of its queued packets when it is told to stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the gate waits for the current root head before it opens its ports without it.
+const START_TIMEOUT: Duration = Duration::from_secs(2);
+/// Above one retransmission on a local network, and below the interval at which an operator sends commands.
+const COMMAND_PACKET_TIMEOUT_MS: u32 = 500;
+/// A packet can span transfer frames, which a slow downlink delivers seconds apart.
+const TELEMETRY_PACKET_TIMEOUT_MS: u32 = 30_000;
 
 pub struct MissionGate {
     submitter: Submitter,
@@ -34,7 +44,8 @@ pub struct MissionGate {
 }
 
 impl MissionGate {
-    /// Checks `config` against the client's registry and opens its sockets, and its queue in `data_directory`.
+    /// Opens the sockets of `config`, and the queue in `data_directory`, whether or not the center answers. `config` is
+    /// checked against the registry as soon as it does.
     pub async fn bind_ports(
         config: GateConfig,
         client: &Client,
@@ -43,7 +54,10 @@ impl MissionGate {
         data_directory: &Path,
     ) -> anyhow::Result<Self> {
         client.get_session().get_current_log(center)?;
-        check_registry(&config, client)?;
+        match timeout(START_TIMEOUT, client.refresh_head(center)).await {
+            Ok(Ok(_)) => check_registry(&config, client)?,
+            _ => tracing::warn!(%center, "the center does not answer yet; the gate passes on and queues its input"),
+        }
         let (mut command_ports, mut telemetry_ports) = (Vec::new(), Vec::new());
         for mut port in config.command_ports {
             let input = Input::bind_input(port.input, &port.allowed_hosts).await?;
@@ -91,28 +105,46 @@ impl MissionGate {
         report_event: &dyn Fn(&GateEvent),
     ) -> anyhow::Result<()> {
         let writer = self.writer.take().expect("only this call takes the writer");
-        let consumers =
-            self.telemetry_ports.iter().flat_map(|(.., forwarder)| forwarder).map(Forwarder::serve_consumers);
+        let log_event = |event: &GateEvent| {
+            self.queue.update_state(|state| {
+                state.status.dropped_telemetry_count += u64::from(!state.push_entry(event.create_entry()));
+            });
+            report_event(event);
+        };
+        let forwarders = self.telemetry_ports.iter().flat_map(|(.., forwarder)| forwarder);
+        let consumers = forwarders.map(|forwarder| forwarder.serve_consumers(&log_event));
         tokio::select! {
             Err(error) = writer.write_changes(&self.queue) => Err(error),
             (_, result) = join(join_all(consumers), std::future::pending()) => result,
-            result = self.process_packets(shutdown, report_event) => result,
+            Err(error) = self.check_current_registry() => Err(error),
+            result = self.process_packets(shutdown, report_event, &log_event) => result,
         }
+    }
+
+    async fn check_current_registry(&self) -> anyhow::Result<Infallible> {
+        let client = self.submitter.get_client();
+        while client.refresh_head(self.center).await.is_err() {
+            sleep(START_TIMEOUT).await;
+        }
+        check_registry(&self.get_config(), client)?;
+        std::future::pending().await
     }
 
     async fn process_packets(
         &self,
         shutdown: impl Future<Output = ()>,
         report_event: &dyn Fn(&GateEvent),
+        log_event: &dyn Fn(&GateEvent),
     ) -> anyhow::Result<()> {
         let mut recorder = Recorder::new(&self.submitter, self.center, &self.queue, report_event);
         let (mut telemetry_inputs, mut telemetry_outputs) = (Vec::new(), Vec::new());
         for (port, input, forwarder) in &self.telemetry_ports {
             let (sender, receiver) = mpsc::channel(FORWARD_QUEUE_LENGTH);
-            telemetry_inputs.push(self.receive_telemetry(port, input, forwarder.as_ref(), sender));
+            telemetry_inputs.push(self.receive_telemetry(port, input, forwarder.as_ref(), sender, log_event));
             telemetry_outputs.extend(forwarder.as_ref().map(|forwarder| self.forward_telemetry(forwarder, receiver)));
         }
-        let command_inputs = self.command_ports.iter().map(|(port, input)| self.receive_commands(port, input));
+        let command_inputs =
+            self.command_ports.iter().map(|(port, input)| self.receive_commands(port, input, log_event));
         let stop_receiving = async {
             tokio::select! {
                 _ = join(join_all(command_inputs), join_all(telemetry_inputs)) => {}
@@ -139,9 +171,15 @@ impl MissionGate {
     ///
     /// Each order gets a random nonce. Packets repeat byte for byte after a restart of mission control, so equal bytes
     /// do not mean a duplicate.
-    async fn receive_commands(&self, port: &CommandPort, input: &Input) {
+    async fn receive_commands(&self, port: &CommandPort, input: &Input, log_event: &dyn Fn(&GateEvent)) {
         let client = self.submitter.get_client();
-        let queue_command = async |(Arrival::Packet(bytes) | Arrival::Malformed(bytes)), source| {
+        let queue_command = async |arrival, source| {
+            let bytes = match arrival {
+                Arrival::Packet(bytes) | Arrival::Malformed(bytes) => bytes,
+                Arrival::Rejected(bytes, cause) => {
+                    return log_event(&describe_rejection(port.satellite, source, &bytes, cause));
+                }
+            };
             let not_before = self.clock.get_time();
             let not_after = not_before + Duration::from_secs(port.valid_for_s.into());
             // TCP can make the sender wait. UDP cannot, and the kernel would drop datagrams without a count.
@@ -153,7 +191,8 @@ impl MissionGate {
             let log = client.get_session().get_current_log(self.center).expect("bind_ports has found the center");
             self.queue.update_state(|state| state.push_command(QueuedCommand { order, source, log }));
         };
-        input.receive_packets(queue_command).await;
+        let packet_timeout = select_timeout(port.packet_timeout_ms, COMMAND_PACKET_TIMEOUT_MS);
+        input.receive_packets(StreamKind::Commands, packet_timeout, queue_command, log_event).await;
     }
 
     /// A malformed datagram is passed on and logged whole, because mission control receives it too.
@@ -163,12 +202,18 @@ impl MissionGate {
         input: &Input,
         forwarder: Option<&Forwarder>,
         held_packets: mpsc::Sender<HeldPacket>,
+        log_event: &dyn Fn(&GateEvent),
     ) {
-        let handle_arrival = async |arrival, _source| {
+        let handle_arrival = async |arrival, source| {
             // In a TCP stream it would destroy the boundaries of all later packets.
             let is_forwarded =
                 matches!((&arrival, forwarder), (Arrival::Packet(_), Some(_)) | (_, Some(Forwarder::Udp { .. })));
-            let (Arrival::Packet(bytes) | Arrival::Malformed(bytes)) = arrival;
+            let bytes = match arrival {
+                Arrival::Packet(bytes) | Arrival::Malformed(bytes) => bytes,
+                Arrival::Rejected(bytes, cause) => {
+                    return log_event(&describe_rejection(port.satellite, source, &bytes, cause));
+                }
+            };
             let entry = Entry::Telemetry { satellite: port.satellite, digest: Hash::compute(&bytes) };
             let change_number = self.queue.update_state(|state| {
                 state.status.dropped_telemetry_count += u64::from(!state.push_entry(entry));
@@ -178,7 +223,9 @@ impl MissionGate {
                 let _is_stopping = held_packets.send(packet).await;
             }
         };
-        input.receive_packets(handle_arrival).await;
+        let packet_timeout = select_timeout(port.packet_timeout_ms, TELEMETRY_PACKET_TIMEOUT_MS);
+        let kind = StreamKind::Telemetry { has_zero_fill: port.zero_fill };
+        input.receive_packets(kind, packet_timeout, handle_arrival, log_event).await;
     }
 
     /// Passes each packet on once its digest is synced, so that mission control sees none that a crash leaves unlogged.
@@ -196,6 +243,15 @@ struct HeldPacket {
     bytes: Bytes,
     change_number: u64,
     deadline: Instant,
+}
+
+fn select_timeout(configured_ms: Option<NonZeroU32>, default_ms: u32) -> Duration {
+    Duration::from_millis(configured_ms.map_or(default_ms, NonZeroU32::get).into())
+}
+
+fn describe_rejection(satellite: NodeId, source: SocketAddr, bytes: &[u8], cause: Rejection) -> GateEvent {
+    let (byte_count, digest) = (bytes.len(), Hash::compute(bytes));
+    GateEvent::InputRejected { satellite, source, byte_count, digest, reason: cause.to_string() }
 }
 
 fn check_registry(config: &GateConfig, client: &Client) -> anyhow::Result<()> {

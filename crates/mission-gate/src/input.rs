@@ -1,29 +1,26 @@
 //! Sockets that yield whole packets.
 
-use crate::Endpoint;
 use crate::config::is_host_allowed;
+use crate::stream::{Arrival, Rejection, StreamKind, StreamSplitter, split_whole_packets};
+use crate::{Endpoint, GateEvent};
 use anyhow::Context;
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use orbital_ccsds::{Capture, MIN_PADDING_SIZE, Packet, PacketError};
+use rustix::net::sockopt;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
-use tokio_util::codec::{Decoder, FramedRead};
 
 const MAX_CONNECTION_COUNT: usize = 64;
 const MAX_DATAGRAM_SIZE: usize = 65_536;
 const SOCKET_BUFFER_SIZE: usize = 8 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// One unit of input.
-pub(crate) enum Arrival {
-    Packet(Bytes),
-    /// A datagram that is not a sequence of whole packets.
-    Malformed(Bytes),
-}
+/// A silent peer is probed at this interval, and counts as dead after `KEEPALIVE_PROBE_COUNT` unanswered probes.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_PROBE_COUNT: u32 = 4;
 
 /// Either end of TCP connections.
 pub(crate) enum Connector {
@@ -46,10 +43,17 @@ impl Connector {
     pub async fn serve_connections<F: Future<Output = io::Result<()>>>(
         &self,
         serve_connection: impl Fn(TcpStream, SocketAddr) -> F,
+        log_event: &dyn Fn(&GateEvent),
     ) {
-        let serve_and_report = async |stream, peer| match serve_connection(stream, peer).await {
-            Ok(()) => tracing::info!(%peer, "the connection ended"),
-            Err(error) => tracing::warn!(%peer, %error, "closed a connection"),
+        let serve_and_report = async |stream, peer| {
+            let result = match enable_keepalive(&stream) {
+                Ok(()) => serve_connection(stream, peer).await,
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(()) => tracing::info!(%peer, "the connection ended"),
+                Err(error) => log_event(&GateEvent::ConnectionLost { peer, reason: error.to_string() }),
+            }
         };
         let (listener, allowed_hosts) = match self {
             Self::Server { listener, allowed_hosts } => (listener, allowed_hosts),
@@ -99,7 +103,7 @@ impl Input {
             Endpoint::Udp(address) => {
                 let socket =
                     UdpSocket::bind(address).await.with_context(|| format!("cannot listen on UDP {address}"))?;
-                rustix::net::sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_SIZE)?;
+                sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_SIZE)?;
                 Self::Udp { socket, allowed_hosts: allowed_hosts.to_vec() }
             }
             Endpoint::TcpServer(address) => Self::Tcp(Connector::bind_server(address, allowed_hosts).await?),
@@ -116,19 +120,21 @@ impl Input {
     }
 
     /// Calls `handle_arrival` for the input of every allowed host, in order per source, forever.
-    pub async fn receive_packets<F: Future<Output = ()>>(&self, handle_arrival: impl Fn(Arrival, SocketAddr) -> F) {
+    pub async fn receive_packets<F: Future<Output = ()>>(
+        &self,
+        kind: StreamKind,
+        packet_timeout: Duration,
+        handle_arrival: impl Fn(Arrival, SocketAddr) -> F,
+        log_event: &dyn Fn(&GateEvent),
+    ) {
         let (socket, allowed_hosts) = match self {
             Self::Udp { socket, allowed_hosts } => (socket, allowed_hosts),
             Self::Tcp(connector) => {
                 let handle_arrival = &handle_arrival;
-                let read_packets = |stream, source| async move {
-                    let mut packets = FramedRead::new(stream, PacketDecoder);
-                    while let Some(packet) = packets.next().await {
-                        handle_arrival(Arrival::Packet(packet?), source).await;
-                    }
-                    Ok(())
+                let serve_connection = |stream, source| {
+                    read_stream(stream, kind, packet_timeout, move |arrival| handle_arrival(arrival, source))
                 };
-                return connector.serve_connections(read_packets).await;
+                return connector.serve_connections(serve_connection, log_event).await;
             }
         };
         let (mut buffer, mut failures) = (vec![0; MAX_DATAGRAM_SIZE], FailureCounter::default());
@@ -149,52 +155,49 @@ impl Input {
 }
 
 fn split_datagram(datagram: &Bytes) -> Vec<Arrival> {
-    match Capture::parse(datagram, 0) {
-        Ok(capture) if capture.truncated_size == 0 => {
-            capture.packets.iter().map(|packet| Arrival::Packet(datagram.slice_ref(packet.get_bytes()))).collect()
-        }
-        _ => vec![Arrival::Malformed(datagram.clone())],
+    match split_whole_packets(datagram.clone()) {
+        Some(packets) => packets.into_iter().map(Arrival::Packet).collect(),
+        None => vec![Arrival::Malformed(datagram.clone())],
     }
 }
 
-/// Splits a stream by the length field of each primary header. After an invalid header the stream has no known
-/// boundary, so that is an error, as is a stream that ends inside a packet.
-struct PacketDecoder;
-
-impl Decoder for PacketDecoder {
-    type Item = Bytes;
-    type Error = io::Error;
-
-    fn decode(&mut self, buffer: &mut BytesMut) -> io::Result<Option<Bytes>> {
-        // A run of zeros is measured only once it has ended, so that the result does not depend on segmentation.
-        let Some(zero_count) = buffer.iter().position(|&byte| byte != 0) else {
-            buffer.truncate(MIN_PADDING_SIZE);
-            return Ok(None);
+async fn read_stream<F: Future<Output = ()>>(
+    mut stream: TcpStream,
+    kind: StreamKind,
+    packet_timeout: Duration,
+    handle_arrival: impl Fn(Arrival) -> F,
+) -> io::Result<()> {
+    let (mut splitter, mut buffer, mut result) = (StreamSplitter::new(kind), vec![0; MAX_DATAGRAM_SIZE], Ok(()));
+    while !splitter.is_broken {
+        let arrivals = tokio::select! {
+            biased;
+            size = stream.read(&mut buffer) => match size {
+                Ok(size @ 1..) => splitter.handle_bytes(&buffer[..size]),
+                end => {
+                    result = end.map(drop);
+                    Vec::from_iter(splitter.reject_buffer(Rejection::Disconnected))
+                }
+            },
+            () = tokio::time::sleep(packet_timeout), if splitter.has_partial_packet() => {
+                Vec::from_iter(splitter.reject_buffer(Rejection::Timeout))
+            }
         };
-        if zero_count >= MIN_PADDING_SIZE {
-            let Some(&bytes) = buffer[zero_count..].first_chunk() else { return Ok(None) };
-            buffer.advance(zero_count - count_header_zeros(bytes));
-        }
-        match Packet::parse_first(buffer).map(|packet| packet.get_bytes().len()) {
-            Ok(size) => Ok(Some(buffer.split_to(size).freeze())),
-            Err(PacketError::Truncated) => Ok(None),
-            Err(error) => Err(io::Error::other(error)),
+        for arrival in arrivals {
+            handle_arrival(arrival).await;
         }
     }
-
-    fn decode_eof(&mut self, buffer: &mut BytesMut) -> io::Result<Option<Bytes>> {
-        match self.decode(buffer)? {
-            None if buffer.iter().any(|&byte| byte != 0) => Err(io::Error::other(PacketError::Truncated)),
-            packet => Ok(packet),
-        }
-    }
+    result
 }
 
-/// Returns how many of the zeros before `bytes` start a primary header, as they do in telemetry of an APID below 256
-/// without a secondary header. It is the lowest count that yields version 0 and the sequence flags "unsegmented".
-fn count_header_zeros(bytes: [u8; 3]) -> usize {
-    let padded = [0, 0, bytes[0], bytes[1], bytes[2]];
-    padded.windows(3).rev().position(|header| header[0] >> 5 == 0 && header[2] >> 6 == 0b11).unwrap_or(0)
+/// A peer that loses power sends no FIN, so without probes its connection would stay open for good.
+fn enable_keepalive(stream: &TcpStream) -> io::Result<()> {
+    sockopt::set_socket_keepalive(stream, true)?;
+    sockopt::set_tcp_keepidle(stream, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(stream, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepcnt(stream, KEEPALIVE_PROBE_COUNT)?;
+    // Linux sends no probes while data is unacknowledged.
+    let user_timeout = KEEPALIVE_INTERVAL * (KEEPALIVE_PROBE_COUNT + 1);
+    Ok(sockopt::set_tcp_user_timeout(stream, user_timeout.as_millis() as u32)?)
 }
 
 /// Warns at the first, second, fourth, eighth... failure, so that a flood cannot fill the log.
@@ -214,44 +217,21 @@ impl FailureCounter {
 mod tests {
     use super::*;
 
-    const PACKET: [u8; 8] = [0x08, 0x10, 0xc0, 0x00, 0x00, 0x01, 0xaa, 0x00];
-
-    #[test]
-    fn split_stream_at_any_segment_size() {
-        let stream = [&PACKET[..], &PACKET, &[0; 30], &PACKET, &PACKET[..7]].concat();
-        for segment_size in 1..stream.len() {
-            let (mut buffer, mut packets) = (BytesMut::new(), Vec::new());
-            for segment in stream.chunks(segment_size) {
-                buffer.extend_from_slice(segment);
-                packets.extend(std::iter::from_fn(|| PacketDecoder.decode(&mut buffer).unwrap()));
-            }
-            assert_eq!(packets, [&PACKET[..]; 3]);
-            assert!(PacketDecoder.decode_eof(&mut buffer).is_err());
-        }
-        assert!(PacketDecoder.decode(&mut BytesMut::from("POST / HTTP/1.1")).is_err());
-    }
-
-    /// The header of a telemetry packet without a secondary header starts with a zero byte if its APID is below 256.
-    #[test]
-    fn keep_leading_zeros_of_header_after_padding() {
-        for (apid, zero_count) in [0, 5, 0x45, 0x105].into_iter().flat_map(|apid| [(apid, 7), (apid, 30)]) {
-            let packet = [&u16::to_be_bytes(apid)[..], &[0xc0, 0x01, 0x00, 0x01, 0xaa, 0xbb]].concat();
-            let stream = [&vec![0; zero_count][..], &packet, &PACKET].concat();
-            for segment_size in 1..=stream.len() {
-                let (mut buffer, mut packets) = (BytesMut::new(), Vec::new());
-                for segment in stream.chunks(segment_size) {
-                    buffer.extend_from_slice(segment);
-                    packets.extend(std::iter::from_fn(|| PacketDecoder.decode(&mut buffer).unwrap()));
-                }
-                assert_eq!(packets, [&packet[..], &PACKET], "apid {apid}, segment_size {segment_size}");
+    #[tokio::test]
+    async fn probe_silent_peers_at_both_ends() {
+        let server = Connector::bind_server("127.0.0.1:0".parse().unwrap(), &[]).await.unwrap();
+        let Ok(Endpoint::TcpServer(address)) = server.get_endpoint() else { panic!("expected a server") };
+        let (client, (sender, mut receiver)) = (Connector::Client(address), tokio::sync::mpsc::unbounded_channel());
+        let report_options = async |stream: TcpStream, _| {
+            sender.send((sockopt::socket_keepalive(&stream)?, sockopt::tcp_keepidle(&stream)?)).unwrap();
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = server.serve_connections(&report_options, &|_| {}) => unreachable!(),
+            () = client.serve_connections(&report_options, &|_| {}) => unreachable!(),
+            options = async { [receiver.recv().await, receiver.recv().await] } => {
+                assert_eq!(options, [Some((true, KEEPALIVE_INTERVAL)); 2]);
             }
         }
-    }
-
-    #[test]
-    fn split_datagram_only_if_all_packets_are_whole() {
-        let datagram = Bytes::from(PACKET.repeat(2));
-        assert!(matches!(split_datagram(&datagram)[..], [Arrival::Packet(_), Arrival::Packet(_)]));
-        assert!(matches!(split_datagram(&datagram.slice(..15))[..], [Arrival::Malformed(_)]));
     }
 }

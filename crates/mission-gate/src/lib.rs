@@ -12,6 +12,7 @@ mod gate;
 mod input;
 mod queue;
 mod recorder;
+mod stream;
 
 pub use config::{CommandPort, Endpoint, GateConfig, TelemetryPort};
 pub use gate::MissionGate;

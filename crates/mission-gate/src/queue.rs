@@ -15,10 +15,13 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
 
 const FORMAT_VERSION: u8 = 1;
+/// No peer holds the queue, so each group is committed this many times. Replaying a group again changes nothing.
+const COPY_COUNT: usize = 2;
 const MAX_COMMAND_COUNT: usize = 1024;
 const MAX_ENTRY_COUNT: usize = 1 << 20;
 /// An upper bound on the size of a digest's record.
@@ -179,7 +182,7 @@ impl QueueState {
 
 pub(crate) struct Queue {
     state: watch::Sender<QueueState>,
-    /// Whether synced records were missing when the queue was opened.
+    /// Whether a copy of a synced record was missing when the queue was opened.
     pub is_damaged: bool,
 }
 
@@ -281,18 +284,9 @@ impl QueueWriter {
             let mut records = Vec::new();
             queue.state.send_modify(|state| records = state.take_records(is_rewrite));
             let first_record_number = self.wal.get_next_record_number();
-            let mut failures = crate::input::FailureCounter::default();
-            loop {
-                let records = std::mem::take(&mut records);
-                let result;
-                (result, self) = tokio::task::spawn_blocking(move || (self.commit_records(records), self)).await?;
-                match result {
-                    Err(error) if error.is_retryable() => {
-                        failures.report_failure(format_args!("cannot write the queue yet: {error}"));
-                        tokio::time::sleep(RETRY_DELAY).await;
-                    }
-                    result => break result.context("cannot write the queue")?,
-                }
+            let records: Arc<[Record]> = records.into();
+            for _ in 0..COPY_COUNT {
+                self = self.commit_with_retry(records.clone()).await?;
             }
             if is_rewrite {
                 self.wal.release_before(first_record_number);
@@ -302,10 +296,27 @@ impl QueueWriter {
         }
     }
 
-    fn commit_records(&mut self, records: Vec<Record>) -> Result<(), StorageError> {
+    async fn commit_with_retry(mut self, mut records: Arc<[Record]>) -> anyhow::Result<Self> {
+        let mut failures = crate::input::FailureCounter::default();
+        loop {
+            // The log keeps appended records after a failed commit.
+            let records = std::mem::take(&mut records);
+            let result;
+            (result, self) = tokio::task::spawn_blocking(move || (self.commit_records(&records), self)).await?;
+            match result {
+                Err(error) if error.is_retryable() => {
+                    failures.report_failure(format_args!("cannot write the queue yet: {error}"));
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                result => return result.map(|()| self).context("cannot write the queue"),
+            }
+        }
+    }
+
+    fn commit_records(&mut self, records: &[Record]) -> Result<(), StorageError> {
         let mut byte_count = PAGE_BYTES;
         for record in records {
-            let bytes = codec::encode_versioned(FORMAT_VERSION, &record);
+            let bytes = codec::encode_versioned(FORMAT_VERSION, record);
             self.wal.append_record(&bytes)?;
             byte_count += bytes.len();
         }
@@ -377,16 +388,24 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn report_damage_and_keep_intact_entries() {
-        let directory = tempfile::tempdir().unwrap();
-        let open_queue = || open_unlocked_queue(directory.path(), CENTER).unwrap();
-        update_queue(open_queue(), 1..4, |state, tag| assert!(state.push_entry(create_entry(tag)))).await;
-        let path = directory.path().join("1001-0/wal-0000");
-        let mut bytes = std::fs::read(&path).unwrap();
-        let offset = bytes.windows(64).position(|window| window == 2u32.to_le_bytes().repeat(16)).unwrap();
-        bytes[offset + 32] ^= 1;
-        std::fs::write(path, bytes).unwrap();
-        let (queue, _) = open_queue();
-        assert!(queue.is_damaged && list_entries(&queue) == [1, 3].map(create_entry));
+    async fn lose_entry_only_if_both_copies_are_damaged() {
+        for (tag, copy_count, expected) in
+            [(1u32, 1, &[1, 2, 3][..]), (2, 1, &[1, 2, 3]), (3, 1, &[1, 2, 3]), (2, 2, &[1, 3])]
+        {
+            let directory = tempfile::tempdir().unwrap();
+            let open_queue = || open_unlocked_queue(directory.path(), CENTER).unwrap();
+            update_queue(open_queue(), 1..4, |state, tag| assert!(state.push_entry(create_entry(tag)))).await;
+            let path = directory.path().join("1001-0/wal-0000");
+            let (mut bytes, content) = (std::fs::read(&path).unwrap(), tag.to_le_bytes().repeat(1_000));
+            for _ in 0..copy_count {
+                let offset = bytes.windows(content.len()).position(|window| window == content).unwrap();
+                bytes[offset + 32] ^= 1;
+            }
+            std::fs::write(path, bytes).unwrap();
+            let (queue, _) = open_queue();
+            assert!(
+                queue.is_damaged && list_entries(&queue).into_iter().eq(expected.iter().copied().map(create_entry))
+            );
+        }
     }
 }

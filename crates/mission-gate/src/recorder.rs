@@ -32,6 +32,10 @@ pub enum GateEvent {
     CommandsDropped { packet_count: u64 },
     /// Telemetry packets arrived while the queue was full. They were passed on, but have no digest in the log.
     TelemetryDropped { packet_count: u64 },
+    /// Bytes of a TCP stream were not whole packets. They were neither issued as commands nor passed on.
+    InputRejected { satellite: NodeId, source: SocketAddr, byte_count: usize, digest: Hash, reason: String },
+    /// A TCP peer stopped answering, reset its connection, or read too slowly.
+    ConnectionLost { peer: SocketAddr, reason: String },
     /// The previous run crashed or left a queue. Each of its telecommands will be reported as logged or failed.
     QueueRecovered {
         command_count: usize,
@@ -39,13 +43,14 @@ pub enum GateEvent {
         entry_count: usize,
         /// Packets that the previous run had not synced yet are lost.
         has_crashed: bool,
-        /// The disk has lost synced records: packets may be missing, and digests may be logged twice.
+        /// The disk has damaged a synced record. If it damaged both copies of one, packets are missing or digests may be
+        /// logged twice.
         is_damaged: bool,
     },
 }
 
 impl GateEvent {
-    fn create_entry(&self) -> Entry {
+    pub(crate) fn create_entry(&self) -> Entry {
         Entry::OperatorAction { bytes: serde_json::to_vec(self).expect("an event has only strings and numbers") }
     }
 }
