@@ -48,3 +48,19 @@ fn count_whole_packets_of_capture() {
     let summary = parse_summary(&inspect_file("telemetry", &capture[..23], &[]));
     assert_eq!((&summary["packet_count"], &summary["truncated_bytes"]), (&json!(2), &json!(7)));
 }
+
+#[test]
+fn suggest_prefix_size_of_capture() {
+    let capture = [0x60, 0xf0, 0x09, 0x80, 0xc0, 0x00, 0x00, 0x01, 0xaa, 0xbb].repeat(3);
+    let output = inspect_file("telemetry", &capture, &[]);
+    assert_eq!(parse_summary(&output)["packet_count"], 3);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--prefix-bytes 2"));
+}
+
+#[test]
+fn exit_without_panic_when_output_pipe_is_closed() {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_orbital"));
+    let (_, writer) = std::io::pipe().unwrap();
+    let output = command.args(["telemetry", "inspect", "/dev/null"]).stdout(writer).output().unwrap();
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+}

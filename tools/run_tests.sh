@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the Rust tests, then the tests of the Python client, the HTTP API and the console against a real cluster.
-# Tests that need Chromium, promtool or strace are skipped if those are not on PATH.
+# Tests that need third-party data or tools are reported as ignored or skipped; .ci/run runs them.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

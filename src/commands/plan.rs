@@ -82,7 +82,7 @@ fn summarize_plan(file: &PlanFile, listed_centers: &[u64]) -> anyhow::Result<Sum
         _ => listed_centers.iter().copied().collect(),
     };
     let finality = estimate_finality(file, &centers);
-    let mut warnings = Vec::new();
+    let mut warnings = file.warnings.clone();
     if file.has_unpinned_times {
         warnings.push("the plan has absolute times, which are shown as Unix time; pass --epoch to pin +0".to_owned());
     }

@@ -67,3 +67,18 @@ fn name_the_cause_of_each_failure() {
     get_stdout(cluster.run_orbital("cluster down"));
     assert!(get_error(cluster.run_orbital("get 0 --timeout 200ms")).contains("is the cluster up?"));
 }
+
+#[test]
+fn log_capture_only_in_its_stated_layout() {
+    let cluster = TestCluster::start_cluster("validator");
+    let packet = [0x09, 0x80, 0xc0, 0x00, 0x00, 0x01, 0xaa, 0x00];
+    cluster.write_file("capture.bin", [&[0x60, 0xf0][..], &packet].concat().repeat(3));
+    let submit_capture = "submit telemetry --satellite 1 --capture capture.bin";
+    assert!(get_error(cluster.run_client(submit_capture)).contains("--prefix-bytes"));
+    assert_eq!(cluster.run_json("checkpoint")["checkpoint"]["size"], 0);
+    assert_eq!(cluster.run_json(&format!("{submit_capture} --prefix-bytes 2"))["entry_count"], 3);
+    get_stdout(cluster.run_client("submit record --satellite 1 0x18,0x10,0XC0"));
+    let log = get_stdout(cluster.run_client("log --json"));
+    assert_eq!(log.matches(&orbital_protocol::Hash::compute(&packet).to_string()).count(), 3);
+    assert!(log.contains(r#""1810c0""#), "{log}");
+}

@@ -135,8 +135,9 @@ async fn verify_signatures_under_replaced_keys() {
     }
 }
 
-/// The Go part needs `ORBITAL_TEST_GOPATH`, a GOPATH with `golang.org/x/mod` (Debian: `/usr/share/gocode`).
+/// `ORBITAL_TEST_GOPATH` is a GOPATH with `golang.org/x/mod` (Debian: `/usr/share/gocode`).
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs Go and ORBITAL_TEST_GOPATH"]
 async fn verify_note_and_proofs_with_go_sumdb() {
     let mut center = TestCenter::start_processes().await;
     let mut gateway = TestGateway::start(&center);
@@ -166,9 +167,7 @@ async fn verify_note_and_proofs_with_go_sumdb() {
             (Checkpoint::read(&reader, LOG, size).unwrap().root, prove_consistency(&reader, size, 777).unwrap());
         json!({ "size": size, "root_hex": root, "consistency_hex": proof })
     });
-    let Some(go_path) = std::env::var_os("ORBITAL_TEST_GOPATH") else {
-        return eprintln!("skipped: ORBITAL_TEST_GOPATH is not set");
-    };
+    let go_path = std::env::var_os("ORBITAL_TEST_GOPATH").unwrap();
     let run_verifier = |input: &Value| {
         let path = center.cluster.get_directory().join("sumdb.json");
         fs::write(&path, input.to_string()).unwrap();

@@ -4,7 +4,7 @@ use crate::channel::{Channel, expect_response};
 use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, EntryLocation};
 use orbital_net::ledger::Request;
-use orbital_protocol::{Checkpoint, CheckpointNote, NodeId, ValidatorId};
+use orbital_protocol::{Checkpoint, CheckpointNote, LogState, NodeId, ValidatorId};
 use std::sync::Arc;
 
 /// A checkpoint as a signed note, with a quorum of signatures.
@@ -19,10 +19,13 @@ pub struct SignedNote {
 }
 
 impl Client {
-    /// Returns a recent certified checkpoint of the center's current log, which must not be empty.
+    /// Returns a recent certified checkpoint of the center's current log.
     pub async fn get_signed_note(&self, center: NodeId) -> Result<SignedNote, ClientError> {
         let log = self.get_session().get_current_log(center)?;
-        let checkpoint = *self.read_entries(EntryLocation { log, index: 0 }, 1).await?.certificate.get_checkpoint();
+        let checkpoint = match self.read_entries(EntryLocation { log, index: 0 }, 1).await {
+            Err(ClientError::EntryNotFound(_)) => LogState::default().get_checkpoint(log),
+            batch => *batch?.certificate.get_checkpoint(),
+        };
         let note = &CheckpointNote::new(self.get_session().get_context().genesis_hash, &checkpoint);
         let validators = &self.get_voters(log)?;
         let fetch_signature = |channel: Arc<Channel>| async move {

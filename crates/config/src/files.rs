@@ -89,9 +89,14 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, ConfigError> {
         .map_err(|error| ConfigError::from_reason(path, error))
 }
 
-/// Reads a file that [`ContactPlan::parse`] accepts.
+/// Reads a file that [`ContactPlan::parse`] accepts, and prints its warnings to standard error.
 pub fn read_contact_plan(path: &Path) -> Result<ContactPlan, ConfigError> {
-    ContactPlan::parse(&read_text(path)?).map_err(|error| ConfigError::from_reason(path, error))
+    let (plan, warnings) =
+        ContactPlan::parse_with_warnings(&read_text(path)?).map_err(|error| ConfigError::from_reason(path, error))?;
+    for warning in warnings {
+        eprintln!("warning: {}: {warning}", path.display());
+    }
+    Ok(plan)
 }
 
 #[cfg(test)]

@@ -31,6 +31,8 @@ pub struct PlanFile {
     pub contacts: Vec<ScheduledContact>,
     /// The file has absolute times and no epoch was given, so they were read as time since the Unix epoch.
     pub has_unpinned_times: bool,
+    /// One message for each line or contact that was left out as invalid.
+    pub warnings: Vec<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -101,8 +103,8 @@ impl ScheduledContact {
             let [start_s, end_s] = [self.start_ms, self.end_ms].map(|time_ms| time_ms as f64 / 1000.0);
             return Err(format!("the contact ends at {end_s} s, before its start at {start_s} s"));
         }
-        if self.bytes_per_s < 0.0 {
-            return Err(format!("rate {} bytes/s is negative", self.bytes_per_s));
+        if self.bytes_per_s < 0.0 || self.bytes_per_s.is_nan() {
+            return Err(format!("rate {} bytes/s is negative or not a number", self.bytes_per_s));
         }
         Ok(self)
     }

@@ -5,10 +5,15 @@
 use crate::file::{
     MAX_TIME_MS, ParseError, PlanFile, PlanFormat, ScheduledContact, convert_to_milliseconds, parse_utc_timestamp,
 };
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+/// The sender, the receiver, the start in milliseconds and the position in the file.
+type ContactKey = (u64, u64, u64, usize);
 
 pub(crate) fn parse(text: &str, epoch_unix_s: Option<i64>) -> Result<PlanFile, ParseError> {
-    let file = PlanFile { format: PlanFormat::Ionrc, contacts: Vec::new(), has_unpinned_times: false };
-    let mut parser = Parser { epoch_unix_s, reference_ms: 0, file };
+    let mut parser = Parser { epoch_unix_s, ..Parser::default() };
+    let mut warnings = Vec::new();
     for (index, line) in text.lines().enumerate() {
         let command = line.split_once('#').map_or(line, |(command, _comment)| command);
         let tokens: Vec<&str> = command.split_whitespace().collect();
@@ -17,15 +22,26 @@ pub(crate) fn parse(text: &str, epoch_unix_s: Option<i64>) -> Result<PlanFile, P
             break;
         }
         parser.apply_command(&tokens).map_err(|reason| ParseError::Line { line_number: index + 1, reason })?;
+        if let Some(command) = parser.skipped_command.take() {
+            warnings.push(format!("line {} is skipped: `{command}` is not an ionrc command", index + 1));
+        }
     }
-    Ok(parser.file)
+    let mut contacts = Vec::from_iter(parser.contacts);
+    contacts.sort_unstable_by_key(|((.., position), _)| *position);
+    let contacts = contacts.into_iter().map(|(_, contact)| contact).collect();
+    Ok(PlanFile { format: PlanFormat::Ionrc, contacts, has_unpinned_times: parser.has_unpinned_times, warnings })
 }
 
+#[derive(Default)]
 struct Parser {
     epoch_unix_s: Option<i64>,
     /// The time that `+0` stands for. `@` commands move it.
     reference_ms: u64,
-    file: PlanFile,
+    contacts: BTreeMap<ContactKey, ScheduledContact>,
+    added_count: usize,
+    /// The start of the current line, if it looks like a misspelled change to the contacts.
+    skipped_command: Option<String>,
+    has_unpinned_times: bool,
 }
 
 impl Parser {
@@ -34,19 +50,24 @@ impl Parser {
             ["a", "contact", fields @ ..] => self.add_contact(fields)?,
             ["c", "contact", start, sender, receiver, rate, confidence @ ..] => {
                 check_confidence(confidence)?;
-                let (is_selected, rate) = (self.parse_selector(start, sender, receiver)?, parse_decimal("rate", rate)?);
-                for contact in self.file.contacts.iter_mut().filter(|contact| is_selected(contact)) {
+                let (keys, rate) = (self.parse_selector(start, sender, receiver)?, parse_decimal("rate", rate)?);
+                for (_, contact) in self.contacts.range_mut(keys) {
                     contact.bytes_per_s = rate;
                 }
             }
             // A hypothetical contact and a node registration, which `add_contact` skips.
             ["d", "contact", "0" | "-1", _, _] => {}
             ["d", "contact", start, sender, receiver] => {
-                let is_selected = self.parse_selector(start, sender, receiver)?;
-                self.file.contacts.retain(|contact| !is_selected(contact));
+                let keys = self.parse_selector(start, sender, receiver)?;
+                self.contacts.extract_if(keys, |_, _| true).for_each(drop);
             }
             ["c", "contact", ..] => return Err("expected `c contact START FROM TO RATE [CONFIDENCE]`".into()),
             ["d", "contact", ..] => return Err("expected `d contact START FROM TO`".into()),
+            ["a" | "d", "range", ..] => {}
+            [command @ ("a" | "c" | "d" | "A" | "C" | "D"), rest @ ..] => {
+                let subject = rest.first().unwrap_or(&"");
+                self.skipped_command = Some(format!("{command} {subject:.40}"));
+            }
             ["@", "0"] => self.reference_ms = 0,
             ["@", time] => self.reference_ms = self.parse_time(time)?,
             [first, ..] if first.starts_with('@') => return Err("expected `@ TIME`".into()),
@@ -70,7 +91,9 @@ impl Parser {
                     receiver: parse_node(receiver)?,
                     bytes_per_s: parse_decimal("rate", rate)?,
                 };
-                self.file.contacts.push(contact.validate()?);
+                let key = (contact.sender, contact.receiver, contact.start_ms, self.added_count);
+                self.contacts.insert(key, contact.validate()?);
+                self.added_count += 1;
                 Ok(())
             }
             _ => {
@@ -79,18 +102,16 @@ impl Parser {
         }
     }
 
-    /// Returns a predicate for the contacts that a change or delete command names. `*` matches any start.
+    /// Returns the keys of the contacts that a change or delete command names. `*` matches any start.
     fn parse_selector(
         &mut self,
         start: &str,
         sender: &str,
         receiver: &str,
-    ) -> Result<impl Fn(&ScheduledContact) -> bool + use<>, String> {
+    ) -> Result<RangeInclusive<ContactKey>, String> {
         let start_ms = if start == "*" { None } else { Some(self.parse_time(start)?) };
-        let nodes = (parse_node(sender)?, parse_node(receiver)?);
-        Ok(move |contact: &ScheduledContact| {
-            (contact.sender, contact.receiver) == nodes && start_ms.is_none_or(|start_ms| contact.start_ms == start_ms)
-        })
+        let (sender, receiver) = (parse_node(sender)?, parse_node(receiver)?);
+        Ok((sender, receiver, start_ms.unwrap_or(0), 0)..=(sender, receiver, start_ms.unwrap_or(u64::MAX), usize::MAX))
     }
 
     fn parse_time(&mut self, token: &str) -> Result<u64, String> {
@@ -105,14 +126,20 @@ impl Parser {
         if seconds < 0 {
             return Err(format!("time `{token}` is {} s before the epoch", seconds.unsigned_abs()));
         }
-        self.file.has_unpinned_times |= self.epoch_unix_s.is_none();
+        self.has_unpinned_times |= self.epoch_unix_s.is_none();
         convert_to_milliseconds(seconds as f64)
     }
 }
 
+/// Parses `NODE`, or `ALLOCATOR.NODE`, which ION packs into the high and low 32 bits.
 fn parse_node(token: &str) -> Result<u64, String> {
-    check_not_octal("node number", token)?;
-    token.parse().map_err(|_| format!("node number `{token}` is not an unsigned integer"))
+    token.split('.').try_for_each(|part| check_not_octal("node number", part))?;
+    let parse_half = |text: &str| text.parse::<u32>().ok().map(u64::from);
+    let number = match token.split_once('.') {
+        Some((allocator, node)) => parse_half(allocator).zip(parse_half(node)).map(|(high, low)| high << 32 | low),
+        None => token.parse().ok(),
+    };
+    number.ok_or_else(|| format!("node number `{token}` is neither an unsigned integer nor ALLOCATOR.NODE"))
 }
 
 fn parse_decimal(name: &str, token: &str) -> Result<f64, String> {

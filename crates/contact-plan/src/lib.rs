@@ -10,9 +10,11 @@ mod hdtn;
 mod ionrc;
 mod plan;
 mod topology;
+mod usability;
 
 pub use estimate::{FinalityEstimate, WaitSummary, estimate_finality};
 pub use file::{ParseError, PlanFile, PlanFormat, ScheduledContact, parse_utc_timestamp};
 pub use orbital_protocol::{MissionTime, NodeId};
 pub use plan::{Contact, ContactPlan, PlanError, UNLIMITED_RATE};
 pub use topology::{NodeTimes, Topology};
+pub use usability::UnusablePlan;

@@ -8,6 +8,10 @@ use orbital_protocol::codec::{self, DecodeError};
 use std::collections::BTreeSet;
 
 const FORMAT_VERSION: u8 = 1;
+const COMPACT_FORMAT_VERSION: u8 = 2;
+
+/// The milliseconds since the previous start, the duration in milliseconds, the sender, the receiver and the rate.
+type CompactContact = (u64, u64, u16, u16, u32);
 
 /// The value of [`Contact::bytes_per_s`] for a contact without a rate limit.
 pub const UNLIMITED_RATE: u32 = u32::MAX;
@@ -75,11 +79,16 @@ impl ContactPlan {
 
     /// Parses ION `ionrc` text or HDTN JSON whose times are relative to the mission start.
     pub fn parse(text: &str) -> Result<Self, PlanError> {
+        Ok(Self::parse_with_warnings(text)?.0)
+    }
+
+    /// Does what [`Self::parse`] does, and returns [`PlanFile::warnings`] too.
+    pub fn parse_with_warnings(text: &str) -> Result<(Self, Vec<String>), PlanError> {
         let file = PlanFile::parse(text, None)?;
         if file.has_unpinned_times {
             return Err(PlanError::MissingEpoch);
         }
-        Self::from_file(&file)
+        Ok((Self::from_file(&file)?, file.warnings))
     }
 
     pub fn from_file(file: &PlanFile) -> Result<Self, PlanError> {
@@ -101,8 +110,36 @@ impl ContactPlan {
         codec::encode_versioned(FORMAT_VERSION, &self.contacts)
     }
 
-    /// Accepts only the output of [`Self::encode`], so that one plan has one digest.
+    /// Returns the encoding in which a new plan travels to the satellites: a version byte and variable-length integers.
+    pub fn encode_compact(&self) -> Vec<u8> {
+        let previous_starts = [MissionTime::ZERO].into_iter().chain(self.contacts.iter().map(|contact| contact.start));
+        let convert_contact = |(contact, previous_start): (&Contact, MissionTime)| -> CompactContact {
+            let Contact { start, end, sender, receiver, bytes_per_s } = *contact;
+            (start.0 - previous_start.0, end.0 - start.0, sender.0, receiver.0, bytes_per_s)
+        };
+        let contacts: Vec<_> = self.contacts.iter().zip(previous_starts).map(convert_contact).collect();
+        let mut bytes = vec![COMPACT_FORMAT_VERSION];
+        postcard::to_extend(&contacts, &mut bytes).expect("encoding to memory does not fail");
+        bytes
+    }
+
+    fn decode_compact(body: &[u8]) -> Result<Self, PlanError> {
+        let contacts: Vec<CompactContact> =
+            postcard::from_bytes(body).map_err(|error| DecodeError::Malformed(error.to_string()))?;
+        let (mut start, mut expanded) = (MissionTime::ZERO, Vec::with_capacity(contacts.len()));
+        for (delay_ms, duration_ms, sender, receiver, bytes_per_s) in contacts {
+            start = start.add_ms(delay_ms);
+            let (sender, receiver) = (NodeId(sender), NodeId(receiver));
+            expanded.push(Contact { start, end: start.add_ms(duration_ms), sender, receiver, bytes_per_s });
+        }
+        Some(Self::new(expanded)).filter(|plan| plan.encode_compact()[1..] == *body).ok_or(PlanError::NotCanonical)
+    }
+
+    /// Accepts only the output of [`Self::encode`] or [`Self::encode_compact`].
     pub fn decode(bytes: &[u8]) -> Result<Self, PlanError> {
+        if let [COMPACT_FORMAT_VERSION, body @ ..] = bytes {
+            return Self::decode_compact(body);
+        }
         let contacts: Vec<Contact> = codec::decode_versioned(FORMAT_VERSION, bytes)?;
         let is_canonical = contacts.is_sorted_by(|a, b| a < b) && contacts.iter().all(Contact::can_carry_data);
         if is_canonical { Ok(Self { contacts }) } else { Err(PlanError::NotCanonical) }

@@ -1,4 +1,6 @@
-use orbital_contact_plan::{ContactPlan, PlanError, PlanFile, UNLIMITED_RATE, parse_utc_timestamp};
+use orbital_contact_plan::{
+    ContactPlan, MissionTime, NodeId, PlanError, PlanFile, UNLIMITED_RATE, UnusablePlan, parse_utc_timestamp,
+};
 use proptest::prelude::*;
 use std::path::PathBuf;
 
@@ -81,8 +83,9 @@ fn encode_plan_independently_of_file_order() {
 }
 
 #[test]
+#[ignore = "needs ORBITAL_TEST_DATA"]
 fn count_contacts_of_published_plans() {
-    let Some(directory) = std::env::var_os("ORBITAL_TEST_DATA").map(PathBuf::from) else { return };
+    let directory = PathBuf::from(std::env::var_os("ORBITAL_TEST_DATA").unwrap());
     for (name, expected) in [
         ("mars-relay-reference-time.ionrc", (678, 9, 0, 171_900)),
         ("registration-contacts.ionrc", (6, 4, 0, 30)),
@@ -106,6 +109,7 @@ proptest! {
     #[test]
     fn parse_arbitrary_commands_without_panic(text in r"((@|[acd] contact)( [+*-]?[0-9./:-]{0,22}){0,7}\n){0,4}") {
         if let Ok(plan) = ContactPlan::parse(&text) {
+            prop_assert_eq!(&ContactPlan::decode(&plan.encode_compact()).unwrap(), &plan);
             prop_assert_eq!(ContactPlan::decode(&plan.encode()).unwrap(), plan);
         }
     }
@@ -119,4 +123,46 @@ fn ignore_lines_after_quit_command() {
 #[test]
 fn accept_deletion_of_registration_and_hypothetical_contact() {
     assert_eq!(parse_intervals_s("a contact +0 +9 1 2 100\nd contact 0 1 2\nd contact -1 1 1", None), [(0, 9)]);
+}
+
+#[test]
+fn encode_compact_plan_canonically() {
+    let plan = ContactPlan::parse("a contact +2 +3 1 1001 2000\na contact +0.5 +1 1001 1 2000").unwrap();
+    let expected = [2, 2, 244, 3, 244, 3, 233, 7, 1, 208, 15, 220, 11, 232, 7, 1, 233, 7, 208, 15];
+    assert_eq!(plan.encode_compact(), expected);
+    assert_eq!(ContactPlan::decode(&expected).unwrap(), plan);
+    assert!(matches!(ContactPlan::decode(&[&expected[..], &[0]].concat()), Err(PlanError::NotCanonical)));
+}
+
+#[test]
+fn read_quoted_numbers_and_leave_out_reversed_hdtn_contact() {
+    let text = r#"{"contacts": [
+        {"source": "1", "dest": 2, "startTime": "5", "endTime": 9, "rateBitsPerSec": "16000"},
+        {"source": 1, "dest": 2, "startTime": 86400, "endTime": 0, "rateBitsPerSec": 16000}]}"#;
+    let (plan, warnings) = ContactPlan::parse_with_warnings(text).unwrap();
+    assert_eq!(plan.format_ionrc(), "a contact +5 +9 1 2 2000\n");
+    assert_eq!(warnings, ["contacts[1] is left out: it ends at 0 s, before its start at 86400 s"]);
+}
+
+#[test]
+fn read_node_number_with_allocator_and_name_misspelled_line() {
+    let file = PlanFile::parse("a contact +0 +9 7.12 13 5\na Contact +0 +9 1 2 5\na range +0 +9 1 2 1", None).unwrap();
+    assert_eq!(file.collect_nodes(), [13, 7 << 32 | 12].into());
+    assert_eq!(file.warnings, ["line 2 is skipped: `a Contact` is not an ionrc command"]);
+}
+
+#[test]
+fn refuse_plan_on_which_nothing_becomes_final() {
+    let check_plan = |start_s: u64, pairs: &[&str], now_s| {
+        let text: String =
+            pairs.iter().map(|pair| format!("a contact +{start_s} +{} {pair} 5\n", start_s + 9)).collect();
+        let now = MissionTime::from_seconds(now_s);
+        ContactPlan::parse(&text).unwrap().check_usability(&[NodeId(1)], &[NodeId(1001)], true, now)
+    };
+    let pass = ["1 1001", "1001 1"];
+    assert_eq!(check_plan(0, &pass, 5), Ok(()));
+    assert!(matches!(check_plan(0, &pass, 9), Err(UnusablePlan::NoContact(_))));
+    assert!(matches!(check_plan(1_799_366_400, &pass, 0), Err(UnusablePlan::TooFarAhead(_))));
+    assert!(matches!(check_plan(0, &pass[1..], 0), Err(UnusablePlan::NoQuorum { .. })));
+    assert_eq!(check_plan(0, &["2 1001"], 0), Err(UnusablePlan::UnknownNode(NodeId(2))));
 }

@@ -29,12 +29,18 @@ fn check_consistency(case: &Value) -> Option<()> {
     verify_consistency(old_size, new_size, &parse_proof(case)?, old_root, new_root).ok()
 }
 
-#[test]
-fn match_rfc6962_vectors() {
-    let Some(path) = std::env::var_os("RFC6962_VECTORS") else {
-        eprintln!("skipped: RFC6962_VECTORS is not set");
-        return;
-    };
+/// The test runs if `RFC6962_VECTORS` names a file, and is reported as ignored otherwise.
+fn main() {
+    let path = std::env::var_os("RFC6962_VECTORS");
+    let is_ignored = path.is_none();
+    let trial = libtest_mimic::Trial::test("match_rfc6962_vectors", || {
+        match_rfc6962_vectors(path.ok_or("RFC6962_VECTORS is not set")?);
+        Ok(())
+    });
+    libtest_mimic::run(&libtest_mimic::Arguments::from_args(), vec![trial.with_ignored_flag(is_ignored)]).exit();
+}
+
+fn match_rfc6962_vectors(path: std::ffi::OsString) {
     let vectors: Value = serde_json::from_str(&std::fs::read_to_string(path).unwrap()).unwrap();
     let list_cases = |name: &str| {
         let cases = vectors[name].as_array().unwrap();

@@ -41,14 +41,8 @@ fn trace_system_calls(test_name: &str, action: impl FnOnce(&Path)) -> Option<Vec
     let directory = temporary.path().canonicalize().unwrap();
     let mut command = Command::new("strace");
     command.args(["--follow-forks", "--decode-fds=path", "--successful-only", "--trace=/^(fsync|rename.*)$"]);
-    command.arg(std::env::current_exe().unwrap()).args(["--exact", test_name]);
-    let output = match command.env(TRACED_DIRECTORY_VARIABLE, &directory).output() {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            eprintln!("skipped: strace is not installed");
-            return None;
-        }
-        result => result.unwrap(),
-    };
+    command.arg(std::env::current_exe().unwrap()).args(["--ignored", "--exact", test_name]);
+    let output = command.env(TRACED_DIRECTORY_VARIABLE, &directory).output().expect("strace is installed");
     let trace = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success(), "{trace}");
     let summarize_call = |line: &str| {
@@ -61,6 +55,7 @@ fn trace_system_calls(test_name: &str, action: impl FnOnce(&Path)) -> Option<Vec
 }
 
 #[test]
+#[ignore = "needs strace"]
 fn sync_content_before_rename_and_directories_after_it() {
     let Some(calls) = trace_system_calls("sync_content_before_rename_and_directories_after_it", |directory| {
         create_private_file(&directory.join("a/b/key"), b"secret").unwrap();
@@ -74,6 +69,7 @@ fn sync_content_before_rename_and_directories_after_it() {
 }
 
 #[test]
+#[ignore = "needs strace"]
 fn sync_name_of_existing_directory() {
     let Some(calls) = trace_system_calls("sync_name_of_existing_directory", |directory| {
         fs::create_dir(directory.join("data")).unwrap();

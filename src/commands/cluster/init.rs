@@ -3,12 +3,14 @@
 use super::resolve_host;
 use crate::commands::input::parse_role;
 use orbital_cluster::{ClusterOptions, create_cluster};
-use orbital_config::{LinkConditions, read_contact_plan};
+use orbital_config::{ClockConfig, LinkConditions, MissionClock, read_contact_plan};
+use orbital_protocol::NodeId;
 use orbital_protocol::{Hash, MAX_CENTER_COUNT, Role, RoutineRule};
 use orbital_scenario::FleetSize;
 use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct InitArguments {
@@ -99,6 +101,13 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
         Ok(generate_scenario(&options).plan)
     };
     let plan = arguments.plan.as_deref().map_or_else(generate_plan, read_contact_plan)?;
+    if arguments.plan.is_some() {
+        let mut clock = ClockConfig::start_after(Duration::ZERO, speed);
+        clock.origin_unix_ms = arguments.mission_start_unix_ms.unwrap_or(clock.origin_unix_ms);
+        let satellites = Vec::from_iter((1..=satellite_count).map(NodeId));
+        let centers = Vec::from_iter((NodeId::FIRST_CENTER.0..).take(center_count.into()).map(NodeId));
+        plan.check_usability(&satellites, &centers, !no_wan, MissionClock::new(clock, 0).get_time())?;
+    }
     let plan_hours = plan.get_last_end().unwrap_or_default().to_fractional_seconds() / 3600.0;
     let mut options = ClusterOptions {
         actual: arguments.actual.as_deref().map(read_contact_plan).transpose()?,

@@ -123,12 +123,17 @@ async fn upload_plan(
     registry: &Registry,
     plan: &ContactPlan,
 ) -> anyhow::Result<GovernanceAction> {
-    if let Some(node) = plan.collect_nodes().into_iter().find(|&node| registry.get_node_keys(node).is_none()) {
-        anyhow::bail!("the contact plan names node {node}, which is not in the fleet; add the node first");
-    }
-    let (blob, _) = session.client.upload_blob(plan.encode()).await.context("cannot upload the contact plan")?;
     let satellites: Vec<_> = registry.committee.members.iter().map(|member| member.id).collect();
     let centers: Vec<_> = registry.centers.keys().copied().collect();
+    plan.check_usability(&satellites, &centers, registry.parameters.has_wan, session.get_time()?)?;
+    let bytes = plan.encode_compact();
+    anyhow::ensure!(
+        bytes.len() <= MAX_BLOB_BYTES as usize,
+        "the {} contacts take {} bytes, and a satellite stores a plan of at most {MAX_BLOB_BYTES}; shorten the plan",
+        plan.get_contacts().len(),
+        bytes.len()
+    );
+    let (blob, _) = session.client.upload_blob(bytes).await.context("cannot upload the contact plan")?;
     let proposers = orbital_root::order_proposers(
         plan,
         &satellites,
