@@ -80,6 +80,12 @@ fn is_validator(id: ProcessId) -> bool {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn log_uplink_and_outcome_at_other_center_after_gateway_kill() {
     let (mut fixture, gateway) = (Fixture::new(), ProcessId::Gateway(CENTERS[0]));
+    // The satellite starts first, because it holds a command that is older than its start.
+    fixture.start_processes(|id| id == ProcessId::Satellite(TARGET));
+    let config = SatelliteConfig::read_file(&fixture.cluster.get_config_path(ProcessId::Satellite(TARGET))).unwrap();
+    let events_path = config.node.log_directory.join("events.jsonl");
+    wait_until("the satellite runs", async || events_path.metadata().is_ok_and(|metadata| metadata.len() > 0)).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
     fixture.start_processes(|id| id == gateway || (is_validator(id) && id.get_center() == Some(CENTERS[0])));
     let operator = fixture.create_client("operator-1");
     let action = CommandAction::Packet { bytes: create_telecommand_packet(HOUSEKEEPING_APID, &[1]).unwrap() };
@@ -96,7 +102,7 @@ async fn log_uplink_and_outcome_at_other_center_after_gateway_kill() {
         .into_iter()
         .filter(|id| is_validator(*id))
         .for_each(|id| fixture.supervisor.kill_process(id));
-    fixture.start_processes(|id| [ProcessId::Emulator, ProcessId::Satellite(TARGET)].contains(&id));
+    fixture.start_processes(|id| id == ProcessId::Emulator);
     wait_until("the gateway holds the outcome", async || count_commands().await == Some(0)).await;
     [ProcessId::Satellite(TARGET), gateway].into_iter().for_each(|id| fixture.supervisor.kill_process(id));
     fixture.start_processes(|id| id == gateway || (is_validator(id) && id.get_center() == Some(CENTERS[1])));

@@ -64,7 +64,7 @@ pub trait GatewayMachine: RadioNode {
     fn handle_entry_logged(&mut self, id: u64);
 
     /// Stores a software image or contact plan. It is durable once the writes of the next poll are.
-    fn upload_blob(&mut self, now: MissionTime, bytes: &[u8]) -> Result<BlobId, UploadError>;
+    fn upload_blob(&mut self, now: MissionTime, uploader: PrincipalId, bytes: &[u8]) -> Result<BlobId, UploadError>;
 
     /// Returns the newest final head.
     fn get_snapshot(&self) -> Arc<RootSnapshot>;

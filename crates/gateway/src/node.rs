@@ -152,9 +152,9 @@ impl GatewayMachine for GatewayNode {
         self.accounting.outbox.record_receipt(id);
     }
 
-    fn upload_blob(&mut self, now: MissionTime, bytes: &[u8]) -> Result<BlobId, UploadError> {
+    fn upload_blob(&mut self, now: MissionTime, uploader: PrincipalId, bytes: &[u8]) -> Result<BlobId, UploadError> {
         self.relay.schedule_courier_write();
-        self.relay.get_courier_mut().upload_blob(now, bytes)
+        self.relay.get_courier_mut().upload_blob(now, uploader, bytes)
     }
 
     fn get_snapshot(&self) -> Arc<RootSnapshot> {

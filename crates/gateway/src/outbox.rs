@@ -200,3 +200,57 @@ impl Outbox {
 fn hash_entry(entry: &Entry) -> Hash {
     codec::hash_value("orbital/1/outbox-entry", entry)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_command::courier::Priority;
+
+    const CENTERS: [NodeId; 3] = [NodeId(1001), NodeId(1002), NodeId(1003)];
+
+    fn create_entry(number: u32, size: usize) -> Arc<Entry> {
+        Arc::new(Entry::OperatorAction { bytes: number.to_le_bytes().repeat(size / 4) })
+    }
+
+    #[test]
+    fn migrate_record_of_version_1_to_known_bytes() {
+        let entry = [2, 4, 0, 0, 0, 9, 0, 0, 0];
+        let version_1 = [&[1, 1, 0, 0, 0][..], &[5; 8], &[0xe9, 3], &entry, &[6; 8], &[7; 8]].concat();
+        let version_2 = [&[2, 1, 0, 0, 0][..], &[0xe9, 3], &entry, &[2]].concat();
+        let open_outbox = |bytes: Vec<u8>| Outbox::from_records(&mut Records([(RecordName::Outbox, bytes)].into()));
+        let (mut outbox, is_complete) = open_outbox(version_1);
+        assert_eq!(
+            (outbox.take_write().unwrap().value.unwrap().encode_value(), is_complete),
+            (version_2.clone(), false)
+        );
+        let (outbox, is_complete) = open_outbox(version_2);
+        assert!(is_complete && outbox.needs_proof(&create_entry(9, 4), CENTERS[0]));
+    }
+
+    #[test]
+    fn keep_entry_that_is_root_final_at_only_one_other_center() {
+        let (mut outbox, entry) = (Outbox::default(), create_entry(0, 4));
+        outbox.queue_entry(CENTERS[0], entry.clone(), Share::Superseded);
+        outbox.record_receipt(0);
+        for (center, expected_count) in [(CENTERS[1], 1), (CENTERS[1], 1), (CENTERS[2], 0)] {
+            outbox.record_finality(&entry, center, CENTERS[0]);
+            assert_eq!(outbox.get_entry_count(), expected_count);
+        }
+    }
+
+    #[test]
+    fn exhaust_only_the_share_of_the_satellite_that_floods() {
+        let (mut outbox, flooding) = (Outbox::default(), Share::Satellite(NodeId(1)));
+        outbox.queue_entry(CENTERS[0], create_entry(0, 100_000), Share::Satellite(NodeId(2)));
+        outbox.queue_entry(CENTERS[0], create_entry(1, 100_000), Share::Operator(PrincipalId(1), Priority::Routine));
+        let mut entry_count = 0;
+        while outbox.get_exhausted_shares().is_empty() {
+            outbox.queue_entry(CENTERS[0], create_entry(entry_count, 8192), flooding);
+            entry_count += 1;
+            assert!(entry_count as usize * 8192 <= MAX_REPORT_BYTES / 2);
+        }
+        assert_eq!(*outbox.get_exhausted_shares(), [flooding].into());
+        outbox.record_finality(&create_entry(0, 8192), CENTERS[0], CENTERS[0]);
+        assert!(outbox.get_exhausted_shares().is_empty());
+    }
+}

@@ -123,8 +123,8 @@ impl GatewayMachine for ColludingGateway {
         self.node.handle_entry_logged(id);
     }
 
-    fn upload_blob(&mut self, now: MissionTime, bytes: &[u8]) -> Result<BlobId, UploadError> {
-        self.node.upload_blob(now, bytes)
+    fn upload_blob(&mut self, now: MissionTime, uploader: PrincipalId, bytes: &[u8]) -> Result<BlobId, UploadError> {
+        self.node.upload_blob(now, uploader, bytes)
     }
 
     fn get_snapshot(&self) -> std::sync::Arc<RootSnapshot> {

@@ -126,7 +126,7 @@ impl GatewayMachine for ByzantineGateway {
     fn handle_entry_logged(&mut self, _id: u64) {}
 
     /// Acknowledges the blob and discards it.
-    fn upload_blob(&mut self, _now: MissionTime, bytes: &[u8]) -> Result<BlobId, UploadError> {
+    fn upload_blob(&mut self, _now: MissionTime, _uploader: PrincipalId, bytes: &[u8]) -> Result<BlobId, UploadError> {
         BlobId::from_bytes(bytes).ok_or(UploadError::InvalidSize(bytes.len()))
     }
 

@@ -1,22 +1,33 @@
 //! The blobs that a node holds or is collecting.
 
+use super::{Share, ShareUsage};
 use crate::{Blob, Chunk, ChunkError};
-use orbital_protocol::{BlobId, MissionTime};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{BlobId, MissionTime, PrincipalId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+
+/// A small upload is charged as much as keeps their number below this.
+const MAX_UPLOAD_COUNT: usize = 1024;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Upload {
+    pub time: MissionTime,
+    pub share: Share,
+}
 
 pub struct BlobStore {
     max_bytes: u64,
     blobs: BTreeMap<BlobId, Blob>,
     /// What a held command or the registry names, most important first, as far as it fits in `max_bytes`.
     needed: Vec<BlobId>,
-    /// Blobs that a client has uploaded ahead of their command, with the time of the upload.
-    uploads: BTreeMap<BlobId, MissionTime>,
+    /// Blobs that a client has uploaded ahead of their command.
+    uploads: BTreeMap<BlobId, Upload>,
     changed: BTreeSet<BlobId>,
 }
 
 impl BlobStore {
-    pub fn new(max_bytes: u64, stored: Vec<Blob>, uploads: BTreeMap<BlobId, MissionTime>) -> Self {
+    pub fn new(max_bytes: u64, stored: Vec<Blob>, uploads: BTreeMap<BlobId, Upload>) -> Self {
         let blobs = stored.into_iter().map(|blob| (blob.get_id(), blob.verify_chunks())).collect();
         Self { max_bytes, blobs, needed: Vec::new(), uploads, changed: BTreeSet::new() }
     }
@@ -25,7 +36,7 @@ impl BlobStore {
         self.blobs.get(&id)
     }
 
-    pub fn get_uploads(&self) -> &BTreeMap<BlobId, MissionTime> {
+    pub fn get_uploads(&self) -> &BTreeMap<BlobId, Upload> {
         &self.uploads
     }
 
@@ -46,7 +57,7 @@ impl BlobStore {
                 self.blobs.entry(id).or_insert_with(|| Blob::create_empty(id));
             }
         }
-        self.uploads.retain(|_, time| *time >= upload_cutoff);
+        self.uploads.retain(|_, upload| upload.time >= upload_cutoff);
         let is_obsolete = |id: &BlobId, _: &mut Blob| !self.needed.contains(id) && !self.uploads.contains_key(id);
         self.changed.extend(self.blobs.extract_if(.., is_obsolete).map(|(id, _)| id));
     }
@@ -60,15 +71,15 @@ impl BlobStore {
         Ok(true)
     }
 
-    /// Returns `false` if the uploads that no command names would exceed the limits.
-    pub fn insert_upload(&mut self, now: MissionTime, blob: Blob, max_count: usize) -> bool {
-        let id = blob.get_id();
-        let others = self.uploads.keys().filter(|other| **other != id && !self.needed.contains(other));
-        let total_bytes: u64 = others.clone().chain([&id]).map(|id| u64::from(id.size)).sum();
-        if !self.needed.contains(&id) && (total_bytes > self.max_bytes || others.count() >= max_count) {
+    /// Returns `false` if the uploads that no command names have exhausted the store or the share of `uploader`.
+    pub fn insert_upload(&mut self, now: MissionTime, uploader: PrincipalId, blob: Blob) -> bool {
+        let (id, share, capacity) = (blob.get_id(), Share::Uploader(uploader), self.max_bytes as usize);
+        let others = self.uploads.iter().filter(|(other, _)| **other != id && !self.needed.contains(other));
+        let charges = others.map(|(id, upload)| (upload.share, (id.size as usize).max(capacity / MAX_UPLOAD_COUNT)));
+        if !self.needed.contains(&id) && !ShareUsage::new(capacity, charges).has_capacity(share) {
             return false;
         }
-        self.uploads.insert(id, now);
+        self.uploads.insert(id, Upload { time: now, share });
         self.blobs.insert(id, blob);
         self.changed.insert(id);
         true

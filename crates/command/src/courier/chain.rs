@@ -108,8 +108,7 @@ impl OutcomeChain {
     }
 
     pub fn has_capacity(&mut self, share: Share) -> bool {
-        let usage = self.get_usage();
-        !usage.is_full() && !usage.is_exhausted(share)
+        self.get_usage().has_capacity(share)
     }
 
     pub fn admit_command(&mut self, command: CommandId, share: Share, copy: CommandCopy) {

@@ -56,7 +56,6 @@ const FORWARDING_PERIOD_MS: u64 = 48 * HOUR_MS;
 const RETENTION_MS: u64 = 30 * 24 * HOUR_MS;
 /// One heartbeat requests the proofs of this many links.
 const REQUEST_WINDOW_SIZE: usize = 32;
-const MAX_UPLOAD_COUNT: usize = 1024;
 
 /// The bounds on what a node stores.
 struct Limits {
@@ -116,7 +115,7 @@ pub enum BundleError {
 pub enum UploadError {
     #[error("blob has {0} bytes, expected 1..={MAX_BLOB_BYTES}")]
     InvalidSize(usize),
-    #[error("the gateway holds too many uploads that no command names yet")]
+    #[error("the gateway holds too many uploads, in total or of this principal, that no command names yet")]
     StoreFull,
 }
 
@@ -231,10 +230,15 @@ impl Courier {
     }
 
     /// Stores a software image or contact plan until a command or the registry names it.
-    pub fn upload_blob(&mut self, now: MissionTime, bytes: &[u8]) -> Result<BlobId, UploadError> {
+    pub fn upload_blob(
+        &mut self,
+        now: MissionTime,
+        uploader: PrincipalId,
+        bytes: &[u8],
+    ) -> Result<BlobId, UploadError> {
         let blob = Blob::from_bytes(bytes).ok_or(UploadError::InvalidSize(bytes.len()))?;
         let id = blob.get_id();
-        if !self.blobs.insert_upload(now, blob, MAX_UPLOAD_COUNT) {
+        if !self.blobs.insert_upload(now, uploader, blob) {
             return Err(UploadError::StoreFull);
         }
         self.record_change();

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// A gateway logs at most one head of each satellite in this time.
-const HEAD_LOG_INTERVAL_MS: u64 = HOUR_MS;
+const HEAD_LOG_INTERVAL_MS: u64 = HOUR_MS / 2;
 
 /// Names a [`ReportStore`]. Reports under a replaced key are logged, and change nothing else.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize)]

@@ -4,7 +4,6 @@ use super::bundles::HeldBundle;
 use super::report::get_required_center_count;
 use super::report_store::ReportStore;
 use super::reports::StoreId;
-use super::session::Session;
 use super::{Courier, Event, RETENTION_MS, is_overdue};
 use crate::EXPIRY_GRACE_MS;
 use orbital_protocol::*;
@@ -26,7 +25,7 @@ impl Courier {
         self.maintain_reports(now);
         self.update_needed_blobs(now);
         self.blind_cursors.retain(|(_, id), _| self.blobs.get_blob(*id).is_some());
-        self.sessions.values_mut().for_each(Session::refresh_knowledge);
+        self.sessions.values_mut().for_each(|session| session.refresh_knowledge(now));
         self.revision += 1;
     }
 

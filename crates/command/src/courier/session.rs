@@ -5,12 +5,14 @@ use super::queue::{Item, Rank, SendQueue};
 use super::routing::CarrierRoutes;
 use super::{Courier, Event, ForwardedReport, Message, Routing, Tag, is_overdue};
 use crate::gate::get_order;
-use crate::{Blob, CHUNK_BYTES};
+use crate::{Blob, CHUNK_BYTES, HOUR_MS};
 use orbital_protocol::*;
 use std::collections::BTreeSet;
 
 const MAX_INVENTORY_TAG_COUNT: usize = 8192;
 const MAX_WAN_INVENTORY_TAG_COUNT: usize = 65_536;
+/// A pass that lasts longer than this repeats its opening exchange.
+const INVENTORY_INTERVAL_MS: u64 = HOUR_MS;
 const MAX_BLOB_REQUEST_COUNT: usize = 256;
 /// Per pass, for data that is neither for the peer nor from this node.
 const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
@@ -39,7 +41,9 @@ pub enum Urgency {
 pub struct Session {
     kind: SessionKind,
     is_inventory_due: bool,
-    has_peer_inventory: bool,
+    /// When the last inventory was sent, and when that of the peer arrived.
+    inventory_time: MissionTime,
+    peer_inventory_time: Option<MissionTime>,
     is_return_due: bool,
     is_head_due: bool,
     /// What the peer has listed, sent or been sent.
@@ -57,13 +61,17 @@ pub struct Session {
 }
 
 impl Session {
-    /// Lets a session that lasts for days recover what the peer has dropped or refused.
-    pub fn refresh_knowledge(&mut self) {
+    /// Lets a session that lasts for days recover what the peer has dropped or refused, and request new proofs.
+    pub fn refresh_knowledge(&mut self, now: MissionTime) {
         self.routes = None;
         self.queue.reset_rounds();
+        self.carriage_budget = CARRIAGE_BUDGET_BYTES;
         match self.kind {
             SessionKind::Wan => (self.is_inventory_due, self.announced_blobs) = (true, Vec::new()),
-            SessionKind::TwoWayPass | SessionKind::OneWayPass => self.carriage_budget = CARRIAGE_BUDGET_BYTES,
+            SessionKind::TwoWayPass => {
+                self.is_inventory_due |= now.0.abs_diff(self.inventory_time.0) >= INVENTORY_INTERVAL_MS
+            }
+            SessionKind::OneWayPass => {}
         }
     }
 
@@ -83,9 +91,10 @@ impl Courier {
         let session = Session {
             kind,
             is_inventory_due: kind != SessionKind::OneWayPass,
-            has_peer_inventory: false,
+            inventory_time: now,
+            peer_inventory_time: None,
             is_return_due: false,
-            is_head_due: kind == SessionKind::TwoWayPass && peer.is_center(),
+            is_head_due: false,
             known: BTreeSet::new(),
             blob_requests: Vec::new(),
             announced_blobs: Vec::new(),
@@ -116,12 +125,13 @@ impl Courier {
 
     pub(super) fn handle_inventory(&mut self, now: MissionTime, peer: NodeId, mut tags: Vec<Tag>, is_starting: bool) {
         let Some(session) = self.sessions.get_mut(&peer) else { return };
-        // One inventory per pass, or a peer could make this node send everything again and again.
-        if std::mem::replace(&mut session.has_peer_inventory, true) && session.kind != SessionKind::Wan {
+        // Without this limit, a peer could make this node send everything again and again.
+        let is_early = |time: MissionTime| now.0.abs_diff(time.0) < INVENTORY_INTERVAL_MS / 2;
+        if session.peer_inventory_time.is_some_and(is_early) && session.kind != SessionKind::Wan {
             return;
         }
         tags.truncate(session.kind.get_max_tag_count());
-        if session.kind == SessionKind::Wan {
+        if session.peer_inventory_time.replace(now).is_some() {
             session.known.clear();
         }
         session.known.extend(tags);
@@ -166,9 +176,11 @@ impl Courier {
         urgency: Urgency,
     ) -> Option<Message> {
         if std::mem::take(&mut session.is_inventory_due) {
+            session.inventory_time = now;
+            session.is_head_due = session.kind == SessionKind::TwoWayPass && peer.is_center();
             return Some(self.create_inventory(now, peer, session.kind));
         }
-        if !session.has_peer_inventory && session.kind != SessionKind::OneWayPass {
+        if session.peer_inventory_time.is_none() && session.kind != SessionKind::OneWayPass {
             return None;
         }
         if std::mem::take(&mut session.is_return_due) {

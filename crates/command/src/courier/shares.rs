@@ -10,8 +10,9 @@ use std::collections::BTreeMap;
 pub enum Share {
     Operator(PrincipalId, Priority),
     Satellite(NodeId),
-    /// Reports that others can replay or forge: those that are already root-final, unchained, or under a replaced key.
+    /// Data of format version 1, and reports that others can replay or forge: root-final ones and those of replaced keys.
     Superseded,
+    Uploader(PrincipalId),
 }
 
 /// Usage by share. A share may grow while it is smaller than the free capacity (the dynamic threshold of Choudhury and
@@ -32,12 +33,12 @@ impl ShareUsage {
         Self { capacity, total_size: sizes.values().sum(), sizes }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.total_size >= self.capacity
+    pub fn has_capacity(&self, share: Share) -> bool {
+        self.total_size < self.capacity && !self.is_exhausted(share)
     }
 
     /// An empty share is never exhausted.
-    pub fn is_exhausted(&self, share: Share) -> bool {
+    fn is_exhausted(&self, share: Share) -> bool {
         self.sizes.get(&share).is_some_and(|size| *size >= self.capacity.saturating_sub(self.total_size))
     }
 

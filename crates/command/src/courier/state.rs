@@ -1,9 +1,10 @@
 //! What a courier keeps across restarts, besides its blobs and its own chain. Peers can replace all of it.
 
+use super::blobs::Upload;
 use super::bundles::HeldBundle;
 use super::report_store::{HeldReport, ReportStore};
 use super::reports::StoreId;
-use super::{FORWARDING_PERIOD_MS, Report, Tag};
+use super::{FORWARDING_PERIOD_MS, Report, Share, Tag};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +15,7 @@ use std::sync::Arc;
 pub struct CourierState {
     pub(super) bundles: Vec<HeldBundle>,
     pub(super) reports: BTreeMap<StoreId, ReportStore>,
-    pub(super) uploads: BTreeMap<BlobId, MissionTime>,
+    pub(super) uploads: BTreeMap<BlobId, Upload>,
 }
 
 /// The record of format version 1.
@@ -41,6 +42,7 @@ impl CourierStateV1 {
             let store = reports.entry(StoreId::for_last_key(signed.outcome.satellite)).or_default();
             store.insert_report(HeldReport::new(now, Arc::new(Report::Unchained(signed)), FORWARDING_PERIOD_MS));
         }
-        CourierState { bundles: self.bundles, reports, uploads: self.uploads }
+        let uploads = self.uploads.into_iter().map(|(id, time)| (id, Upload { time, share: Share::Superseded }));
+        CourierState { bundles: self.bundles, reports, uploads: uploads.collect() }
     }
 }

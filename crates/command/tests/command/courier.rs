@@ -10,19 +10,25 @@ use std::sync::Arc;
 const GATEWAY: NodeId = NodeId::FIRST_CENTER;
 const START: MissionTime = MissionTime::ZERO;
 
-fn create_courier(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> Courier {
+pub fn create_courier(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> Courier {
+    restore_courier(ledger, START, node, plan, CourierState::default())
+}
+
+fn restore_courier(ledger: &Ledger, now: MissionTime, node: NodeId, plan: ContactPlan, state: CourierState) -> Courier {
+    let verifier = ledger.keys.create_verifier();
+    verifier.verify_snapshot(&ledger.head).unwrap();
     let config = CourierConfig {
         node,
-        verifier: ledger.keys.create_verifier(),
+        verifier,
         plan: Arc::new(plan),
         plan_id: ledger.keys.genesis.registry.contact_plan,
         routing: Routing::Planned,
     };
-    Courier::new(START, config, Arc::new(ledger.head.state.clone()), CourierState::default(), Vec::new())
+    Courier::new(now, config, Arc::new(ledger.head.state.clone()), state, Vec::new())
 }
 
 /// Returns what `courier` sends in a pass with a peer that holds nothing.
-fn run_pass(courier: &mut Courier, now: MissionTime, peer: NodeId) -> Vec<Message> {
+pub fn run_pass(courier: &mut Courier, now: MissionTime, peer: NodeId) -> Vec<Message> {
     courier.handle_timeout(now);
     courier.open_session(now, peer, SessionKind::TwoWayPass);
     courier.handle_message(now, peer, Message::Inventory { tags: Vec::new(), is_starting: false }, true);
@@ -228,5 +234,75 @@ fn uplink_nothing_while_unable_to_log() {
         let share = Share::Operator(BOTH_OPERATORS[0], if is_paused { Priority::Hazardous } else { Priority::Routine });
         gateway.set_exhausted_shares(&[share].into());
         assert_eq!(list_sent_indexes(&run_pass(&mut gateway, START, TARGET)).is_empty(), is_paused);
+    }
+}
+
+#[test]
+fn leave_upload_capacity_to_other_principals() {
+    let mut gateway = create_courier(&Ledger::new(), GATEWAY, ContactPlan::default());
+    let mut upload_blob = |principal, number: u32| gateway.upload_blob(START, principal, &number.to_le_bytes());
+    let results: Vec<_> = (0..600).map(|number| upload_blob(BOTH_OPERATORS[0], number)).collect();
+    assert_eq!(results.iter().position(|result| *result == Err(UploadError::StoreFull)), Some(512));
+    assert!(upload_blob(BOTH_OPERATORS[1], 600).is_ok());
+}
+
+#[test]
+fn request_refused_commands_once_the_store_has_space() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    let bytes = create_telecommand_packet(HOUSEKEEPING_APID, &[0; 4000]).unwrap();
+    let create_order =
+        |nonce| CommandOrder { action: CommandAction::Packet { bytes: bytes.clone() }, ..create_routine(nonce) };
+    let mut result = Ok(());
+    for nonce in 0..1000 {
+        result = gateway.insert_bundle(START, Source::Local, ledger.log_order(&create_order(nonce), &BOTH_OPERATORS));
+    }
+    assert_eq!(result, Err(BundleError::QuotaExceeded));
+    let count_requests = |gateway: &mut Courier, hour: u64| {
+        gateway.handle_timeout(from_hours(hour));
+        std::iter::from_fn(|| gateway.poll_event()).filter(|event| *event == Event::BundlesDropped).count()
+    };
+    assert_eq!(count_requests(&mut gateway, 1), 0);
+    gateway.insert_report(from_hours(1), sign_outcome(&ledger, TARGET, TARGET, create_order(0).compute_id())).unwrap();
+    assert_eq!([2, 3].map(|hour| count_requests(&mut gateway, hour)), [1, 0]);
+    assert_eq!([9000, 4].map(|hour| count_requests(&mut gateway, hour)), [0, 1], "the clock was a year ahead");
+}
+
+#[test]
+fn log_outcome_under_replaced_key_without_retiring_its_command() {
+    let mut ledger = Ledger::new();
+    let (command, bundle) = (create_burn(1).compute_id(), ledger.finalize_order(&create_burn(1)));
+    let keys = orbital_fixtures::create_stand_in_signer([3; 32]).get_node_keys();
+    ledger.apply_governance(GovernanceAction::SetSatellite { id: TARGET, keys });
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    gateway.insert_bundle(START, Source::Local, bundle).unwrap();
+    gateway.insert_report(START, sign_outcome(&ledger, TARGET, TARGET, command)).unwrap();
+    assert!(matches!(gateway.poll_event(), Some(Event::Report { share: Share::Superseded, .. })));
+    assert_eq!(gateway.get_status().bundle_count, 1);
+}
+
+#[test]
+fn send_a_retired_satellite_no_data_of_others() {
+    let mut ledger = Ledger::new();
+    let bundle = ledger.finalize_order(&create_burn(1));
+    ledger.apply_governance(GovernanceAction::RetireSatellite { id: NodeId(4) });
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    gateway.insert_bundle(START, Source::Local, bundle).unwrap();
+    gateway.insert_report(START, sign_outcome(&ledger, TARGET, TARGET, Hash::default())).unwrap();
+    assert_eq!([4, 2].map(|peer| run_pass(&mut gateway, START, NodeId(peer)).len()), [1, 3]);
+}
+
+#[test]
+fn forward_outcome_from_a_record_of_version_1() {
+    let ledger = Ledger::new();
+    let report = sign_outcome(&ledger, TARGET, TARGET, Hash::default());
+    let Report::Unchained(signed) = &report else { unreachable!() };
+    let bytes = codec::encode(&(0u32, vec![(signed, 7u64, START, vec![GATEWAY])], 0u32));
+    let now = from_hours(500);
+    let state = codec::decode::<CourierStateV1>(&bytes).unwrap().migrate_state(now);
+    for node in [TARGET, NodeId(1)] {
+        let mut courier = restore_courier(&ledger, now, node, ContactPlan::default(), state.clone());
+        let expected = Message::Reports(vec![ForwardedReport { report: report.clone(), lifetime_minutes: 48 * 60 }]);
+        assert!(run_pass(&mut courier, now, GATEWAY).contains(&expected));
     }
 }

@@ -1,6 +1,7 @@
 //! The gate and the courier, through their public interfaces.
 
 mod cancellation;
+mod chain;
 mod clock;
 mod courier;
 mod gate;

@@ -62,3 +62,29 @@ fn stop_delivery_only_on_terminal_outcome_of_target() {
         assert_eq!(branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap().len(), expected_count);
     }
 }
+
+#[test]
+fn prove_entry_of_gateway_once_it_is_root_final() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    let delivery = Delivery { command: Hash::default(), event: DeliveryEvent::Expired, time: MissionTime::ZERO };
+    let index = branch.commit_entry(50, Entry::Delivery(Box::new(delivery)));
+    branch.commit_action(1300, "load");
+    let snapshot = branch.finalize_anchors(&fleet.genesis.create_snapshot());
+    assert!(branch.gateway_messages.drain(..).all(|message| matches!(message, ToGateway::Anchor(_))));
+    branch.receive_snapshot(&snapshot);
+    let [ToGateway::FinalEntries { record, leaves }] = &branch.gateway_messages[..] else {
+        panic!("expected one proof, got {:?}", branch.gateway_messages);
+    };
+    assert_eq!((leaves[0].index, leaves[0].verify_root_final(&fleet.create_verifier(), record)), (index, Ok(())));
+}
+
+#[test]
+fn repeat_open_commands_on_request_of_a_gateway() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    branch.commit_entry(50, create_command(&fleet, HOUSEKEEPING_APID, 1));
+    let expected = std::mem::take(&mut branch.gateway_messages);
+    branch.apply_input(|machine, log, now| machine.handle_gateway_message(log, now, FromGateway::RepeatCommands));
+    assert_eq!((branch.gateway_messages.len(), branch.gateway_messages), (1, expected));
+}

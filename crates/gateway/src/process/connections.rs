@@ -5,7 +5,7 @@ use crate::WanMessage;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_net::gateway::{GatewayRequest, GatewayResponse, MAX_BLOB_BYTES};
 use orbital_net::{Connection, Frame, FrameSender, FrameWriter};
-use orbital_protocol::{FromGateway, LogId, NodeId, ValidatorId};
+use orbital_protocol::{FromGateway, LogId, NodeId, PrincipalId, ValidatorId};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -109,7 +109,12 @@ pub async fn serve_validator(
     }
 }
 
-pub async fn serve_client(network: &Network, connection: Connection, may_upload: bool) -> anyhow::Result<()> {
+pub async fn serve_client(
+    network: &Network,
+    connection: Connection,
+    principal: PrincipalId,
+    may_upload: bool,
+) -> anyhow::Result<()> {
     let Connection { mut reader, mut writer, .. } = connection;
     // A client without the role may send an upload too, so that it gets the reason for the refusal.
     reader.set_max_frame_bytes(MAX_BLOB_BYTES + MAX_CLIENT_FRAME_BYTES);
@@ -120,7 +125,7 @@ pub async fn serve_client(network: &Network, connection: Connection, may_upload:
             }
             request => {
                 let (reply, response) = oneshot::channel();
-                network.send_input(Input::ClientRequest { request, reply });
+                network.send_input(Input::ClientRequest { principal, request, reply });
                 response.await?
             }
         };

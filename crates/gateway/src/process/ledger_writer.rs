@@ -3,7 +3,7 @@
 use super::{Input, network::Network};
 use crate::LogRequest;
 use orbital_client::{Client, Session, SessionOptions, Submitter};
-use orbital_protocol::{Ed25519PublicKey, Entry, NodeId, SecretKeys};
+use orbital_protocol::{Ed25519PublicKey, Entry, MAX_SUBMISSION_BYTES, NodeId, SecretKeys, codec};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -37,9 +37,7 @@ impl LedgerWriter {
 
     pub fn submit_requests(&self, mut requests: Vec<LogRequest>) {
         requests.sort_by_key(|request| request.center);
-        for batch in
-            requests.chunk_by(|left, right| left.center == right.center).flat_map(|run| run.chunks(MAX_BATCH_SIZE))
-        {
+        for batch in split_into_batches(&requests) {
             let (ids, entries): (_, Vec<_>) = batch.iter().map(|request| (request.id, request.entry.clone())).unzip();
             let (writer, center) = (self.clone(), batch[0].center);
             self.runtime.spawn(async move {
@@ -91,5 +89,27 @@ impl LedgerWriter {
             Clients { key, client: session.create_client(SecretKeys::from_seed(seed)), submitters: BTreeMap::new() }
         });
         submit_entries(submitters.entry(center).or_insert_with(|| client.open_submitter(center)))
+    }
+}
+
+/// Splits `requests` into runs that have one center and fit in one submission.
+fn split_into_batches(requests: &[LogRequest]) -> Vec<&[LogRequest]> {
+    let mut batches = Vec::new();
+    for run in requests.chunk_by(|left, right| left.center == right.center) {
+        let max_entry_bytes = run.iter().map(|request| codec::get_encoded_size(&request.entry)).fold(1, usize::max);
+        batches.extend(run.chunks((MAX_SUBMISSION_BYTES / max_entry_bytes).clamp(1, MAX_BATCH_SIZE)));
+    }
+    batches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_each_batch_within_one_submission() {
+        let entry = Entry::OperatorAction { bytes: vec![0; 6000] };
+        let requests = vec![LogRequest { id: 0, center: NodeId::FIRST_CENTER, entry }; 100];
+        assert_eq!(Vec::from_iter(split_into_batches(&requests).iter().map(|batch| batch.len())), [43, 43, 14]);
     }
 }

@@ -13,7 +13,7 @@ use orbital_config::GatewayConfig;
 use orbital_link::modem::FromModem;
 use orbital_net::Frame;
 use orbital_net::gateway::{GatewayRequest, GatewayResponse};
-use orbital_protocol::{LogId, MissionTime, NodeId, RootSnapshot, ToGateway, ValidatorId};
+use orbital_protocol::{LogId, MissionTime, NodeId, PrincipalId, RootSnapshot, ToGateway, ValidatorId};
 use orbital_relay::driver::{Host, dispatch_packet, read_setup};
 use orbital_relay::{NodeEvent, NodeSetup, Records};
 use orbital_storage::Directory;
@@ -49,6 +49,7 @@ enum Input {
         message: ToGateway,
     },
     ClientRequest {
+        principal: PrincipalId,
         request: GatewayRequest,
         reply: oneshot::Sender<GatewayResponse>,
     },
@@ -157,15 +158,15 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             Input::ValidatorMessage { log, validator, message } => {
                 self.node.handle_validator_message(now, log, validator, message);
             }
-            Input::ClientRequest { request, reply } => {
-                let response = self.answer_request(now, request);
+            Input::ClientRequest { principal, request, reply } => {
+                let response = self.answer_request(now, principal, request);
                 self.replies.push((reply, response));
             }
             Input::EntriesLogged(ids) => ids.into_iter().for_each(|id| self.node.handle_entry_logged(id)),
         }
     }
 
-    fn answer_request(&mut self, now: MissionTime, request: GatewayRequest) -> GatewayResponse {
+    fn answer_request(&mut self, now: MissionTime, principal: PrincipalId, request: GatewayRequest) -> GatewayResponse {
         match request {
             GatewayRequest::GetStatus => GatewayResponse::Status(self.node.get_status(now)),
             GatewayRequest::GetHead { known_position, known_registry_hash } => {
@@ -192,7 +193,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                 Some(bytes) => GatewayResponse::Plan(bytes),
                 None => GatewayResponse::Refused("the contact plan has not reached this gateway yet".into()),
             },
-            GatewayRequest::UploadBlob(bytes) => match self.node.upload_blob(now, &bytes) {
+            GatewayRequest::UploadBlob(bytes) => match self.node.upload_blob(now, principal, &bytes) {
                 Ok(blob) => GatewayResponse::BlobStored(blob),
                 Err(error) => GatewayResponse::Refused(error.to_string()),
             },

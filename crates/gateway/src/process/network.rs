@@ -5,6 +5,8 @@ use crossbeam_channel::Sender;
 use orbital_config::{GatewayAddress, GatewayConfig, KeySeed};
 use orbital_net::{Connection, Endpoint, PeerKey, RedialBackoff, RemotePeer, Service};
 use orbital_protocol::{codec::Statement, *};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Semaphore, watch};
@@ -12,14 +14,15 @@ use tokio::sync::{Semaphore, watch};
 const REDIAL_BACKOFF: RedialBackoff = RedialBackoff::new(Duration::from_millis(20), Duration::from_millis(500));
 const LISTENER_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Each may buffer one upload.
-const MAX_CLIENT_COUNT: usize = 32;
+const MAX_CLIENT_COUNT: usize = 64;
+const MAX_CLIENT_COUNT_PER_PRINCIPAL: usize = MAX_CLIENT_COUNT / 2;
 
 /// What the registry says about a connection's key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Peer {
     Gateway(NodeId),
     Validator(LogId, ValidatorId),
-    Client { may_upload: bool },
+    Client { principal: PrincipalId, may_upload: bool },
 }
 
 /// The state that all network tasks share.
@@ -30,6 +33,7 @@ pub struct Network {
     keys: Vec<(Ed25519PublicKey, KeySeed)>,
     inputs: Sender<Input>,
     client_permits: Semaphore,
+    principal_permits: Mutex<BTreeMap<PrincipalId, Arc<Semaphore>>>,
 }
 
 impl Network {
@@ -43,7 +47,15 @@ impl Network {
         let seeds: Vec<_> = paths.map(|path| orbital_config::read_key_file(path)).collect::<Result<_, _>>()?;
         let keys = seeds.into_iter().map(|seed| (SecretKeys::from_seed(seed).get_ed25519_key(), seed)).collect();
         let client_permits = Semaphore::new(MAX_CLIENT_COUNT);
-        Ok(Self { config: config.clone(), genesis, head, keys, inputs, client_permits })
+        Ok(Self {
+            config: config.clone(),
+            genesis,
+            head,
+            keys,
+            inputs,
+            client_permits,
+            principal_permits: Mutex::default(),
+        })
     }
 
     /// Returns the key that the registry lists for this gateway, or else the last one configured.
@@ -114,9 +126,10 @@ impl Network {
             match peer {
                 Peer::Gateway(center) => connections::serve_gateway(self, connection, center).await,
                 Peer::Validator(log, validator) => connections::serve_validator(self, connection, log, validator).await,
-                Peer::Client { may_upload } => {
+                Peer::Client { principal, may_upload } => {
+                    let _principal_permit = self.get_principal_permits(principal).acquire_owned().await;
                     let _permit = self.client_permits.acquire().await;
-                    connections::serve_client(self, connection, may_upload).await
+                    connections::serve_client(self, connection, principal, may_upload).await
                 }
             }
         };
@@ -124,6 +137,11 @@ impl Network {
             result = serve_connection => tracing::debug!(?peer, ?result, "connection ended"),
             () = self.wait_until(|| self.identify_peer(&key, service) != Ok(peer)) => {}
         }
+    }
+
+    fn get_principal_permits(&self, principal: PrincipalId) -> Arc<Semaphore> {
+        let create_permits = || Arc::new(Semaphore::new(MAX_CLIENT_COUNT_PER_PRINCIPAL));
+        self.principal_permits.lock().entry(principal).or_insert_with(create_permits).clone()
     }
 
     /// Evaluates `condition` at each new head.
@@ -150,12 +168,12 @@ impl Network {
                 })
             }),
             Service::GatewayClient => {
-                registry.principals.values().find(|principal| principal.key == *key).map(|principal| {
+                registry.principals.iter().find(|(_, principal)| principal.key == *key).map(|(id, principal)| {
                     let may_upload = principal
                         .roles
                         .iter()
                         .any(|role| matches!(role, Role::Operator | Role::Approver | Role::Relay));
-                    Peer::Client { may_upload }
+                    Peer::Client { principal: *id, may_upload }
                 })
             }
             _ => return Err(format!("a gateway does not offer service {service:?}")),

@@ -326,3 +326,28 @@ fn log_the_offset_of_a_clock_in_a_signed_head() {
     let is_logged = |entry: &Entry| matches!(entry, Entry::ChainHead(head) if head.get_clock_offset_ms() == offset_ms);
     assert!(fleet.ground.gateway_entries.iter().any(|(_, entry)| is_logged(entry)));
 }
+
+#[test]
+fn release_outcomes_and_log_heads_during_a_permanent_contact() {
+    let pairs = (1..=SATELLITE_COUNT).flat_map(|number| CENTERS.map(|center| (NodeId(number), center)));
+    let (start, end) = (MissionTime::ZERO, MissionTime(24 * HOUR_MS));
+    let contacts = (pairs.flat_map(|(satellite, center)| [(satellite, center), (center, satellite)]))
+        .map(|(sender, receiver)| Contact { start, end, sender, receiver, bytes_per_s: 2000 });
+    let mut fleet = VirtualFleet::start_with(orbital_contact_plan::ContactPlan::new(contacts), |_| {});
+    fleet.run_for(2 * HOUR_MS);
+    let command = submit_routine(&mut fleet);
+    fleet.run_for(4 * HOUR_MS);
+    assert_eq!((fleet.count_executions(command), count_kept_outcomes(&fleet)), (1, 0));
+    assert_eq!(check_logged_chain(&fleet), ChainReport::default());
+}
+
+#[test]
+fn log_outcome_at_the_issuing_center_although_another_delivered_a_copy_first() {
+    let mut fleet = VirtualFleet::start();
+    let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+    let original = fleet.log_order(&order, &BOTH_OPERATORS);
+    let copy = fleet.ground.log_entry(fleet.now, CENTERS[1], original.leaf.entry);
+    fleet.ground.discarding_gateways.insert(CENTERS[1]);
+    fleet.ground.release_bundle(copy);
+    fleet.run_until(12, |fleet| list_final_centers(fleet, order.compute_id()) == [CENTERS[0]].into());
+}

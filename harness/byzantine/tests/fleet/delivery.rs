@@ -65,7 +65,7 @@ fn deliver_command_and_image_in_one_way_passes() {
 
 pub fn submit_load(fleet: &mut VirtualFleet, image: &[u8]) -> CommandId {
     let now = fleet.now;
-    let image = fleet.get_gateway(CENTERS[0]).upload_blob(now, image).unwrap();
+    let image = fleet.get_gateway(CENTERS[0]).upload_blob(now, FleetSpec::FIRST_OPERATOR, image).unwrap();
     let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..fleet.create_order(TARGET, BURN_APID) };
     fleet.submit_order(&order)
 }

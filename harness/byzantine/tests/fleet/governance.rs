@@ -64,7 +64,7 @@ fn command_added_satellite_and_cut_off_retired_one() {
 fn distribute_new_contact_plan_to_every_node() {
     let mut fleet = VirtualFleet::start();
     let bytes = create_plan(500, |_| true).encode();
-    let plan = fleet.get_gateway(CENTERS[1]).upload_blob(MissionTime::ZERO, &bytes).unwrap();
+    let plan = fleet.get_gateway(CENTERS[1]).upload_blob(MissionTime::ZERO, FleetSpec::FIRST_OPERATOR, &bytes).unwrap();
     let proposers = fleet.keys.genesis.registry.proposers.clone();
     fleet.apply_governance(vec![GovernanceAction::SetContactPlan { plan, proposers }]);
     fleet.run_for(4 * HOUR_MS);

@@ -151,7 +151,7 @@ fn keep_storage_bounded_over_a_year() {
 fn keep_uploaded_image_across_gateway_restart_before_its_command() {
     let mut fleet = VirtualFleet::start();
     let now = fleet.now;
-    let image = fleet.get_gateway(CENTERS[0]).upload_blob(now, &[4; 5000]).unwrap();
+    let image = fleet.get_gateway(CENTERS[0]).upload_blob(now, FleetSpec::FIRST_OPERATOR, &[4; 5000]).unwrap();
     // One poll, after which the process acknowledges the upload.
     fleet.run_for(1);
     CENTERS.into_iter().for_each(|center| fleet.stop_node(center));
@@ -170,6 +170,6 @@ fn report_lost_image_and_load_it_after_second_upload() {
     let now = fleet.now;
     let gateway = fleet.get_gateway(CENTERS[1]);
     assert_eq!(gateway.get_status(now).missing_blobs, [BlobId::from_bytes(&image).unwrap()]);
-    gateway.upload_blob(now, &image).unwrap();
+    gateway.upload_blob(now, FleetSpec::FIRST_OPERATOR, &image).unwrap();
     fleet.wait_for_outcome(TARGET, load, Executed);
 }

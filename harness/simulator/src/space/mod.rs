@@ -140,7 +140,7 @@ impl Space {
             SpaceEvent::BlobUploaded { gateway, bytes } => {
                 // A gateway whose quota is full refuses; the others carry the blob.
                 self.visit_gateway(gateway, |machine| {
-                    drop(machine.upload_blob(context.get_local_time(gateway), &bytes))
+                    drop(machine.upload_blob(context.get_local_time(gateway), FleetSpec::FIRST_OPERATOR, &bytes))
                 });
             }
             SpaceEvent::DiskWiped(node) => self.restart_node(context, node, DiskState::Empty),
