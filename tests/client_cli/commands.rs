@@ -73,7 +73,6 @@ fn warn_about_late_burn_and_report_late_command_as_missed() {
 }
 
 #[test]
-#[ignore = "needs outcomes that name their boot"]
 fn confirm_held_commands_with_signers_of_their_class() {
     let cluster = TestCluster::start_cluster("validator,gateway");
     let [burn, routine] = ["0x100", "16"].map(|apid| {

@@ -148,7 +148,6 @@ fn finish_accepted_burn_after_wipe() {
 }
 
 #[test]
-#[ignore = "needs the courier's new retention rules"]
 fn keep_unsent_outcome_and_show_offset_while_clock_is_wrong() {
     for (offset_ms, is_restarted) in [(YEAR_MS, false), (YEAR_MS, true), (-8 * HOUR_MS as i64, true)] {
         let mut fleet = VirtualFleet::start();
@@ -204,7 +203,6 @@ fn execute_recovery_command_without_transmitter_and_with_clock_one_year_ahead() 
 }
 
 #[test]
-#[ignore = "needs the courier's new retention rules"]
 fn refuse_burn_of_retired_satellite_and_log_outcome() {
     for is_cancelled in [false, true] {
         let mut fleet = VirtualFleet::start();
