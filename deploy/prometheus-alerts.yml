@@ -43,6 +43,12 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations: { summary: "The gateway of center {{ $labels.center }} lacks a software image or contact plan. Upload it again." }
+      - alert: OrbitalClockOffset
+        # A timed command with the default tolerance cannot start at an offset above 60 s.
+        expr: orbital_gateway_max_clock_offset_seconds > 30
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "A satellite's clock differs from that of center {{ $labels.center }}. Run `orbital command clocks`." }
       - alert: OrbitalQuorumMargin
         # A gateway that has just started needs a sweep of the fleet to hear from every satellite.
         # In a fleet of fewer than 13, the margin is below 4 even while all vote.

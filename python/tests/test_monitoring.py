@@ -20,6 +20,7 @@ CASES = {
     "OrbitalCenterStopped": ({"orbital_center_accepting": 1}, "0x900"),
     "OrbitalValidatorDown": ({"orbital_center_ready_validators": 7, "orbital_center_validators": 7}, "6x900"),
     "OrbitalGatewayDown": ({"orbital_gateway_up": 1}, "0x900"),
+    "OrbitalClockOffset": ({"orbital_gateway_max_clock_offset_seconds": 0}, "31x900"),
     "OrbitalBlobMissing": ({"orbital_gateway_missing_blobs": 0}, "1x900"),
     "OrbitalQuorumMargin": (
         {"orbital_gateway_voting_satellites": 31, "orbital_root_quorum_size": 21, "orbital_root_satellites": 31},

@@ -57,6 +57,14 @@ const GATEWAY_METRICS: &[Metric<GatewayStatus>] = &[
         let heights = gateway.satellite_last_vote_heights.iter().map(|(_, height)| height);
         Some(heights.filter(|height| gateway.root_height.saturating_sub(**height) <= MAX_VOTE_LAG).count() as u64)
     }),
+    (
+        "gateway_max_clock_offset_seconds",
+        "Largest difference between a satellite's clock and the gateway's",
+        |gateway| {
+            let offsets_ms = gateway.satellite_clock_offsets_ms.iter().map(|(_, offset_ms)| offset_ms.unsigned_abs());
+            Some(offsets_ms.max().unwrap_or(0) / 1000)
+        },
+    ),
     ("gateway_pending_commands", "Commands without a terminal outcome", |gateway| {
         Some(gateway.pending_command_count.into())
     }),

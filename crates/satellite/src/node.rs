@@ -189,6 +189,10 @@ impl RadioNode for SatelliteNode {
 }
 
 impl SatelliteMachine for SatelliteNode {
+    fn handle_uptime(&mut self, uptime_ms: u64) {
+        self.uptime_ms = Some(uptime_ms);
+    }
+
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects {
         self.relay.process_input(now);
         self.update_gate_clock(now);

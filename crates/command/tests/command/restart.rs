@@ -185,6 +185,29 @@ fn never_execute_overdue_burn_that_was_cancelled_during_outage() {
     }
 }
 
+#[test]
+fn encode_state_to_known_bytes() {
+    let mut satellite = TestSatellite::with_counter(Some(7));
+    satellite.restart_gate_at(MissionTime(3));
+    satellite.now = MissionTime(5);
+    let command = satellite.uplink_order(&satellite.issue_order(create_routine(1)));
+    let expected = [
+        "0500000000000000",   // written_at
+        "0000000000000000",   // pruned_until
+        "0300000000000000",   // complete_after
+        "010900000000000000", // counter
+        "01000000",           // record count
+        &command.to_string(),
+        "e903",                 // center
+        "0100",                 // category
+        "0101000000",           // operator
+        "055c260500000000",     // not_after
+        "02010500000000000000", // stage
+        "0600000000000000",     // runnable_from
+    ];
+    assert_eq!(satellite.disk.iter().map(|byte| format!("{byte:02x}")).collect::<String>(), expected.concat());
+}
+
 /// Each seed interleaves commands, cancellations, replays, passes, restarts, rollbacks and steps of the clock.
 #[test]
 fn execute_at_most_once_and_on_time_under_random_faults() {

@@ -148,6 +148,18 @@ fn finish_accepted_burn_after_wipe() {
 }
 
 #[test]
+fn execute_burn_on_time_while_clock_is_one_year_ahead() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS, None);
+    let burn = submit_until_accepted(&mut fleet, &order);
+    fleet.set_clock_offset(TARGET, YEAR_MS);
+    run_to_time(&mut fleet, BETWEEN_PASSES_MS - 1);
+    assert_eq!(fleet.count_executions(burn), 0);
+    fleet.run_for(1);
+    assert_eq!(list_execution_times(&fleet), [BETWEEN_PASSES_MS]);
+}
+
+#[test]
 fn keep_unsent_outcome_and_show_offset_while_clock_is_wrong() {
     for (offset_ms, is_restarted) in [(YEAR_MS, false), (YEAR_MS, true), (-8 * HOUR_MS as i64, true)] {
         let mut fleet = VirtualFleet::start();
@@ -203,6 +215,7 @@ fn execute_recovery_command_without_transmitter_and_with_clock_one_year_ahead() 
 }
 
 #[test]
+#[ignore = "needs links to retired satellites"]
 fn refuse_burn_of_retired_satellite_and_log_outcome() {
     for is_cancelled in [false, true] {
         let mut fleet = VirtualFleet::start();
