@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = 10 * MINUTE_MS;
 /// A gateway reports a ground proposer as silent after this time without its heartbeat on the WAN.
-const WAN_SILENCE_MS: u64 = 5 * HEARTBEAT_INTERVAL_MS / 2;
+pub(crate) const WAN_SILENCE_MS: u64 = 5 * HEARTBEAT_INTERVAL_MS / 2;
 /// Bounds how often one source can make the fleet verify and forward a heartbeat.
 const MIN_ACCEPT_INTERVAL_MS: u64 = MINUTE_MS;
 

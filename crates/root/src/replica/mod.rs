@@ -4,6 +4,7 @@ mod catch_up;
 mod chain;
 mod monitor;
 mod pacing;
+mod probe;
 mod propose;
 mod readmit;
 mod receive;

@@ -1,15 +1,16 @@
 //! Decides when a satellite complains, and toward which views.
 
-use super::Replica;
+use super::{Replica, probe::RESPONSE_TIMEOUT_MS};
 use crate::{
-    Complaint, HOUR_MS, MINUTE_MS, Proposer, ReplicaConfig, ViewCertificate,
+    Complaint, HOUR_MS, Proposer, ReplicaConfig, ViewCertificate,
     deadline::{Deadlines, Expectation},
     proposer::{MAX_RANK_STEP, has_sequencer},
 };
 use orbital_protocol::*;
 use std::sync::Arc;
 
-const CHECK_INTERVAL_MS: u64 = 5 * MINUTE_MS;
+/// A gateway's summary causes a check, so the next one comes exactly when the proposer's response is due.
+const CHECK_INTERVAL_MS: u64 = RESPONSE_TIMEOUT_MS;
 /// How many periods a complaint is relayed for: four days, in which a quorum of them must meet.
 const COMPLAINT_LIFETIME_PERIODS: u64 = 24;
 /// Honest satellites sign one period ahead, and one more allows for clock skew.
@@ -181,7 +182,11 @@ impl Replica {
             Proposer::Sequencer => self.is_silent(monitor, proposer),
             Proposer::Node(_) => self.is_heartbeat_overdue(monitor, proposer),
         };
-        if is_silent || self.equivocation.is_some() || self.is_view_ended_by_readmission() {
+        if is_silent
+            || self.equivocation.is_some()
+            || self.is_view_ended_by_readmission()
+            || self.is_proposer_slow(monitor.view_start)
+        {
             return true;
         }
         let tip = self.tree.get_tip();

@@ -241,6 +241,12 @@ impl Replica {
         self.check_own_signatures(&summary.receiver_votes, summary.receiver_report.as_slice())?;
         self.has_exchanged_state = true;
         self.sessions.entry(peer).or_default().apply_summary(self.now, Knowledge::from(summary), summary.needs_reply);
+        if self.is_path_to_proposer(peer)
+            && self.pool.find_oldest_arrival().is_some()
+            && let Some(monitor) = &mut self.monitor
+        {
+            monitor.request_check(self.now);
+        }
         Ok(Verdict::Ignored)
     }
 

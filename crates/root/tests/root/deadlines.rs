@@ -147,3 +147,56 @@ fn replace_a_censoring_proposer_as_soon_with_merged_anchors_as_without() {
     assert!(control_hours.is_some_and(|hours| hours <= 72), "control_hours is {control_hours:?}");
     assert_eq!(measure_censorship(10, true), (control_hours, view));
 }
+
+/// Returns the hour of the first view change within two days, if the ground proposers hold items for `hold_hours`.
+fn measure_replacement_hour(has_sequencer: bool, hold_hours: u64) -> Option<u64> {
+    let mut spec = FleetSpec::new(31, 6);
+    (spec.parameters.has_sequencer, spec.proposers[0]) = (has_sequencer, PEER);
+    let mut network = Network::new(Forge::new(&spec), &generate_plan(&spec, 96, 1), 1);
+    network.tuning.gather_delay_ms += hold_hours * HOUR_MS;
+    network.start_nodes(&list_nodes(&spec));
+    let first_view = network.get_highest_view();
+    for hour in 1..=48 {
+        network.run_for_hours(1);
+        if network.get_highest_view() > first_view {
+            return Some(hour);
+        }
+    }
+    None
+}
+
+#[test]
+fn replace_a_ground_proposer_that_holds_items_for_six_hours() {
+    for has_sequencer in [false, true] {
+        assert_eq!(measure_replacement_hour(has_sequencer, 0), None);
+        let hour = measure_replacement_hour(has_sequencer, 6);
+        assert!(hour.is_some_and(|hour| hour <= 7), "hour is {hour:?}; has_sequencer is {has_sequencer}");
+    }
+}
+
+#[test]
+fn keep_an_honest_proposer_while_a_center_gives_its_anchors_only_to_satellites() {
+    let spec = FleetSpec::new(31, 6);
+    let plan = generate_plan(&spec, 120, 1);
+    let mut network = Network::new(Forge::new(&spec), &plan, 1);
+    network.byzantine_voters = (22..=31).collect();
+    network.start_nodes(&list_nodes(&spec).into_iter().filter(|node| !(22..=31).contains(&node.0)).collect::<Vec<_>>());
+    let log = get_log(5);
+    network.log_sizes.remove(&log);
+    // The gateway appears connected, and delivers no block and no anchor of a satellite.
+    network.filter = Box::new(move |_, sender, receiver, message| match message {
+        Message::Block(_) => sender != log.center,
+        Message::Item(_) => receiver != log.center,
+        _ => true,
+    });
+    let is_faulty = |node: NodeId| node == log.center || (22..=31).contains(&node.0);
+    let contacts = plan.get_contacts().iter().filter(|contact| contact.start.0 < 72 * HOUR_MS);
+    let attacks = contacts.filter(|contact| is_faulty(contact.sender) && contact.receiver.0 < 22);
+    for (size, contact) in (1..).zip(attacks) {
+        network.run_until(contact.start.max(network.now));
+        let replica = network.replicas.get_mut(&contact.receiver).unwrap();
+        let anchor = network.forge.create_anchor(log, replica.get_tip().state.chain.logs[&log].get_size(), size);
+        replica.handle_message(network.now, contact.sender, Message::Item(anchor));
+    }
+    assert_eq!(network.get_highest_view(), View::default());
+}

@@ -143,7 +143,10 @@ impl<Policy: ProposalPolicy> GatewayStrategy for ProposingCenter<Policy> {
                 }
             }
         }
-        let transmits = self.root.poll_transmits(now, radio, filter_message);
+        // The antenna carries this gateway's blocks only if no other gateway can.
+        let is_needed = |message: &Message| self.wan_peers.is_empty() || !matches!(message, Message::Block(_));
+        let transmits =
+            self.root.poll_transmits(now, radio, |root, message| filter_message(root, message).filter(is_needed));
         let deadlines = [
             radio.get_deadline(),
             self.sequencer.get_deadline(),
