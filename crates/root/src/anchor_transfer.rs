@@ -1,14 +1,16 @@
 //! Which pending anchors of a log a peer lacks, and how many bytes of them a pass carries.
 
 use crate::anchor_graph::{PendingAnchor, merge_path};
+use crate::quota::count_size_slots;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::{collections::BTreeSet, sync::Arc};
 
-/// Between two summaries, a pass carries this many bytes of one log's anchors one by one: ten hours of a busy center.
-const MAX_SEPARATE_BYTES: usize = 12 * 1024;
-/// Up to this total, it then carries all the rest as one merged anchor, so that the limit delays no entry.
-const MAX_TOTAL_BYTES: usize = 16 * 1024;
+/// Between two summaries, a pass carries this many bytes of one log's anchors one by one: a day of a busy center.
+/// The bytes of a large anchor count once more for each slot that it pays for its size.
+const MAX_SEPARATE_BYTES: u64 = 32 * 1024;
+/// It then carries all the rest as one merged anchor, at most this many times.
+const MAX_MERGED_COUNT: usize = 2;
 /// The most ranges in one summary, in equal parts for the logs that have any.
 pub(crate) const MAX_LISTED_RANGE_COUNT: usize = 1024;
 
@@ -49,7 +51,8 @@ pub(crate) struct LogKnowledge {
     unlisted_start: Option<u64>,
     /// The peer lacks no anchor that ends at or below this size.
     compared_size: u64,
-    sent_byte_count: usize,
+    sent_byte_count: u64,
+    merged_count: usize,
 }
 
 impl LogKnowledge {
@@ -72,12 +75,12 @@ impl LogKnowledge {
     pub fn prune_boundaries(&mut self, final_size: u64) {
         self.starts = self.starts.split_off(&final_size);
         self.ends = self.ends.split_off(&final_size);
-        self.sent_byte_count = 0;
+        (self.sent_byte_count, self.merged_count) = (0, 0);
     }
 
     /// Returns the part of `path` from the first anchor that the peer lacks. It is empty once the limit is reached.
     pub fn find_missing_path<'a>(&mut self, path: &'a [Arc<PendingAnchor>]) -> &'a [Arc<PendingAnchor>] {
-        if self.sent_byte_count >= MAX_TOTAL_BYTES {
+        if self.merged_count >= MAX_MERGED_COUNT {
             return &[];
         }
         let mut missing_path = &path[path.partition_point(|pending| pending.get_end().0 <= self.compared_size)..];
@@ -92,11 +95,12 @@ impl LogKnowledge {
 
     /// Returns the anchor that a pass carries next for `missing_path`, and counts it toward the limits.
     pub fn take_pass_anchor(&mut self, missing_path: &[Arc<PendingAnchor>]) -> Option<Arc<Anchor>> {
-        let anchor = match self.sent_byte_count < MAX_SEPARATE_BYTES {
-            true => Arc::clone(&missing_path.first()?.anchor),
-            false => merge_path(missing_path)?,
-        };
-        self.sent_byte_count += codec::get_encoded_size(&anchor);
+        if self.sent_byte_count >= MAX_SEPARATE_BYTES {
+            self.merged_count += 1;
+            return merge_path(missing_path);
+        }
+        let anchor = Arc::clone(&missing_path.first()?.anchor);
+        self.sent_byte_count += codec::get_encoded_size(&anchor) as u64 * (1 + count_size_slots(&anchor));
         Some(anchor)
     }
 

@@ -25,6 +25,8 @@ pub(crate) struct WindowUsage(BTreeMap<NodeId, CenterUsage>);
 #[derive(Clone, Copy, Default)]
 struct CenterUsage {
     unit_count: u64,
+    /// The usage beyond one slot per anchor interval, which periodic anchors need.
+    burst_unit_count: u64,
     last_arrival: MissionTime,
 }
 
@@ -42,13 +44,16 @@ impl Quota {
 }
 
 impl WindowUsage {
-    pub fn add_block(&mut self, block: &Block, arrival: MissionTime) {
+    pub fn add_block(&mut self, block: &Block, arrival: MissionTime, anchor_interval_ms: u64) {
         let anchors = || block.items.iter().filter_map(Item::as_anchor);
         let anchor_count = anchors().count() as u64;
         for anchor in anchors() {
-            let size_slot_count = (codec::get_encoded_size(anchor) / BYTES_PER_SLOT) as u64;
             let usage = self.0.entry(anchor.get_checkpoint().log.center).or_default();
-            usage.unit_count += UNITS_PER_SLOT / anchor_count + size_slot_count * UNITS_PER_SLOT;
+            let unit_count = UNITS_PER_SLOT / anchor_count + count_size_slots(anchor) * UNITS_PER_SLOT;
+            let periodic_unit_count =
+                arrival.get_ms_since(usage.last_arrival).saturating_mul(UNITS_PER_SLOT) / anchor_interval_ms;
+            usage.unit_count += unit_count;
+            usage.burst_unit_count = usage.burst_unit_count.saturating_sub(periodic_unit_count) + unit_count;
             usage.last_arrival = arrival;
         }
     }
@@ -62,14 +67,22 @@ impl WindowUsage {
         self.0.get(&center).map(|usage| usage.last_arrival)
     }
 
-    /// Returns the least time between two blocks with anchors of `center`.
+    /// Returns the least time between two blocks with anchors of `center`. It grows once bursts take a quarter of the
+    /// quota, or all anchors take three quarters.
     pub fn compute_interval_ms(&self, center: NodeId, quota: Quota, base_interval_ms: u64) -> u64 {
-        scale_interval_ms(base_interval_ms, self.get_unit_count(center), quota.unit_count)
+        let usage = self.0.get(&center).copied().unwrap_or_default();
+        let stretched_unit_count = (3 * usage.unit_count).saturating_sub(2 * quota.unit_count);
+        scale_interval_ms(base_interval_ms, usage.burst_unit_count.max(stretched_unit_count), quota.unit_count)
     }
 
     fn get_unit_count(&self, center: NodeId) -> u64 {
         self.0.get(&center).map_or(0, |usage| usage.unit_count)
     }
+}
+
+/// Returns the slots that `anchor` pays for its size.
+pub(crate) fn count_size_slots(anchor: &Anchor) -> u64 {
+    (codec::get_encoded_size(anchor) / BYTES_PER_SLOT) as u64
 }
 
 /// Doubles `base_interval_ms` for each sixteenth of `capacity` that is `used` beyond the first quarter.

@@ -80,7 +80,7 @@ impl BlockTree {
         if *hash == self.get_tip().id.hash {
             return Cow::Borrowed(&self.tip_usage);
         }
-        Cow::Owned(sum_usage(self.list_ancestry(hash).collect::<Vec<_>>().into_iter().rev()))
+        Cow::Owned(self.sum_usage(self.list_ancestry(hash).collect::<Vec<_>>().into_iter().rev()))
     }
 
     pub fn get_node(&self, hash: &Hash) -> Option<&Arc<Node>> {
@@ -115,7 +115,7 @@ impl BlockTree {
         let extends_tip = node.header.parent_hash == self.get_tip().id.hash;
         if extends_tip {
             self.tip_chain.push(Arc::clone(&node));
-            self.tip_usage.add_block(&node.signed.block, node.arrival);
+            self.tip_usage.add_block(&node.signed.block, node.arrival, self.get_anchor_interval_ms());
         }
         self.nodes.entry(node.get_key()).or_insert(node);
         extends_tip
@@ -136,7 +136,7 @@ impl BlockTree {
         }
         let mut chain: Vec<_> = self.list_ancestry(&tip.hash).cloned().collect();
         chain.reverse();
-        self.tip_usage = sum_usage(&chain);
+        self.tip_usage = self.sum_usage(&chain);
         let previous_chain = std::mem::replace(&mut self.tip_chain, chain);
         previous_chain.into_iter().filter(|node| !self.is_on_tip_chain(&node.id)).collect()
     }
@@ -156,7 +156,7 @@ impl BlockTree {
         *self = Self { snapshot, root, nodes, tip_chain: Vec::new(), tip_usage: WindowUsage::default() };
         if keeps_tip && root == head {
             std::mem::swap(&mut self.tip_chain, &mut chain);
-            self.tip_usage = sum_usage(&self.tip_chain);
+            self.tip_usage = self.sum_usage(&self.tip_chain);
         }
         chain
     }
@@ -176,6 +176,19 @@ impl BlockTree {
         self.nodes = self.list_chains(leaves).into_iter().map(|node| (node.get_key(), Arc::clone(node))).collect();
     }
 
+    /// `chain` lists parents first.
+    fn sum_usage<'a>(&self, chain: impl IntoIterator<Item = &'a Arc<Node>>) -> WindowUsage {
+        let mut usage = WindowUsage::default();
+        for node in chain {
+            usage.add_block(&node.signed.block, node.arrival, self.get_anchor_interval_ms());
+        }
+        usage
+    }
+
+    fn get_anchor_interval_ms(&self) -> u64 {
+        self.snapshot.state.registry.parameters.anchor_interval_ms
+    }
+
     fn list_descendants(&self, ancestor: &Hash) -> Vec<&Arc<Node>> {
         let mut nodes: Vec<_> = self.nodes.values().collect();
         nodes.sort_by_key(|node| node.id.height);
@@ -183,13 +196,4 @@ impl BlockTree {
         nodes.retain(|node| hashes.contains(&node.header.parent_hash) && hashes.insert(node.id.hash));
         nodes
     }
-}
-
-/// `chain` lists parents first.
-fn sum_usage<'a>(chain: impl IntoIterator<Item = &'a Arc<Node>>) -> WindowUsage {
-    let mut usage = WindowUsage::default();
-    for node in chain {
-        usage.add_block(&node.signed.block, node.arrival);
-    }
-    usage
 }
