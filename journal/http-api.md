@@ -15,7 +15,7 @@ the first real proof on its first run. Its test changes every value of a proof f
 
 The Python client first cached its next sequence number. Using one key from both Python and the command line then failed
 with `sequence-conflict`. Retrying on that error would let a lying server cause a duplicate entry, so the client now asks
-for the number before each submission.
+for the number before each submission. [python-binding.md](python-binding.md) replaces the second verifier and adds a safe retry.
 
 ## Search
 

@@ -19,6 +19,7 @@ RUN_COUNT = 3
 
 
 def measure_rate(name: str, results: Iterator[VerifiedEntry], expected_entries: list[Entry]) -> None:
+    results = (result for result in results if result.entry["kind"] == "telemetry")
     start_time = time.perf_counter()
     for result, expected in zip(itertools.islice(results, len(expected_entries)), expected_entries, strict=True):
         if result.entry != expected:

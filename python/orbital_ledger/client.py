@@ -148,8 +148,27 @@ class Client:
         self._submit_command(f"commands/{command_id}/cancellations", order, [])
         return compute_command_id(order)
 
+    def confirm_command(self, command_id: str) -> str:
+        """Let a held command run, although it may have run before the satellite restarted.
+
+        Return the confirmation's identifier. That of a hazardous command then needs approve_command.
+        """
+        report = self._fetch_report(command_id)
+        if report["held_boot"] is None:
+            raise ApiError("invalid-request", f"command {command_id} has stage {report['stage']}, expected held")
+        target_json = json.dumps(_extract_command(self._verify_report(command_id, report).command)["order"])
+        nonce, boot = secrets.token_bytes(16), bytes.fromhex(report["held_boot"])
+        order = json.loads(_native.create_confirmation(target_json, nonce, boot, json.dumps(report["class"])))
+        self._submit_command("commands", order, [])
+        return compute_command_id(order)
+
     def get_command(self, command_id: str) -> CommandStatus:
-        report = self._transport.send_request("GET", f"{self._reader.path}/commands/{command_id}")
+        return self._verify_report(command_id, self._fetch_report(command_id))
+
+    def _fetch_report(self, command_id: str) -> Json:
+        return self._transport.send_request("GET", f"{self._reader.path}/commands/{command_id}")
+
+    def _verify_report(self, command_id: str, report: Json) -> CommandStatus:
         log, index = report["location"]["log"], report["location"]["index"]
         command = self._get_reader(log["center"]).get_entry(Position(log["epoch"], index))
         order = _extract_command(command)["order"]
@@ -199,6 +218,7 @@ class Client:
             "execute_at": execute_at_ms,
             "predecessor": predecessor,
             "issued_at": min(not_before, overview["time_ms"]),
+            "owner": self.principal,
             "tolerance_ms": tolerance_ms,
             "action": action,
         }

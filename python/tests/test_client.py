@@ -4,9 +4,10 @@ import copy
 import itertools
 import json
 import secrets
+import subprocess
 
 import pytest
-from conftest import BURN, CENTER, HOUSEKEEPING, wait_until
+from conftest import BINARY, BURN, CENTER, HOUSEKEEPING, wait_until
 
 from orbital_ledger import ApiError, ProofError, Verifier, create_operator_action, create_telemetry
 
@@ -76,6 +77,23 @@ def test_cancel_scheduled_command(operator):
     )
     operator.cancel_command(command_id)
     assert wait_for_outcome(operator, command_id) == "cancelled"
+
+
+def test_confirm_command_that_is_held_after_restart(private_deployment):
+    operator = private_deployment.create_client("operator-1")
+    assert wait_for_outcome(operator, operator.issue_command(1, HOUSEKEEPING)) == "executed"
+    private_deployment.kill_nodes("satellite-1$")
+    command_id = operator.issue_command(1, HOUSEKEEPING)
+    with pytest.raises(ApiError, match="expected held"):
+        operator.confirm_command(command_id)
+    command = [BINARY, "satellite", "--config", "cluster/satellite-1/node.toml"]
+    with subprocess.Popen(command, cwd=private_deployment.directory) as satellite:
+        try:
+            assert wait_for_outcome(operator, command_id) == "held"
+            operator.confirm_command(command_id)
+            wait_until(lambda: operator.get_command(command_id).outcome == "executed")
+        finally:
+            satellite.kill()
 
 
 def test_load_software_image(deployment, operator):

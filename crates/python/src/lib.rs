@@ -15,7 +15,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         batch::Batch,
-        signing::{SigningKey, compute_command_id, create_cancellation, normalize_entries},
+        signing::{SigningKey, compute_command_id, create_cancellation, create_confirmation, normalize_entries},
         verifier::{Genesis, Verifier},
     };
 }

@@ -2,7 +2,8 @@
 
 use crate::{create_value_error, format_json, parse_json, verifier::Genesis};
 use orbital_protocol::{
-    AccessToken, CommandOrder, Entry, LogId, NodeId, PrincipalId, SecretKeys, SignedCommand, Signer, Submission, codec,
+    AccessToken, BootId, CommandOrder, Entry, LogId, NodeId, PrincipalId, SecretKeys, SignedCommand, Signer,
+    Submission, codec,
 };
 use pyo3::prelude::*;
 
@@ -60,4 +61,10 @@ pub fn compute_command_id(order_json: &str) -> PyResult<String> {
 #[pyfunction]
 pub fn create_cancellation(order_json: &str, nonce: [u8; 16]) -> PyResult<String> {
     Ok(format_json(&parse_json::<CommandOrder>("order", order_json)?.create_cancellation(nonce)))
+}
+
+#[pyfunction]
+pub fn create_confirmation(order_json: &str, nonce: [u8; 16], boot: [u8; 16], class_json: &str) -> PyResult<String> {
+    let order: CommandOrder = parse_json("order", order_json)?;
+    Ok(format_json(&order.create_confirmation(nonce, BootId(boot), parse_json("class", class_json)?)))
 }

@@ -81,6 +81,15 @@ fn report_corrupt_block_and_recover_by_truncation() {
     assert_eq!(list_all(&index).unwrap(), (0..350).collect::<Vec<_>>());
 }
 
+#[test]
+fn report_deleted_block_as_corrupt() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = SearchIndex::open(directory.path(), 100).unwrap();
+    index.append_leaves(&Vec::from_iter(generate_leaves(5, 500).take(350)), 0).unwrap();
+    std::fs::remove_file(directory.path().join("0000000001.block")).unwrap();
+    assert!(matches!(list_all(&index), Err(SearchError::CorruptBlock { first_index: 100, .. })));
+}
+
 /// `cargo test --release -p orbital-search -- --ignored --nocapture`
 #[test]
 #[ignore = "a benchmark that writes 1.4 GB"]
