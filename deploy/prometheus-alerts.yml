@@ -49,6 +49,22 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "A satellite's clock differs from that of center {{ $labels.center }}. Run `orbital command clocks`." }
+      - alert: OrbitalOutcomeGap
+        # A pass can end between a head and its links, which then arrive in the next one.
+        expr: max by (satellite) (orbital_outcome_chain_missing_links) > 0
+        for: 12h
+        labels: { severity: critical }
+        annotations: { summary: "Satellite {{ $labels.satellite }} has signed {{ $value }} outcomes that have not reached a gateway. Run `orbital command history`." }
+      - alert: OrbitalOutcomeChainBroken
+        expr: max by (satellite) (orbital_outcome_chain_branches + orbital_outcome_chain_lost_disks) > 0
+        labels: { severity: critical }
+        annotations: { summary: "Satellite {{ $labels.satellite }} has started from an old or empty disk, and may have run commands that no log shows." }
+      - alert: OrbitalOutcomeBacklog
+        # At about 2,000 links of one operator and class, the satellite postpones further commands of that kind.
+        expr: max by (satellite) (orbital_outcome_chain_unproven_links) > 1000
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "Satellite {{ $labels.satellite }} keeps {{ $value }} outcomes that are not root-final at two centers." }
       - alert: OrbitalQuorumMargin
         # A gateway that has just started needs a sweep of the fleet to hear from every satellite.
         # In a fleet of fewer than 13, the margin is below 4 even while all vote.

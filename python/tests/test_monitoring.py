@@ -22,6 +22,12 @@ CASES = {
     "OrbitalGatewayDown": ({"orbital_gateway_up": 1}, "0x900"),
     "OrbitalClockOffset": ({"orbital_gateway_max_clock_offset_seconds": 0}, "31x900"),
     "OrbitalBlobMissing": ({"orbital_gateway_missing_blobs": 0}, "1x900"),
+    "OrbitalOutcomeGap": ({"orbital_outcome_chain_missing_links": 0}, "2x900"),
+    "OrbitalOutcomeChainBroken": (
+        {"orbital_outcome_chain_branches": 0, "orbital_outcome_chain_lost_disks": 0},
+        "1x900",
+    ),
+    "OrbitalOutcomeBacklog": ({"orbital_outcome_chain_unproven_links": 20}, "1500x900"),
     "OrbitalQuorumMargin": (
         {"orbital_gateway_voting_satellites": 31, "orbital_root_quorum_size": 21, "orbital_root_satellites": 31},
         "24x900",

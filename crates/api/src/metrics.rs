@@ -3,6 +3,7 @@
 use crate::overview::{CenterOverview, Overview};
 use orbital_client::ValidatorStatus;
 use orbital_net::gateway::GatewayStatus;
+use orbital_protocol::ChainStatus;
 use prometheus_client::{
     metrics::{family::Family, gauge::Gauge},
     registry::Registry,
@@ -74,6 +75,22 @@ const GATEWAY_METRICS: &[Metric<GatewayStatus>] = &[
     ("gateway_unlogged_entries", "Uplinks and outcomes that no ledger has confirmed", |gateway| {
         Some(gateway.unlogged_entry_count.into())
     }),
+    ("gateway_unproven_entries", "Uplinks and outcomes that are not proven root-final", |gateway| {
+        Some(gateway.unproven_entry_count.into())
+    }),
+];
+
+const CHAIN_METRICS: &[Metric<ChainStatus>] = &[
+    ("outcome_chain_missing_links", "Links that the satellite has signed and the gateway lacks", |chain| {
+        Some(chain.missing_link_count)
+    }),
+    ("outcome_chain_branches", "Sequence numbers that the satellite has used twice", |chain| Some(chain.branch_count)),
+    ("outcome_chain_lost_disks", "Incarnations that have ended in the last 7 days", |chain| {
+        Some(chain.lost_disk_count)
+    }),
+    ("outcome_chain_unproven_links", "Links that the satellite keeps until they are proven root-final", |chain| {
+        Some(chain.unproven_link_count)
+    }),
 ];
 
 const VALIDATOR_METRICS: &[Metric<ValidatorStatus>] = &[
@@ -95,10 +112,16 @@ pub(crate) fn format_metrics(overview: &Overview) -> String {
             |status: &ValidatorStatus| [&labels[..], &[("validator", status.validator.to_string())]].concat();
         validators.extend(center.validators.iter().map(|status| (label_validator(status), status)));
     }
+    let mut chains = Vec::new();
+    for (labels, gateway) in &gateways {
+        let label_chain = |chain: &ChainStatus| [&labels[..], &[("satellite", chain.satellite.to_string())]].concat();
+        chains.extend(gateway.outcome_chains.iter().map(|chain| (label_chain(chain), chain)));
+    }
     let mut registry = Registry::with_prefix("orbital");
     register_metrics(&mut registry, FLEET_METRICS, &[(Vec::new(), overview)]);
     register_metrics(&mut registry, CENTER_METRICS, &centers);
     register_metrics(&mut registry, GATEWAY_METRICS, &gateways);
+    register_metrics(&mut registry, CHAIN_METRICS, &chains);
     register_metrics(&mut registry, VALIDATOR_METRICS, &validators);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string does not fail");
