@@ -25,6 +25,9 @@ pub struct Arguments {
     /// back together with its stored head passes.
     #[arg(long)]
     profile: Option<PathBuf>,
+    /// A copy of another center, whose governance operations name keys of this center's authors. Repeatable.
+    #[arg(long, value_name = "SOURCE")]
+    keys_from: Vec<String>,
     /// Print the result as JSON.
     #[arg(long)]
     json: bool,
@@ -34,7 +37,8 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let genesis = orbital_config::read_genesis(&arguments.genesis)?;
-    let copy = CenterCopy::open_location(&arguments.source, arguments.archive.as_deref())?;
+    let mut copy = CenterCopy::open_location(&arguments.source, arguments.archive.as_deref())?;
+    copy.add_operations_from(&arguments.keys_from)?;
     let current_head = arguments.profile.as_deref().map(|path| fetch_head(path, copy.center)).transpose()?;
     if arguments.history.is_requested() {
         return arguments.history.write_proof(

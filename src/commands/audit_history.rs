@@ -52,6 +52,8 @@ impl HistoryArguments {
         for source in &self.other_sources {
             copies.push(CenterCopy::open_location(source, None)?);
         }
+        let operations = copies.iter().map(CenterCopy::list_operations).collect::<Result<Vec<_>, _>>()?.concat();
+        copies.iter_mut().for_each(|copy| copy.operations.clone_from(&operations));
         let heads = copies.iter().flat_map(|copy| copy.heads.clone()).chain(current_head).collect();
         let verifier = RootVerifier::new(genesis, Arc::new(StandardScheme::default()));
         let mut collector =

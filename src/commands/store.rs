@@ -1,20 +1,20 @@
 //! `orbital store`: backs up and restores a validator's logs.
 
-use super::center_copy::CenterCopy;
+use super::center_copy::{CenterCopy, open_object_store};
 use anyhow::{Context, bail, ensure};
-use orbital_audit::LogCopy;
+use orbital_audit::{Cause, LogCopy, LogReport};
 use orbital_config::{ConfigFile, ValidatorConfig};
-use orbital_protocol::{RootVerifier, StandardScheme};
+use orbital_protocol::{Genesis, RootSnapshot, RootVerifier, StandardScheme};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, Archiver};
-use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions};
-use orbital_validator::{get_log_directory, write_stored_head};
+use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, StorageError};
+use orbital_validator::{get_log_directory, write_matching_head, write_stored_state};
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::{fs, path::PathBuf, sync::Arc};
 
 const STAGING_NAME: &str = "restoring";
 
-/// Back up or restore a validator's root-final entries.
+/// Back up or restore a validator's entries.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -23,7 +23,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Copy what is root-final and not yet at LOCATION. The validator may be running.
+    /// Copy what is not yet at LOCATION, audit the copy, and repair it. The validator may be running.
     Backup {
         /// The validator's node.toml.
         #[arg(long)]
@@ -39,13 +39,21 @@ enum Action {
         config: PathBuf,
         #[arg(long, value_name = "LOCATION")]
         from: String,
+        /// A copy of another center, whose governance operations name keys of this center's authors. Repeatable.
+        #[arg(long, value_name = "SOURCE")]
+        keys_from: Vec<String>,
+        /// Restore submissions whose key is in no surviving governance operation. Their signatures stay unchecked.
+        #[arg(long)]
+        allow_unknown_keys: bool,
     },
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.action {
         Action::Backup { config, to } => back_up_logs(&ValidatorConfig::read_file(&config)?, &to),
-        Action::Restore { config, from } => restore_logs(&ValidatorConfig::read_file(&config)?, &from),
+        Action::Restore { config, from, keys_from, allow_unknown_keys } => {
+            restore_logs(&ValidatorConfig::read_file(&config)?, &from, &keys_from, allow_unknown_keys)
+        }
     }
 }
 
@@ -53,33 +61,121 @@ fn back_up_logs(config: &ValidatorConfig, location: &str) -> anyhow::Result<()> 
     let data_directory = config.node.data_directory.to_str().context("data_directory is not UTF-8")?;
     let archive_location = config.archive.as_ref().map(|archive| archive.location.to_string_lossy());
     let copy = CenterCopy::open_location(data_directory, archive_location.as_deref())?;
-    let head = copy.heads.iter().max_by_key(|head| head.head.header.get_position());
-    let head = head.context("the validator has not stored a root head yet")?;
-    RootVerifier::new(&config.node.read_genesis()?, Arc::new(StandardScheme::default())).verify_snapshot(head)?;
-    if !location.contains("://") {
-        Directory::open(location)?;
-    }
-    let objects = orbital_archive::open_object_store(location)?;
-    for copy in copy.logs {
-        let LogCopy::Store(reader) = copy else { bail!("{data_directory} is an archive, not a data directory") };
-        let log = reader.get_log_id();
-        let _spinner = super::progress::start_spinner(format!("copying {log}"));
-        let mut archiver = Archiver::open(reader, LogArchive::new(objects.clone(), log.epoch))?;
-        loop {
-            match archiver.upload_records(head)? {
-                ArchiveProgress::Unfinished => {}
-                ArchiveProgress::Finished => break,
-                ArchiveProgress::MissingAnchor => {
-                    bail!("the validator does not hold the anchor of {log} yet; retry, or back up another")
-                }
-            }
+    ensure!(!copy.heads.is_empty(), "the validator has not stored a root head yet");
+    let genesis = config.node.read_genesis()?;
+    upload_logs(&copy, &genesis, location, false)?;
+    let reports = match audit_backup(&genesis, location) {
+        Ok(reports) => reports,
+        Err(error) => {
+            eprintln!("warning: repairing the backup: {error:#}");
+            // An altered store must not replace what is left of the backup.
+            require_unaltered(&copy, &genesis).context("the validator's own log is altered; back up another")?;
+            upload_logs(&copy, &genesis, location, true)?;
+            audit_backup(&genesis, location).context("the backup cannot be repaired from this validator")?
         }
-        println!("{log}: {} root-final entries are in {location}", head.state.chain.logs[&log].get_size());
+    };
+    reports.iter().for_each(|report| println!("{} in {location}", describe_extent(report)));
+    let newest_head = copy.heads.iter().max_by_key(|head| head.head.header.get_position()).expect("heads is not empty");
+    for (log, state) in newest_head.state.chain.logs.iter().filter(|(log, _)| log.center == copy.center) {
+        let size = reports.iter().find(|report| report.log == *log).map_or(0, |report| report.root_final_count);
+        if size < state.get_size() {
+            ensure!(
+                !state.status.is_active(),
+                "the validator does not hold the anchor of {log} yet; retry, or back up another"
+            );
+            eprintln!(
+                "warning: the validator cannot prove entries {size} to {} of {log} as root-final",
+                state.get_size() - 1
+            );
+        }
     }
     Ok(())
 }
 
-fn restore_logs(config: &ValidatorConfig, location: &str) -> anyhow::Result<()> {
+fn upload_logs(copy: &CenterCopy, genesis: &Genesis, location: &str, is_repair: bool) -> anyhow::Result<()> {
+    let verifier = RootVerifier::new(genesis, Arc::new(StandardScheme::default()));
+    copy.heads.iter().try_for_each(|head| verifier.verify_snapshot(head))?;
+    let mut heads = [&copy.heads[..], &[genesis.create_snapshot()]].concat();
+    heads.sort_by_key(|head| std::cmp::Reverse(head.head.header.get_position()));
+    if !location.contains("://") {
+        Directory::open(location)?;
+    }
+    let objects = open_object_store(location)?;
+    for log_copy in &copy.logs {
+        let LogCopy::Store(reader) = log_copy else { bail!("data_directory is an archive, not a validator's data") };
+        let log = reader.get_log_id();
+        let _spinner = super::progress::start_spinner(format!("copying {log}"));
+        let archive = LogArchive::new(objects.clone(), log.epoch);
+        let mut archiver = Archiver::open(reader.clone(), archive.clone(), &verifier)?;
+        archive.add_operations(&copy.operations)?;
+        if is_repair {
+            archiver.restart_upload();
+        }
+        // A log whose end is lost holds only the anchor of an older head.
+        for head in &heads {
+            if run_steps(|| archiver.upload_records(head))? == ArchiveProgress::Finished {
+                break;
+            }
+        }
+        if let Some(receipt) = copy.receipts.get(&log) {
+            run_steps(|| archiver.upload_tail(receipt))?;
+        }
+    }
+    Ok(())
+}
+
+fn run_steps(
+    mut run_step: impl FnMut() -> Result<ArchiveProgress, StorageError>,
+) -> Result<ArchiveProgress, StorageError> {
+    loop {
+        match run_step()? {
+            ArchiveProgress::Unfinished => {}
+            progress => return Ok(progress),
+        }
+    }
+}
+
+fn audit_backup(genesis: &Genesis, location: &str) -> anyhow::Result<Vec<LogReport>> {
+    require_unaltered(&CenterCopy::open_location(location, None)?, genesis)
+}
+
+fn require_unaltered(copy: &CenterCopy, genesis: &Genesis) -> anyhow::Result<Vec<LogReport>> {
+    let (reports, _) = copy.audit_logs(genesis, None, |_, _| Ok(()))?;
+    match reports.iter().find(|report| is_altered(report, copy)) {
+        Some(report) => bail!("{report}"),
+        None => Ok(reports),
+    }
+}
+
+/// A log that ends early is usable if an anchor or a receipt covers all of it.
+fn is_altered(report: &LogReport, copy: &CenterCopy) -> bool {
+    let receipt_size = copy.receipts.get(&report.log).map_or(0, |receipt| receipt.checkpoint.size);
+    match report.finding.as_ref().map(|finding| &finding.cause) {
+        None | Some(Cause::UnknownKey { .. }) => false,
+        Some(Cause::Missing { .. }) => report.entry_count > report.root_final_count.max(receipt_size),
+        Some(_) => true,
+    }
+}
+
+fn find_matching_head<'a>(report: &LogReport, copy: &'a CenterCopy) -> Option<&'a RootSnapshot> {
+    let get_anchor_size = |head: &RootSnapshot| Some(head.state.chain.logs.get(&report.log)?.get_size());
+    copy.heads.iter().find(|head| get_anchor_size(head) == Some(report.root_final_count))
+}
+
+/// Also warns of the finding, if there is one.
+fn describe_extent(LogReport { log, entry_count, root_final_count, finding, .. }: &LogReport) -> String {
+    if let Some(finding) = finding {
+        eprintln!("warning: {log}: {}", finding.cause);
+    }
+    format!("{log}: {root_final_count} root-final entries and {} later ones are intact", entry_count - root_final_count)
+}
+
+fn restore_logs(
+    config: &ValidatorConfig,
+    location: &str,
+    keys_from: &[String],
+    allows_unknown_keys: bool,
+) -> anyhow::Result<()> {
     let data_directory = &config.node.data_directory;
     let _lock = DirectoryLock::acquire(data_directory)?;
     for entry in fs::read_dir(data_directory)? {
@@ -90,10 +186,11 @@ fn restore_logs(config: &ValidatorConfig, location: &str) -> anyhow::Result<()> 
             data_directory.display()
         );
     }
-    let copy = CenterCopy::open_location(location, None)?;
+    let mut copy = CenterCopy::open_location(location, None)?;
+    copy.add_operations_from(keys_from)?;
     ensure!(copy.center == config.center, "{location} is of center {}, not {}", copy.center, config.center);
     ensure!(
-        matches!(copy.logs[0], LogCopy::Archive(..)),
+        matches!(copy.logs[0], LogCopy::Archive { .. }),
         "{location} is a data directory; expected a backup or an archive"
     );
 
@@ -114,18 +211,24 @@ fn restore_logs(config: &ValidatorConfig, location: &str) -> anyhow::Result<()> 
         writer.append_records(records, &[], |_| true)?;
         writer.get_syncer().sync_log().map(drop)
     })?;
-    if let Some(report) = reports.iter().find(|report| report.finding.is_some()) {
+    if let Some(report) = reports
+        .iter()
+        .find(|report| is_altered(report, &copy) || (report.unverified_signature_count > 0 && !allows_unknown_keys))
+    {
         let _best_effort = fs::remove_dir_all(&staging_directory);
         bail!("nothing was restored: {report}");
     }
     for report in &reports {
-        write_stored_head(&staging_directory, report.log, head.clone())?;
+        write_stored_state(&staging_directory, report.log, head.clone(), copy.receipts.get(&report.log))?;
+        if let Some(matching_head) = find_matching_head(report, &copy) {
+            write_matching_head(&staging_directory, report.log, matching_head)?;
+        }
     }
     for entry in fs::read_dir(&staging_directory)?.collect::<Result<Vec<_>, _>>()? {
         fs::rename(entry.path(), data_directory.join(entry.file_name()))?;
     }
     fs::remove_dir(&staging_directory)?;
     fs::File::open(data_directory)?.sync_all()?;
-    reports.iter().for_each(|report| println!("{report}"));
+    reports.iter().for_each(|report| println!("{}", describe_extent(report)));
     Ok(())
 }

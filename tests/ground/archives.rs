@@ -124,3 +124,33 @@ async fn refuse_unusable_archive_location() {
     }
     assert!(!missing_path.exists());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn back_up_ground_final_entries_and_write_damaged_objects_again() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    let location = create_location(&center);
+    commit_records(&center, 3, 100).await;
+    finalize_entries(&mut center, &mut gateway, 300).await;
+    let records = commit_records(&center, 5, 100).await;
+    let back_up_entries = || {
+        run_store(&center, 2, "backup", &location).unwrap();
+        let report = audit_source(&center, &[&location]).unwrap();
+        assert_eq!((&report["finding"], &report["root_final_count"]), (&Value::Null, &300.into()));
+        report["entry_count"].clone()
+    };
+    wait_until("the validator has synced its log", async || back_up_entries() == 500).await;
+    let objects = orbital_archive::open_object_store(&location).unwrap();
+    for name in ["records-00000000", "head", "tail", "owner", "governance"].map(|name| format!("epoch-0/{name}")) {
+        objects.write_object(&name, vec![7; 20]).unwrap();
+        assert_eq!(back_up_entries(), 500, "{name}");
+        assert_ne!(objects.read_object(&name, None).unwrap(), Some(vec![7; 20]), "{name}");
+    }
+
+    center.kill_process(2);
+    center.cluster.wipe_data(get_process_id(2)).unwrap();
+    run_store(&center, 2, "restore", &location).unwrap();
+    assert!(read_stored_records(&center, 2).unwrap() == records);
+    let (_, receipts) = orbital_validator::read_stored_state(&get_data_path(&center, 2), LOG).unwrap().unwrap();
+    assert_eq!(receipts[0].checkpoint.size, 500);
+}

@@ -119,20 +119,35 @@ async fn verify_signatures_under_replaced_keys() {
     };
     let telemetry = center.sign_submission(LOG, client, 0, 1, 0);
     // In the second case another center has logged the operations, so the client's key is not known.
-    let cases = [(vec![log_operation(0), telemetry.clone(), log_operation(1)], 0), (vec![telemetry], 1)];
-    for (submissions, unverified_count) in cases {
+    let mut destroyed = center.sign_submission(LOG, CLIENTS[0], 0, 1, 0);
+    destroyed.signature.0 = [0x55; 64];
+    let cases = [
+        (vec![log_operation(0), telemetry.clone(), log_operation(1)], Value::Null, 0),
+        (vec![telemetry], json!("unknown-key"), 1),
+        (vec![destroyed, log_operation(0), log_operation(1)], json!("signature"), 0),
+    ];
+    for ((submissions, kind, unverified_count), number) in cases.into_iter().zip(1..) {
         let create_record = |(first_index, signed)| LogRecord { first_index, time: MissionTime::ZERO, signed };
-        let reader = replace_log(&mut center, 1, &Vec::from_iter((0..).zip(submissions).map(create_record)));
+        let reader = replace_log(&mut center, number, &Vec::from_iter((0..).zip(submissions).map(create_record)));
         let head = fleet.finalize_block(&fleet.finalize_log(&center.head, &reader, LOG), |state| {
             operations.iter().for_each(|operation| state.apply_governance(&fleet.context, operation).unwrap());
         });
-        orbital_validator::write_stored_head(&get_data_path(&center, 1), LOG, head).unwrap();
-        let report = audit_source(&center, &[&get_data_path(&center, 1)]).unwrap();
+        orbital_validator::write_stored_head(&get_data_path(&center, number), LOG, head).unwrap();
+        let report = audit_source(&center, &[&get_data_path(&center, number)]).unwrap();
         assert_eq!(
-            (&report["finding"], &report["unverified_signature_count"]),
-            (&Value::Null, &json!(unverified_count))
+            (&report["finding"]["cause"]["kind"], &report["unverified_signature_count"]),
+            (&kind, &json!(unverified_count))
         );
     }
+    let [complete, incomplete] = [1, 2].map(|number| get_data_path(&center, number));
+    assert_eq!(audit_source(&center, &[&incomplete, &"--keys-from", &complete]).unwrap()["finding"], Value::Null);
+
+    // Commands are found through the index of control entries, so it is audited too.
+    let index_file = fs::OpenOptions::new().write(true).open(get_log_path(&center, 1).join("control-0-000000"));
+    index_file.unwrap().write_all_at(b"edit", 2).unwrap();
+    assert_eq!(summarize_finding(audit_source(&center, &[&complete])), create_finding(0..3, "stored-index"));
+    (0..3).for_each(|number| fs::write(complete.join(format!("epoch-0/root.{number}")), "edit").unwrap());
+    assert!(audit_source(&center, &[&complete]).unwrap_err().contains("root head"));
 }
 
 /// `ORBITAL_TEST_GOPATH` is a GOPATH with `golang.org/x/mod` (Debian: `/usr/share/gocode`).

@@ -7,3 +7,4 @@ mod cluster;
 mod data;
 mod files;
 mod records;
+mod s3;

@@ -1,10 +1,10 @@
 //! [`orbital_storage::archive::ObjectStore`] on an S3-compatible server or in a directory.
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{Error, GetOptions, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, Error, GetOptions, ObjectStoreExt, RetryConfig};
 use orbital_storage::archive::ObjectStore;
 use std::io;
 use std::ops::Range;
@@ -12,9 +12,17 @@ use std::sync::{Arc, LazyLock, mpsc};
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 
-/// Callers retry by themselves, and a client that reads an archived entry can ask another validator.
-const MAX_RETRY_COUNT: usize = 2;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A part of 4 MiB fits at 7 kB/s.
+const REQUEST_TIMEOUT: &str = "600s";
+
+/// How long requests to an S3 server are retried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RetryPolicy {
+    /// Twice, for a validator: it retries uploads by itself, and a client that reads can ask another validator.
+    Brief,
+    /// Ten times within 3 minutes, for a tool that fails otherwise.
+    Extended,
+}
 
 /// Requests run on a runtime of their own, so that a caller may block on any thread.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -34,8 +42,13 @@ pub enum OpenError {
 
 /// Opens `location`: `s3://BUCKET/PREFIX`, configured by the `AWS_*` environment variables, or an existing directory.
 pub fn open_object_store(location: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    open_with_retry_policy(location, RetryPolicy::Brief)
+}
+
+/// Does what [`open_object_store`] does, with `policy` in place of [`RetryPolicy::Brief`].
+pub fn open_with_retry_policy(location: &str, policy: RetryPolicy) -> Result<Arc<dyn ObjectStore>, OpenError> {
     let result = match location.split_once("://") {
-        Some(("s3", bucket_and_prefix)) => open_bucket(bucket_and_prefix),
+        Some(("s3", bucket_and_prefix)) => open_bucket(bucket_and_prefix, policy),
         Some(_) => return Err(OpenError::UnsupportedScheme(location.into())),
         // The directory is not created: a missing mount must not turn into an archive on the local disk.
         None if !std::path::Path::new(location).is_dir() => return Err(OpenError::MissingDirectory(location.into())),
@@ -45,15 +58,24 @@ pub fn open_object_store(location: &str) -> Result<Arc<dyn ObjectStore>, OpenErr
     Ok(Arc::new(BlockingStore { location: location.trim_end_matches('/').into(), store }))
 }
 
-fn open_bucket(bucket_and_prefix: &str) -> Result<Arc<dyn object_store::ObjectStore>, Error> {
+fn open_bucket(bucket_and_prefix: &str, policy: RetryPolicy) -> Result<Arc<dyn object_store::ObjectStore>, Error> {
     let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
     // Without explicit credentials the library would query the cloud's instance metadata service.
     let credential_variables = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
     if credential_variables.iter().any(|name| std::env::var_os(name).is_none()) {
         return Err(Error::Generic { store: "S3", source: "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".into() });
     }
-    let retry = RetryConfig { max_retries: MAX_RETRY_COUNT, retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
-    let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build()?;
+    let mut retry = RetryConfig::default();
+    match policy {
+        RetryPolicy::Brief => (retry.max_retries, retry.retry_timeout) = (2, Duration::from_secs(10)),
+        RetryPolicy::Extended => retry.backoff.init_backoff = Duration::from_secs(1),
+    }
+    // Object Lock refuses an upload without a checksum.
+    let mut builder = AmazonS3Builder::from_env().with_checksum_algorithm(Checksum::SHA256);
+    if std::env::var_os("AWS_TIMEOUT").is_none() {
+        builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT);
+    }
+    let store = builder.with_bucket_name(bucket).with_retry(retry).build()?;
     Ok(Arc::new(PrefixStore::new(store, Path::parse(prefix)?)))
 }
 

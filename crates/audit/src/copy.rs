@@ -1,7 +1,7 @@
 //! The record stream of one log, in a validator's store or in an archive.
 
-use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES};
-use orbital_storage::archive::{ArchiveHead, LogArchive};
+use orbital_protocol::{Entry, LogId, LoggedOperation, MAX_SUBMISSION_BYTES};
+use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{decode_records, read_record_size};
 use orbital_storage::{LogReader, LogRecord, StorageError};
 use std::ops::Range;
@@ -11,22 +11,38 @@ const READ_BYTES: u64 = 16 * MAX_SUBMISSION_BYTES as u64;
 
 pub enum LogCopy {
     Store(LogReader),
-    Archive(LogArchive, Box<ArchiveHead>),
+    Archive { archive: LogArchive, log: LogId, byte_count: u64 },
 }
 
 impl LogCopy {
     pub fn get_log_id(&self) -> LogId {
         match self {
             Self::Store(reader) => reader.get_log_id(),
-            Self::Archive(_, head) => head.log,
+            Self::Archive { log, .. } => *log,
         }
     }
 
     pub fn get_byte_count(&self) -> u64 {
         match self {
             Self::Store(reader) => reader.get_record_stream_length(),
-            Self::Archive(_, head) => head.end_offset,
+            Self::Archive { byte_count, .. } => *byte_count,
         }
+    }
+
+    /// Lists the unverified governance entries before the first corrupt record.
+    pub fn list_operations(&self) -> Result<Vec<LoggedOperation>, StorageError> {
+        let (mut operations, mut offset) = (Vec::new(), 0);
+        while let (records, byte_count @ 1..) = self.read_records(offset)? {
+            for record in records {
+                for entry in record.signed.submission.entries {
+                    if let Entry::Governance(governance) = entry {
+                        operations.push(LoggedOperation { logged_at: record.time, governance: *governance });
+                    }
+                }
+            }
+            offset += byte_count;
+        }
+        Ok(operations)
     }
 
     /// The part of `range` beyond the end of the stream is left out.
@@ -34,7 +50,7 @@ impl LogCopy {
         let range = range.start.min(self.get_byte_count())..range.end.min(self.get_byte_count());
         match self {
             Self::Store(reader) => reader.read_record_bytes(range),
-            Self::Archive(archive, _) => archive.read_record_bytes(range),
+            Self::Archive { archive, .. } => archive.read_record_bytes(range),
         }
     }
 

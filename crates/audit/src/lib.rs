@@ -32,7 +32,7 @@ pub enum AuditError {
     Storage(#[from] StorageError),
 }
 
-/// Audits the logs of one center. Pass them in epoch order: governance entries name the keys of later submissions.
+/// Audits the logs of one center.
 pub struct Auditor {
     /// Verified. Oldest first, starting with genesis.
     heads: Vec<RootSnapshot>,
@@ -54,7 +54,19 @@ impl Auditor {
             verifier.verify_snapshot(head).map_err(|source| AuditError::InvalidHead { height, source })?;
         }
         let registry = &heads.last().expect("genesis was added").state.registry;
-        Ok(Self { keys: KeyHistory::new(verifier.get_context().clone(), &genesis.registry, registry), heads })
+        let registries = RegistryHistory::reconstruct(verifier.get_context(), genesis, registry, []);
+        Ok(Self { keys: KeyHistory { context: verifier.get_context().clone(), registries }, heads })
+    }
+
+    /// Returns whether every key that a client has had is known.
+    pub fn has_all_keys(&self) -> bool {
+        self.keys.registries.is_complete()
+    }
+
+    /// Replays `operations`, which need not be valid, to learn the keys between genesis and the newest head.
+    pub fn set_operations(&mut self, genesis: &Genesis, operations: &[LoggedOperation]) {
+        let registry = &self.get_newest_head().state.registry;
+        self.keys.registries = RegistryHistory::reconstruct(&self.keys.context, genesis, registry, operations.to_vec());
     }
 
     pub fn get_newest_head(&self) -> &RootSnapshot {
@@ -64,14 +76,35 @@ impl Auditor {
     /// Audits `log`, of which `copy` may be missing. Calls `visit_records` with each run of records that has passed the
     /// checks so far and with its size in bytes; only the report says whether they match the anchors.
     pub fn audit_log(
-        &mut self,
+        &self,
         log: LogId,
         copy: Option<&LogCopy>,
-        mut visit_records: impl FnMut(&[LogRecord], u64) -> Result<(), StorageError>,
+        receipt: Option<&Receipt>,
+        visit_records: impl FnMut(&[LogRecord], u64) -> Result<(), StorageError>,
     ) -> Result<LogReport, AuditError> {
         let states = self.heads.iter().rev().filter_map(|head| head.state.chain.logs.get(&log));
-        let mut scan =
-            Scan::new(log, states.map(|state| state.frontier.clone()).filter(|anchor| anchor.get_end() > 0).collect());
+        let anchors = states.map(|state| state.frontier.clone()).filter(|anchor| anchor.get_end() > 0).collect();
+        self.audit_branch(Scan::new(log, anchors), copy, receipt, visit_records)
+    }
+
+    /// Audits a branch that lost a fork, which no anchor covers.
+    pub fn audit_orphaned_branch(&self, reader: LogReader) -> Result<LogReport, AuditError> {
+        self.audit_branch(
+            Scan::new(reader.get_log_id(), Vec::new()),
+            Some(&LogCopy::Store(reader)),
+            None,
+            |_, _| Ok(()),
+        )
+    }
+
+    fn audit_branch(
+        &self,
+        mut scan: Scan,
+        copy: Option<&LogCopy>,
+        receipt: Option<&Receipt>,
+        mut visit_records: impl FnMut(&[LogRecord], u64) -> Result<(), StorageError>,
+    ) -> Result<LogReport, AuditError> {
+        scan.unmatched_receipt = receipt.map(|receipt| receipt.checkpoint).filter(|checkpoint| checkpoint.size > 0);
         let mut finding = None;
         let mut offset = 0;
         while let Some(copy) = copy.filter(|copy| finding.is_none() && offset < copy.get_byte_count()) {
@@ -84,21 +117,30 @@ impl Auditor {
                 break;
             }
             let stored_tree = if let LogCopy::Store(reader) = copy { Some(reader) } else { None };
-            let are_signed = self.keys.verify_batch(records.iter().map(|record| &record.signed));
+            let are_signed = self.keys.verify_batch(&records);
             for record in &records {
-                let is_signed = are_signed || self.keys.verify_submission(&record.signed);
-                finding = scan.check_record(record, is_signed, self.keys.is_complete(), stored_tree).err();
+                let is_signed = are_signed || self.keys.verify_record(record);
+                finding = scan.check_record(record, is_signed, self.has_all_keys(), stored_tree).err();
                 if finding.is_some() {
                     break;
                 }
-                self.keys.add_keys_from_governance(&record.signed.submission);
             }
             if finding.is_none() {
                 visit_records(&records, byte_count)?;
                 offset += byte_count;
             }
         }
-        Ok(scan.create_report(finding))
+        let validators = self.get_newest_head().state.registry.get_validators(scan.log);
+        let is_invalid = |receipt: &&Receipt| {
+            scan.unmatched_receipt.is_some()
+                || validators.is_none_or(|validators| receipt.verify(&self.keys.context, validators).is_err())
+        };
+        let receipt_finding =
+            receipt.filter(is_invalid).map(|Receipt { checkpoint: Checkpoint { size, .. }, .. }| Finding {
+                indexes: scan.root_final_count.min(size.saturating_sub(1))..*size,
+                cause: Cause::Receipt { size: *size },
+            });
+        Ok(scan.create_report(finding.or(receipt_finding)))
     }
 }
 
@@ -112,8 +154,10 @@ struct Scan {
     last_time: MissionTime,
     next_sequences: HashMap<PrincipalId, u64>,
     unverified_signature_count: u64,
-    /// The first signature since the last matching anchor that no known key verifies. An anchor clears it.
-    suspect: Option<Finding>,
+    /// The first of those signatures.
+    unknown_key: Option<Finding>,
+    /// The checkpoint of the stored receipt, until the scan has matched it.
+    unmatched_receipt: Option<Checkpoint>,
 }
 
 impl Scan {
@@ -127,7 +171,8 @@ impl Scan {
             last_time,
             next_sequences,
             unverified_signature_count: 0,
-            suspect: None,
+            unknown_key: None,
+            unmatched_receipt: None,
         }
     }
 
@@ -150,12 +195,11 @@ impl Scan {
         }
         (*next_sequence, self.last_time) = (sequence + 1, record.time);
         if !is_signed {
-            let finding = create_finding(Cause::Signature { client, sequence });
-            if are_keys_complete || self.anchors.is_empty() {
-                return Err(finding);
+            if are_keys_complete {
+                return Err(create_finding(Cause::Signature { client, sequence }));
             }
             self.unverified_signature_count += 1;
-            self.suspect.get_or_insert(finding);
+            self.unknown_key.get_or_insert(create_finding(Cause::UnknownKey { client, sequence }));
         }
 
         let leaf_hashes: Vec<Hash> = submission.hash_leaves(record.time).collect();
@@ -164,6 +208,10 @@ impl Scan {
             let size = self.frontier.get_end();
             let group_end = (size + 1).next_multiple_of(1 << STORED_LEVEL);
             let end = self.anchors.last().map_or(group_end, |anchor| anchor.get_end().min(group_end));
+            let end = self
+                .unmatched_receipt
+                .filter(|receipt| receipt.size > size)
+                .map_or(end, |receipt| receipt.size.min(end));
             let leaves;
             (leaves, remaining) = remaining.split_at(remaining.len().min((end - size) as usize));
             self.append_leaves(leaves, stored_tree)?;
@@ -183,6 +231,11 @@ impl Scan {
                 return Err(Finding { indexes: size - (1 << level)..size, cause: Cause::StoredTree });
             }
         }
+        if let Some(receipt) = self.unmatched_receipt.filter(|receipt| (receipt.log, receipt.size) == (self.log, size))
+            && self.frontier.compute_root() == Ok(receipt.root)
+        {
+            self.unmatched_receipt = None;
+        }
         while let Some(anchor) = self.anchors.pop_if(|anchor| anchor.get_end() == size) {
             let difference = anchor
                 .list_subtrees()
@@ -192,7 +245,7 @@ impl Scan {
                 let indexes = self.root_final_count.max(index << level).min(size - 1)..(index + 1) << level;
                 return Err(Finding { indexes, cause: Cause::Anchor { anchor_size: size } });
             }
-            (self.root_final_count, self.suspect) = (size, None);
+            self.root_final_count = size;
         }
         Ok(())
     }
@@ -202,15 +255,7 @@ impl Scan {
         let missing = self.anchors.first().map(|anchor| anchor.get_end());
         let missing =
             missing.map(|anchor_size| Finding { indexes: size..size + 1, cause: Cause::Missing { anchor_size } });
-        let finding = finding.or(missing).map(|finding| match self.suspect {
-            // A bad signature among entries that are shown to be altered is the more precise finding.
-            Some(suspect)
-                if suspect.indexes.start < finding.indexes.end && finding.indexes.start < suspect.indexes.end =>
-            {
-                suspect
-            }
-            _ => finding,
-        });
+        let finding = finding.or(missing).or(self.unknown_key);
         LogReport {
             log: self.log,
             entry_count: size,

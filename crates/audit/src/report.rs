@@ -12,7 +12,7 @@ pub struct LogReport {
     pub root: Hash,
     /// The entries below this index match a root-final anchor. Later ones rest on their authors' signatures alone.
     pub root_final_count: u64,
-    /// Root-final submissions whose signature matches no known key, while some keys are not known.
+    /// Submissions whose signature matches no known key, while some keys are not known. Any of them is a finding.
     pub unverified_signature_count: u64,
     pub finding: Option<Finding>,
 }
@@ -40,11 +40,20 @@ pub enum Cause {
     Anchor { anchor_size: u64 },
     #[error("the copy ends before the root-final anchor of size {anchor_size}")]
     Missing { anchor_size: u64 },
+    #[error(
+        "submission {sequence} of client {client} matches no known key, and this copy lacks some governance \
+         operations; pass --keys-from with a copy of the center that logged them"
+    )]
+    UnknownKey { client: PrincipalId, sequence: u64 },
+    #[error("the store's indexes do not match its entries")]
+    StoredIndex,
+    #[error("the stored receipt of size {size} is invalid, or certifies entries that the copy does not hold")]
+    Receipt { size: u64 },
 }
 
 impl fmt::Display for LogReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { log, entry_count, root_final_count, unverified_signature_count, .. } = self;
+        let Self { log, entry_count, root_final_count, .. } = self;
         match &self.finding {
             Some(Finding { indexes: Range { start, end }, cause }) if start + 1 == *end => {
                 write!(formatter, "{log}: FAILED at entry {start}: {cause}")
@@ -52,11 +61,6 @@ impl fmt::Display for LogReport {
             Some(Finding { indexes: Range { start, end }, cause }) => {
                 write!(formatter, "{log}: FAILED among entries {start} to {}: {cause}", end - 1)
             }
-            None if *unverified_signature_count > 0 => write!(
-                formatter,
-                "{log}: {entry_count} entries intact, {root_final_count} of them root-final; {unverified_signature_count} \
-                 root-final submissions match no key that this center's logs name"
-            ),
             None => write!(formatter, "{log}: {entry_count} entries intact, {root_final_count} of them root-final"),
         }
     }

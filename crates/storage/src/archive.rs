@@ -1,12 +1,14 @@
-//! A copy of a log's root-final records in an object store. It serves as archive, backup and export.
+//! A copy of a log's certified records in an object store. It serves as archive, backup and export.
 //!
 //! `epoch-E/records-N` holds bytes `N * PART_BYTES..` of the record stream, unchanged. `epoch-E/head` is written after
-//! the parts that it covers, and holds the root head whose anchor they reach.
+//! the parts that it covers, and holds the root head whose anchor they reach. `epoch-E/tail` does the same for the
+//! later, ground-final records and their receipt. `epoch-E/owner` is written first, and names the genesis and the log.
+//! `epoch-E/governance` holds operations that other centers logged, which name the keys of this log's authors.
 
 use crate::checksum::{append_checksum, strip_checksum};
 use crate::{FORMAT_VERSION, StorageError};
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{Checkpoint, LogId, RootSnapshot, codec};
+use orbital_protocol::{Checkpoint, Hash, LogId, LoggedOperation, Receipt, RootSnapshot, RootVerifier, codec};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -41,6 +43,13 @@ impl ArchiveHead {
     }
 }
 
+/// The ground-final records after those of the [`ArchiveHead`]. The receipt is not verified.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ArchiveTail {
+    pub receipt: Receipt,
+    pub end_offset: u64,
+}
+
 /// The objects of one epoch.
 #[derive(Clone)]
 pub struct LogArchive {
@@ -54,13 +63,65 @@ impl LogArchive {
     }
 
     pub fn read_head(&self) -> Result<Option<ArchiveHead>, StorageError> {
-        let Some(bytes) = self.read_object("head", None)? else { return Ok(None) };
-        let (path, body) = (self.get_path("head"), strip_checksum(&bytes, 0));
-        if let Some(&version) = body.and_then(<[u8]>::first).filter(|version| **version != FORMAT_VERSION) {
-            return Err(StorageError::UnsupportedVersion { path, version });
+        match self.read_value::<ArchiveHead>("head")? {
+            Some(head) if head.log.epoch != self.epoch => {
+                Err(StorageError::Corrupt { path: self.get_path("head"), offset: 0 })
+            }
+            head => Ok(head),
         }
-        let head = body.and_then(|body| codec::decode_versioned::<ArchiveHead>(FORMAT_VERSION, body).ok());
-        head.filter(|head| head.log.epoch == self.epoch).map(Some).ok_or(StorageError::Corrupt { path, offset: 0 })
+    }
+
+    pub fn read_tail(&self) -> Result<Option<ArchiveTail>, StorageError> {
+        Ok(self.read_value("tail")?.flatten())
+    }
+
+    /// Returns unverified operations.
+    pub fn read_operations(&self) -> Result<Vec<LoggedOperation>, StorageError> {
+        let operations: Vec<_> = self.read_value("governance")?.unwrap_or_default();
+        Ok(operations.into_iter().map(|(logged_at, governance)| LoggedOperation { logged_at, governance }).collect())
+    }
+
+    /// Keeps the stored operations, unless their object is damaged.
+    pub fn add_operations(&self, operations: &[LoggedOperation]) -> Result<(), StorageError> {
+        let stored = discard_corrupt(self.read_operations().map(Some))?;
+        let mut merged = stored.clone().unwrap_or_default();
+        for operation in operations {
+            if !merged.contains(operation) {
+                merged.push(operation.clone());
+            }
+        }
+        if stored.as_ref() == Some(&merged) {
+            return Ok(());
+        }
+        self.write_value(
+            "governance",
+            &Vec::from_iter(merged.iter().map(|operation| (operation.logged_at, &operation.governance))),
+        )
+    }
+
+    /// Checks that the objects, if there are any, are of `log` and of the genesis of `verifier`.
+    pub fn check_owner(&self, log: LogId, verifier: &RootVerifier) -> Result<(), StorageError> {
+        let genesis_hash = verifier.get_context().genesis_hash;
+        let (has_same_genesis, stored_log) = match discard_corrupt(self.read_value::<(Hash, LogId)>("owner"))? {
+            Some((stored_hash, stored_log)) => (stored_hash == genesis_hash, stored_log),
+            None => self
+                .read_head()?
+                .map_or((true, log), |head| (verifier.verify_snapshot(&head.snapshot).is_ok(), head.log)),
+        };
+        if !has_same_genesis {
+            return Err(StorageError::WrongGenesis { path: self.get_path(""), genesis_hash });
+        }
+        if stored_log != log {
+            return Err(StorageError::WrongLog { path: self.get_path(""), log: stored_log, expected_log: log });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn write_owner(&self, log: LogId, genesis_hash: Hash) -> Result<(), StorageError> {
+        match discard_corrupt(self.read_value::<(Hash, LogId)>("owner"))? {
+            Some(_) => Ok(()),
+            None => self.write_value("owner", &(genesis_hash, log)),
+        }
     }
 
     /// Reads from the record stream without checking it. Missing bytes read as zeros, which no checksum accepts.
@@ -75,22 +136,40 @@ impl LogArchive {
     }
 
     pub(crate) fn write_head(&self, head: &ArchiveHead) -> Result<(), StorageError> {
-        let mut bytes = codec::encode_versioned(FORMAT_VERSION, head);
+        self.write_value("head", head)
+    }
+
+    pub(crate) fn write_tail(&self, tail: Option<&ArchiveTail>) -> Result<(), StorageError> {
+        self.write_value("tail", &tail)
+    }
+
+    fn read_value<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>, StorageError> {
+        let Some(bytes) = self.read_object(name, None)? else { return Ok(None) };
+        let (path, body) = (self.get_path(name), strip_checksum(&bytes, 0));
+        if let Some(&version) = body.and_then(<[u8]>::first).filter(|version| **version != FORMAT_VERSION) {
+            return Err(StorageError::UnsupportedVersion { path, version });
+        }
+        let value = body.and_then(|body| codec::decode_versioned(FORMAT_VERSION, body).ok());
+        value.map(Some).ok_or(StorageError::Corrupt { path, offset: 0 })
+    }
+
+    fn write_value(&self, name: &str, value: &impl BorshSerialize) -> Result<(), StorageError> {
+        let mut bytes = codec::encode_versioned(FORMAT_VERSION, value);
         append_checksum(&mut bytes, 0, 0);
-        self.write_object("head", bytes)
+        self.write_object(name, bytes)
     }
 
-    pub(crate) fn write_part(&self, part_number: u64, bytes: Vec<u8>) -> Result<(), StorageError> {
-        self.write_object(&get_part_name(part_number), bytes)
-    }
-
+    /// Writes only the parts that differ, and keeps their other bytes.
     pub(crate) fn overwrite_record_bytes(&self, offset: u64, mut bytes: &[u8]) -> Result<(), StorageError> {
         for (part_number, part) in split_by_part(offset..offset + bytes.len() as u64) {
-            let mut content = self.read_object(&get_part_name(part_number), None)?.unwrap_or_default();
-            content.resize(content.len().max(part.end as usize), 0);
-            let replacement = bytes.split_off(..(part.end - part.start) as usize).expect("the parts cover bytes");
-            content[part.start as usize..part.end as usize].copy_from_slice(replacement);
-            self.write_part(part_number, content)?;
+            let (name, part) = (get_part_name(part_number), part.start as usize..part.end as usize);
+            let mut content = self.read_object(&name, None)?.unwrap_or_default();
+            let replacement = bytes.split_off(..part.len()).expect("the parts cover bytes");
+            if content.get(part.clone()) != Some(replacement) {
+                content.resize(content.len().max(part.end), 0);
+                content[part].copy_from_slice(replacement);
+                self.write_object(&name, content)?;
+            }
         }
         Ok(())
     }
@@ -107,6 +186,14 @@ impl LogArchive {
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> Result<(), StorageError> {
         let result = self.objects.write_object(&format!("epoch-{}/{name}", self.epoch), bytes);
         result.map_err(|source| StorageError::Archive { path: self.get_path(name), source })
+    }
+}
+
+/// Treats a damaged object as absent.
+pub(crate) fn discard_corrupt<T>(result: Result<Option<T>, StorageError>) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(StorageError::Corrupt { .. }) => Ok(None),
+        result => result,
     }
 }
 

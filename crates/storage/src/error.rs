@@ -39,6 +39,10 @@ pub enum StorageError {
     Archive { path: PathBuf, source: io::Error },
     #[error("the records of {path} were moved to an archive, and no archive is configured")]
     ArchiveMissing { path: PathBuf },
+    #[error("{path} belongs to another genesis than {genesis_hash}, or is damaged; use an empty location")]
+    WrongGenesis { path: PathBuf, genesis_hash: orbital_protocol::Hash },
+    #[error("{path} holds ground-final entries of another branch of the log; use an empty location")]
+    WrongBranch { path: PathBuf },
     #[error("fork_index {fork_index} lies among archived entries, which are root-final")]
     ForkBelowArchive { fork_index: u64 },
     #[error(transparent)]

@@ -19,22 +19,33 @@ pub struct ItemFile {
 
 impl ItemFile {
     /// Opens or creates the file, and passes each intact item to `visit_item` with its offset.
-    pub fn open(
-        directory: &Directory,
-        name: &str,
-        mut visit_item: impl FnMut(u64, &[u8]),
-    ) -> Result<Self, StorageError> {
+    pub fn open(directory: &Directory, name: &str, visit_item: impl FnMut(u64, &[u8])) -> Result<Self, StorageError> {
         let mut items = Self { file: directory.create_file(name, Caching::Buffered)?, end_offset: 0 };
-        while let Some(payload) = items.read_item(items.end_offset)? {
-            visit_item(items.end_offset, &payload);
-            items.end_offset += (LENGTH_BYTES + payload.len() + CHECKSUM_BYTES) as u64;
-        }
+        items.visit_items(visit_item)?;
         if !items.file.read_at(items.end_offset, 1)?.is_empty() {
             // Otherwise a later crash could bring back the items after the damaged one.
             items.file.set_length(items.end_offset)?;
             items.file.sync_data()?;
         }
         Ok(items)
+    }
+
+    /// Passes each intact item to `visit_item`, and writes nothing.
+    pub fn read_items(
+        directory: &Directory,
+        name: &str,
+        visit_item: impl FnMut(u64, &[u8]),
+    ) -> Result<(), StorageError> {
+        let file = directory.to_read_only().find_file(name, Caching::Buffered)?;
+        file.map_or(Ok(()), |file| Self { file, end_offset: 0 }.visit_items(visit_item))
+    }
+
+    fn visit_items(&mut self, mut visit_item: impl FnMut(u64, &[u8])) -> Result<(), StorageError> {
+        while let Some(payload) = self.read_item(self.end_offset)? {
+            visit_item(self.end_offset, &payload);
+            self.end_offset += (LENGTH_BYTES + payload.len() + CHECKSUM_BYTES) as u64;
+        }
+        Ok(())
     }
 
     /// Returns the item's offset.

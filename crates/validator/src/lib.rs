@@ -25,7 +25,11 @@ mod node;
 mod transfer;
 
 pub use consensus::{Heartbeat, Hello, PeerMessage};
-pub use epoch::{get_log_directory, read_matching_head, read_stored_head, write_matching_head, write_stored_head};
+pub use epoch::{
+    get_log_directory, read_matching_head, read_stored_head, read_stored_state, write_matching_head, write_stored_head,
+    write_stored_state,
+};
+pub use mirror::read_mirrored_operations;
 pub use mirror::{ControlItem, get_mirror_directory};
 
 use anyhow::Context;

@@ -1,12 +1,13 @@
-//! Copies root-final records to a [`LogArchive`], and frees local segments whose copy has been verified.
+//! Copies certified records to a [`LogArchive`], and frees local segments whose copy has been verified.
 //!
 //! Only records leave the disk. The tree and the indexes, about 1% of a log, stay.
 
 use super::format::{StreamKind, decode_records, get_record_bytes};
 use super::{LogReader, LogSyncer};
 use crate::StorageError;
-use crate::archive::{ArchiveHead, LogArchive, PART_BYTES, get_part_name};
-use orbital_protocol::{Checkpoint, LogView, MAX_SUBMISSION_BYTES, RootSnapshot};
+use crate::archive::{ArchiveHead, ArchiveTail, LogArchive, PART_BYTES, discard_corrupt, get_part_name};
+use orbital_protocol::{Checkpoint, LogView, MAX_SUBMISSION_BYTES, Receipt, RootSnapshot, RootVerifier};
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 /// The result of one step.
@@ -25,7 +26,8 @@ pub struct Archiver {
     reader: LogReader,
     archive: LogArchive,
     head: Option<ArchiveHead>,
-    /// The record bytes below this offset are uploaded and never change.
+    tail: Option<ArchiveTail>,
+    /// The archive holds this branch's record bytes below this offset.
     uploaded_offset: u64,
     /// The archive's copy of the spans below this record offset has been rehashed.
     verified_offset: u64,
@@ -33,42 +35,86 @@ pub struct Archiver {
 
 impl Archiver {
     /// Continues after the archive's head. Create a new archiver when `reader`'s branch is set aside.
-    pub fn open(reader: LogReader, archive: LogArchive) -> Result<Self, StorageError> {
-        let (head, expected_log) = (archive.read_head()?, reader.get_log_id());
-        if let Some(head) = head.as_ref().filter(|head| head.log != expected_log) {
-            return Err(StorageError::WrongLog { path: archive.get_path("head"), log: head.log, expected_log });
-        }
-        let uploaded_offset = head.as_ref().map_or(0, |head| head.last_record_offset);
+    pub fn open(reader: LogReader, archive: LogArchive, verifier: &RootVerifier) -> Result<Self, StorageError> {
+        let log = reader.get_log_id();
+        archive.check_owner(log, verifier)?;
+        archive.write_owner(log, verifier.get_context().genesis_hash)?;
+        let is_valid = |head: &ArchiveHead| head.log == log && verifier.verify_snapshot(&head.snapshot).is_ok();
+        let head = discard_corrupt(archive.read_head())?.filter(is_valid);
+        let tail = match archive.read_tail() {
+            Err(StorageError::Corrupt { .. }) => archive.write_tail(None).map(|()| None)?,
+            tail => tail?,
+        };
+        let uploaded_offset = match &tail {
+            Some(tail) if reader.holds_checkpoint(&tail.receipt.checkpoint)? => tail.end_offset,
+            _ => head.as_ref().map_or(0, |head| head.last_record_offset),
+        };
         let verified_offset = reader.branch.cold_records.get_released_offset();
-        Ok(Self { reader, archive, head, uploaded_offset, verified_offset })
+        Ok(Self { reader, archive, head, tail, uploaded_offset, verified_offset })
+    }
+
+    /// Makes the next uploads compare every part with the log, and write those that differ.
+    pub fn restart_upload(&mut self) {
+        self.uploaded_offset = 0;
     }
 
     /// Uploads the next part of the records that `snapshot`, which must be verified, anchors, and last the head.
     pub fn upload_records(&mut self, snapshot: &RootSnapshot) -> Result<ArchiveProgress, StorageError> {
         let log = self.reader.get_log_id();
         let Some(state) = snapshot.state.chain.logs.get(&log) else { return Ok(ArchiveProgress::MissingAnchor) };
-        let is_current = |head: &ArchiveHead| {
-            !snapshot.is_newer_than(&head.snapshot) || head.snapshot.state.chain.logs.get(&log) == Some(state)
-        };
-        if self.head.as_ref().is_some_and(is_current) {
-            return Ok(ArchiveProgress::Finished);
-        }
+        let is_head_current = self.head.as_ref().is_some_and(|head| {
+            !snapshot.is_newer_than(&head.snapshot)
+                || (head.snapshot.state.chain.logs.get(&log) == Some(state)
+                    && head.snapshot.state.registry == snapshot.state.registry)
+        });
         let anchor = state.get_checkpoint(log);
         if !self.reader.holds_checkpoint(&anchor)? {
-            return Ok(ArchiveProgress::MissingAnchor);
+            return Ok(if is_head_current { ArchiveProgress::Finished } else { ArchiveProgress::MissingAnchor });
         }
         let (last_record_offset, end_offset) = self.locate_last_record(&anchor)?;
-        let mut offset = self.uploaded_offset;
-        while offset < end_offset {
-            offset = self.upload_part(offset / PART_BYTES, end_offset)?;
-            if offset <= last_record_offset {
-                self.uploaded_offset = offset;
-                return Ok(ArchiveProgress::Unfinished);
-            }
+        // The root has ruled against the tail's branch.
+        if let Some(tail) = self.tail.as_ref().filter(|_| self.uploaded_offset < end_offset)
+            && self.has_other_bytes(self.uploaded_offset..end_offset.min(tail.end_offset))?
+            && !self.reader.holds_checkpoint(&tail.receipt.checkpoint)?
+        {
+            self.archive.write_tail(None)?;
+            self.tail = None;
         }
-        let head = ArchiveHead { log, snapshot: snapshot.clone(), last_record_offset, end_offset };
-        self.archive.write_head(&head)?;
-        (self.head, self.uploaded_offset) = (Some(head), last_record_offset);
+        if self.uploaded_offset < end_offset {
+            self.uploaded_offset = self.upload_part(self.uploaded_offset..end_offset)?;
+            return Ok(ArchiveProgress::Unfinished);
+        }
+        if !is_head_current {
+            let head = ArchiveHead { log, snapshot: snapshot.clone(), last_record_offset, end_offset };
+            self.archive.write_head(&head)?;
+            self.head = Some(head);
+        }
+        Ok(ArchiveProgress::Finished)
+    }
+
+    /// Uploads the next part of the records that `receipt`, which must be verified, certifies, and last the tail.
+    pub fn upload_tail(&mut self, receipt: &Receipt) -> Result<ArchiveProgress, StorageError> {
+        let Some(anchor) = self.head.as_ref().and_then(ArchiveHead::get_anchor) else {
+            return Ok(ArchiveProgress::MissingAnchor);
+        };
+        let archived = self.tail.as_ref().map(|tail| tail.receipt.checkpoint).filter(|tail| tail.size > anchor.size);
+        let archived = archived.unwrap_or(anchor);
+        if receipt.checkpoint.size < archived.size {
+            return Ok(ArchiveProgress::Finished);
+        }
+        if !self.reader.holds_checkpoint(&archived)? || !self.reader.holds_checkpoint(&receipt.checkpoint)? {
+            return Err(StorageError::WrongBranch { path: self.archive.get_path("") });
+        }
+        let (_, end_offset) = self.locate_last_record(&receipt.checkpoint)?;
+        if self.uploaded_offset < end_offset {
+            self.uploaded_offset = self.upload_part(self.uploaded_offset..end_offset)?;
+            return Ok(ArchiveProgress::Unfinished);
+        }
+        if receipt.checkpoint != archived {
+            let tail = ArchiveTail { receipt: receipt.clone(), end_offset };
+            self.archive.write_tail(Some(&tail))?;
+            self.tail = Some(tail);
+        }
         Ok(ArchiveProgress::Finished)
     }
 
@@ -119,7 +165,7 @@ impl Archiver {
             return Ok(ArchiveProgress::MissingAnchor);
         }
         for part_number in range.start / PART_BYTES..range.end.div_ceil(PART_BYTES) {
-            self.upload_part(part_number, head.end_offset.max(self.uploaded_offset))?;
+            self.upload_part(part_number * PART_BYTES..head.end_offset.max(self.uploaded_offset))?;
         }
         let path = self.archive.get_path(&get_part_name(range.start / PART_BYTES));
         Err(StorageError::Corrupt { path, offset: range.start % PART_BYTES })
@@ -134,10 +180,15 @@ impl Archiver {
         Ok(sizes.fold((0, page_range.start), |(_, start), size| (start, start + size)))
     }
 
-    /// Uploads one part, up to `end_offset`, if the checksums of its records hold. Returns the offset after it.
-    fn upload_part(&self, part_number: u64, end_offset: u64) -> Result<u64, StorageError> {
-        let branch = &self.reader.branch;
-        let part = part_number * PART_BYTES..end_offset.min((part_number + 1) * PART_BYTES);
+    /// Returns whether the archive differs from the log in the first part of `range`.
+    fn has_other_bytes(&self, range: Range<u64>) -> Result<bool, StorageError> {
+        let part = limit_to_first_part(range);
+        Ok(!part.is_empty() && self.archive.read_record_bytes(part.clone())? != self.reader.read_record_bytes(part)?)
+    }
+
+    /// Uploads the first part of `range`, if the checksums of its records hold. Returns the offset after it.
+    fn upload_part(&self, range: Range<u64>) -> Result<u64, StorageError> {
+        let (branch, part) = (&self.reader.branch, limit_to_first_part(range));
         // Checksums cover whole records, so the read starts at a known record boundary and ends after the part.
         let snapshot = branch.search_snapshots(|state| state.position.get_length(StreamKind::Records) <= part.start)?;
         let start = snapshot.position.get_length(StreamKind::Records);
@@ -148,9 +199,13 @@ impl Archiver {
             return Err(branch.report_corruption(StreamKind::Records, intact_end));
         }
         self.archive
-            .write_part(part_number, bytes[(part.start - start) as usize..(part.end - start) as usize].to_vec())?;
+            .overwrite_record_bytes(part.start, &bytes[(part.start - start) as usize..(part.end - start) as usize])?;
         Ok(part.end)
     }
+}
+
+fn limit_to_first_part(range: Range<u64>) -> Range<u64> {
+    range.start..range.end.min((range.start + 1).next_multiple_of(PART_BYTES))
 }
 
 impl LogReader {
@@ -169,7 +224,7 @@ impl LogReader {
     }
 
     /// Reads from the record stream *without* checking it. Pass the bytes to [`decode_records`].
-    pub fn read_record_bytes(&self, range: std::ops::Range<u64>) -> Result<Vec<u8>, StorageError> {
+    pub fn read_record_bytes(&self, range: Range<u64>) -> Result<Vec<u8>, StorageError> {
         self.branch.get_stream(StreamKind::Records).read_bytes(range)
     }
 

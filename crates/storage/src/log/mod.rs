@@ -14,6 +14,7 @@ mod archiver;
 mod branch;
 mod encoder;
 mod format;
+mod inspection;
 mod manifest;
 mod page;
 mod reader;
@@ -25,6 +26,7 @@ mod tip;
 
 pub use archiver::{ArchiveProgress, Archiver};
 pub use format::{LogRecord, decode_records, get_record_bytes, read_record_size};
+pub use inspection::{LogInspection, inspect_log};
 pub use reader::LogReader;
 pub use scrubber::{Damage, ScrubOutcome, Scrubber};
 pub use syncer::{DurablePosition, LogSyncer};

@@ -52,13 +52,17 @@ fn create_snapshot(model: &Model, size: u64) -> RootSnapshot {
     model.list_leaves().into_iter().take(size as usize).for_each(|leaf| _ = anchored.append_leaf(leaf));
     let mut snapshot = fleet.finalize_log(&fleet.genesis.create_snapshot(), &anchored, LOG);
     snapshot.head.header.height = size;
+    let (header, committee) = (&snapshot.head.header, &snapshot.state.registry.committee);
+    let votes = [1, 2, 3].map(|voter| fleet.sign_vote(NodeId(voter), Phase::Commit, header));
+    snapshot.head.certificate = QuorumCertificate::aggregate(&fleet.context, committee, [header], &votes);
     snapshot
 }
 
 fn open_archiver(log: &EntryLog, store: &Arc<MemoryStore>) -> Archiver {
     let archive = LogArchive::new(store.clone(), 0);
     log.get_reader().attach_archive(archive.clone());
-    Archiver::open(log.get_reader(), archive).unwrap()
+    Archiver::open(log.get_reader(), archive, &TestFleet::create_stand_in(&FleetSpec::new(4, 1)).create_verifier())
+        .unwrap()
 }
 
 fn run_steps(mut step: impl FnMut() -> Result<ArchiveProgress, StorageError>) -> Result<ArchiveProgress, StorageError> {
@@ -149,7 +153,7 @@ fn never_upload_corrupt_records() {
     disk.flip_bit("/log/records-0-000001".as_ref(), 5);
     let result = archive_log(&open_log(&disk), &store, &create_snapshot(&model, 5000));
     assert!(matches!(result, Err(StorageError::Corrupt { .. })));
-    assert!(store.objects.lock().is_empty());
+    assert!(store.objects.lock().keys().eq(["epoch-0/owner"]));
 }
 
 #[test]
@@ -197,4 +201,44 @@ fn archive_winner_and_keep_losing_branch_local() {
     assert!(read_archived_records(&store) == winner.records);
     winner.assert_matches(&log.get_reader());
     loser.assert_matches(&log.get_orphaned_branches()[0].reader);
+}
+
+#[test]
+fn refuse_archive_of_another_genesis_without_writing() {
+    let (model, store) = (Model::create_with_size(1, 100), Arc::<MemoryStore>::default());
+    let log = create_log(&FaultyDisk::new(0), &model);
+    let snapshot = create_snapshot(&model, 100);
+    let mut archiver = open_archiver(&log, &store);
+    run_steps(|| archiver.upload_records(&snapshot)).unwrap();
+    let verifier = TestFleet::create_stand_in(&FleetSpec::new(4, 2)).create_verifier();
+    // A released archive has no owner object.
+    for removed_name in ["", "epoch-0/owner"] {
+        store.objects.lock().remove(removed_name);
+        let objects = store.objects.lock().clone();
+        let error = Archiver::open(log.get_reader(), LogArchive::new(store.clone(), 0), &verifier).err().unwrap();
+        assert!(error.to_string().contains(&verifier.get_context().genesis_hash.to_string()), "{error}");
+        assert!(*store.objects.lock() == objects);
+    }
+}
+
+#[test]
+fn replace_ground_final_tail_only_after_root_rules_against_it() {
+    let (fleet, store) = (TestFleet::create_stand_in(&FleetSpec::new(4, 1)), Arc::<MemoryStore>::default());
+    let [loser, winner] = [(1, 100), (2, 3000)].map(|(seed, size)| Model::create_with_size(seed, size));
+    let upload_branch = |model: &Model, snapshot: &RootSnapshot| {
+        let log = create_log(&FaultyDisk::new(0), model);
+        let receipt = fleet.sign_receipt(log.get_reader().compute_checkpoint(), 1..=5);
+        let mut archiver = open_archiver(&log, &store);
+        run_steps(|| archiver.upload_records(snapshot))?;
+        run_steps(|| archiver.upload_tail(&receipt))
+    };
+    let read_records = || {
+        let archive = LogArchive::new(store.clone(), 0);
+        decode_records(&archive.read_record_bytes(0..archive.read_tail().unwrap().unwrap().end_offset).unwrap(), 0).0
+    };
+    upload_branch(&loser, &fleet.genesis.create_snapshot()).unwrap();
+    assert!(matches!(upload_branch(&winner, &fleet.genesis.create_snapshot()), Err(StorageError::WrongBranch { .. })));
+    assert!(read_records() == loser.records);
+    upload_branch(&winner, &create_snapshot(&winner, 50)).unwrap();
+    assert!(read_records() == winner.records);
 }

@@ -10,7 +10,7 @@ pub(crate) use finality_worker::{FinalityHandle, FinalityInput};
 pub(crate) use log_sync::LogSync;
 pub use matching_head::{read_matching_head, write_matching_head};
 pub(crate) use store::StoredLog;
-pub use stored_head::{read_stored_head, write_stored_head};
+pub use stored_head::{read_stored_head, read_stored_state, write_stored_head, write_stored_state};
 
 use crate::{
     clients::TreeCache,
@@ -96,7 +96,7 @@ pub(crate) struct Epoch {
     /// Whether the log is another center's.
     pub is_mirror: bool,
     pub directory: Directory,
-    /// Where root-final records are copied, if anywhere.
+    /// Where certified records are copied, if anywhere.
     pub archive: Option<Arc<dyn ObjectStore>>,
     /// The log's writer. Consensus holds it while it runs.
     pub writer: Mutex<Option<EntryLog>>,

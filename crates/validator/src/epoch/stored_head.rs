@@ -2,26 +2,47 @@
 
 use super::{EpochState, STATE_FORMAT_VERSION, STATE_NAME, get_epoch_directory_name};
 use orbital_finality::RootKnowledge;
-use orbital_protocol::{LogId, RootSnapshot, codec};
+use orbital_protocol::{LogId, Receipt, RootSnapshot, codec};
 use orbital_storage::{Directory, StateStore, StoredState};
 use std::{path::Path, sync::Arc};
 
-/// Returns the unverified head, if the epoch has an intact one. It writes nothing.
+/// Returns the unverified head, if the epoch has one. It writes nothing.
 pub fn read_stored_head(data_directory: &Path, log: LogId) -> anyhow::Result<Option<RootSnapshot>> {
+    Ok(read_stored_state(data_directory, log)?.map(|(head, _)| head))
+}
+
+/// Returns the unverified head and the newest receipt of each branch. Fails if every copy is corrupt.
+pub fn read_stored_state(data_directory: &Path, log: LogId) -> anyhow::Result<Option<(RootSnapshot, Vec<Receipt>)>> {
     let path = data_directory.join(get_epoch_directory_name(log));
     if !path.is_dir() {
         return Ok(None);
     }
-    let StoredState::Intact { payload, .. } = StateStore::read_state(&Directory::open(path)?, STATE_NAME)? else {
-        return Ok(None);
+    let payload = match StateStore::read_state(&Directory::open(&path)?, STATE_NAME)? {
+        StoredState::Intact { payload, .. } => payload,
+        StoredState::Empty => return Ok(None),
+        StoredState::Corrupt => anyhow::bail!("every copy of the root head in {} is corrupt", path.display()),
     };
     let state: EpochState = codec::decode_versioned(STATE_FORMAT_VERSION, &payload)?;
-    Ok(Some(Arc::unwrap_or_clone(state.knowledge.snapshot)))
+    Ok(Some((
+        Arc::unwrap_or_clone(state.knowledge.snapshot),
+        state.receipts.into_iter().map(Arc::unwrap_or_clone).collect(),
+    )))
 }
 
 /// Replaces the epoch's head. The caller holds the lock on `data_directory`.
 pub fn write_stored_head(data_directory: &Path, log: LogId, snapshot: RootSnapshot) -> anyhow::Result<()> {
-    let state = EpochState { knowledge: RootKnowledge::from_snapshot(Arc::new(snapshot)), receipts: Vec::new() };
+    write_stored_state(data_directory, log, snapshot, None)
+}
+
+/// Replaces the epoch's head and receipts. The caller holds the lock on `data_directory`.
+pub fn write_stored_state(
+    data_directory: &Path,
+    log: LogId,
+    snapshot: RootSnapshot,
+    receipt: Option<&Receipt>,
+) -> anyhow::Result<()> {
+    let receipts = Vec::from_iter(receipt.cloned().map(Arc::new));
+    let state = EpochState { knowledge: RootKnowledge::from_snapshot(Arc::new(snapshot)), receipts };
     let directory = Directory::open(data_directory.join(get_epoch_directory_name(log)))?;
     Ok(StateStore::open(&directory, STATE_NAME)?
         .0

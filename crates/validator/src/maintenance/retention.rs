@@ -1,34 +1,55 @@
 //! Runs the archiver, if the configuration names an archive.
 
 use crate::{epoch::Epoch, node::Node};
+use orbital_protocol::Receipt;
+use orbital_storage::LogSyncer;
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, Archiver};
-use orbital_storage::{LogSyncer, StorageError};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const IDLE_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Each upload of ground-final records writes the last part again, which has up to 4 MiB.
+const TAIL_INTERVAL: Duration = Duration::from_secs(30);
 /// Limits the rate to about 80 MB/s, and the time until the thread scrubs again.
 const MAX_STEPS_PER_CALL: usize = 4;
 
 pub(super) struct RetentionTask {
+    node: Arc<Node>,
     syncer: LogSyncer,
     archive: LogArchive,
     retained_bytes: u64,
     archiver: Option<Archiver>,
     run_at: Instant,
+    /// The receipt whose records are being uploaded, and when to take a newer one.
+    tail_receipt: Option<Arc<Receipt>>,
+    next_tail_at: Instant,
+    /// The registry's `governance_sequence` when the operations of other centers were last uploaded.
+    uploaded_governance_sequence: u64,
 }
 
 impl RetentionTask {
-    pub fn new(node: &Node, epoch: &Epoch, syncer: LogSyncer) -> Option<Self> {
+    pub fn new(node: &Arc<Node>, epoch: &Epoch, syncer: LogSyncer) -> Option<Self> {
         let archive = LogArchive::new(epoch.archive.clone()?, epoch.log.epoch);
         let retained_bytes = node.config.archive.as_ref()?.retained_bytes;
-        Some(Self { syncer, archive, retained_bytes, archiver: None, run_at: Instant::now() })
+        let (node, now) = (node.clone(), Instant::now());
+        Some(Self {
+            node,
+            syncer,
+            archive,
+            retained_bytes,
+            archiver: None,
+            run_at: now,
+            tail_receipt: None,
+            next_tail_at: now,
+            uploaded_governance_sequence: 0,
+        })
     }
 
     /// Continues on the branch that is active now.
     pub fn reopen_archiver(&mut self) {
-        self.archiver = None;
+        (self.archiver, self.tail_receipt) = (None, None);
     }
 
     pub fn archive_due_records(&mut self, epoch: &Epoch) {
@@ -48,16 +69,37 @@ impl RetentionTask {
     }
 
     /// Returns whether more work is due.
-    fn run_step(&mut self, epoch: &Epoch) -> Result<bool, StorageError> {
+    fn run_step(&mut self, epoch: &Epoch) -> anyhow::Result<bool> {
         let archiver = match &mut self.archiver {
             Some(archiver) => archiver,
-            None => self.archiver.insert(Archiver::open(epoch.get_active_branch().reader, self.archive.clone())?),
+            None => self.archiver.insert(Archiver::open(
+                epoch.get_active_branch().reader,
+                self.archive.clone(),
+                &self.node.verifier,
+            )?),
         };
         let prover = epoch.get_prover();
         let snapshot = &prover.get_knowledge().snapshot;
         // Only the newest entries are worth local disk, and a closed epoch has none of them.
         let retained_bytes = snapshot.state.get_active_validators(epoch.log).map_or(0, |_| self.retained_bytes);
-        Ok(archiver.upload_records(snapshot)? == ArchiveProgress::Unfinished
-            || archiver.release_segment(&self.syncer, retained_bytes)? == ArchiveProgress::Unfinished)
+        if archiver.upload_records(snapshot)? == ArchiveProgress::Unfinished {
+            return Ok(true);
+        }
+        let governance_sequence = snapshot.state.registry.governance_sequence;
+        if governance_sequence != self.uploaded_governance_sequence {
+            self.archive.add_operations(&crate::read_mirrored_operations(self.node.directory.get_path())?)?;
+            self.uploaded_governance_sequence = governance_sequence;
+        }
+        if self.tail_receipt.is_none() && self.next_tail_at <= Instant::now() {
+            (self.tail_receipt, self.next_tail_at) =
+                (epoch.get_active_branch().receipt, Instant::now() + TAIL_INTERVAL);
+        }
+        if let Some(receipt) = self.tail_receipt.take()
+            && archiver.upload_tail(&receipt)? == ArchiveProgress::Unfinished
+        {
+            self.tail_receipt = Some(receipt);
+            return Ok(true);
+        }
+        Ok(archiver.release_segment(&self.syncer, retained_bytes)? == ArchiveProgress::Unfinished)
     }
 }

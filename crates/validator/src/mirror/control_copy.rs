@@ -7,12 +7,13 @@ use crate::{
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_finality::CommandIndex;
-use orbital_protocol::{EntryProof, Leaf, LogId, codec};
-use orbital_storage::{ItemFile, StorageError};
+use orbital_protocol::{EntryProof, Leaf, LogId, LoggedOperation, codec};
+use orbital_storage::{Directory, ItemFile, StorageError};
 use orbital_transfer::{ControlEffects, ControlFollower};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -175,4 +176,25 @@ fn load_store(node: &Node, log: LogId) -> anyhow::Result<(ItemFile, ControlIndex
         })?;
     result.with_context(|| format!("cannot decode {}", directory.get_path().join(name).display()))?;
     Ok((file, index))
+}
+
+/// Returns the unverified governance operations that a validator has copied from other centers. It writes nothing.
+pub fn read_mirrored_operations(data_directory: &Path) -> anyhow::Result<Vec<LoggedOperation>> {
+    // A mirror's directory is inside the data directory of the validator that keeps it.
+    let Some(path) =
+        data_directory.ancestors().take(2).map(|path| path.join(DIRECTORY_NAME)).find(|path| path.is_dir())
+    else {
+        return Ok(Vec::new());
+    };
+    let (directory, mut operations) = (Directory::open(&path)?, Vec::new());
+    for file in std::fs::read_dir(&path)? {
+        ItemFile::read_items(&directory, &file?.file_name().to_string_lossy(), |_, payload| {
+            if let Ok(ControlItem::Proof(proof)) = codec::decode_versioned(FORMAT_VERSION, payload)
+                && let Ok(leaf) = codec::decode(&proof.leaf_bytes)
+            {
+                operations.extend(LoggedOperation::from_leaf(&leaf));
+            }
+        })?;
+    }
+    Ok(operations)
 }

@@ -6,6 +6,7 @@ mod control_copy;
 
 pub(crate) use control_copy::ControlCopy;
 pub use control_copy::ControlItem;
+pub use control_copy::read_mirrored_operations;
 
 use crate::{
     epoch::Epoch,

@@ -1,0 +1,46 @@
+//! A backup to a server that behaves as S3 does under Object Lock and overload.
+
+use crate::data::ReleasedData;
+use axum::body::Bytes;
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use std::collections::HashMap;
+use std::sync::{LazyLock, Mutex};
+use std::time::{Duration, Instant};
+
+static OBJECTS: LazyLock<Mutex<HashMap<Uri, Bytes>>> = LazyLock::new(Mutex::default);
+static FIRST_WRITE_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+async fn handle_request(method: Method, uri: Uri, headers: HeaderMap, body: Bytes) -> Response {
+    let mut objects = OBJECTS.lock().unwrap();
+    if method == Method::PUT {
+        if !headers.contains_key("x-amz-checksum-sha256") {
+            return StatusCode::BAD_REQUEST.into_response();
+        }
+        if FIRST_WRITE_TIME.elapsed() < Duration::from_secs(2) {
+            return StatusCode::SERVICE_UNAVAILABLE.into_response();
+        }
+        objects.insert(uri, body);
+        return [("etag", "\"1\"")].into_response();
+    }
+    let Some(object) = objects.get(&uri) else { return StatusCode::NOT_FOUND.into_response() };
+    let Some(range) = headers.get("range") else { return object.clone().into_response() };
+    let (first, last) = range.to_str().unwrap().trim_start_matches("bytes=").split_once('-').unwrap();
+    let content = object.slice(first.parse::<usize>().unwrap()..=last.parse().unwrap());
+    (StatusCode::PARTIAL_CONTENT, [("content-range", format!("bytes {first}-{last}/{}", object.len()))], content)
+        .into_response()
+}
+
+#[test]
+fn back_up_to_overloaded_bucket_with_object_lock() {
+    let (data, runtime) = (ReleasedData::unpack_archive(), tokio::runtime::Runtime::new().unwrap());
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    runtime.spawn(async { axum::serve(listener, axum::Router::new().fallback(handle_request)).await });
+    let mut command =
+        data.create_command("store backup --config cluster/validator-1002-1/node.toml --to s3://bucket/prefix");
+    command.envs([("AWS_ENDPOINT", &*endpoint), ("AWS_ALLOW_HTTP", "true")]);
+    let output = command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert!(OBJECTS.lock().unwrap().keys().any(|uri| uri.path().ends_with("records-00000000")));
+}
