@@ -92,15 +92,17 @@ impl ObjectStore for BlockingStore {
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
         let (store, path) = (self.store.clone(), Path::from(name));
         run_request(async move {
-            let start = range.as_ref().map(|range| range.start);
-            match store.get_opts(&path, GetOptions::new().with_range(range)).await {
-                Ok(object) => Ok(Some(object.bytes().await?.into())),
-                Err(Error::NotFound { .. }) => Ok(None),
-                // A range that starts after the end of a truncated object has no error variant of its own.
-                Err(error) => match start {
-                    Some(start) if store.head(&path).await?.size <= start => Ok(Some(Vec::new())),
-                    _ => Err(error),
-                },
+            match (store.get_opts(&path, GetOptions::new().with_range(range.clone())).await, range) {
+                (Ok(object), _) => Ok(Some(object.bytes().await?.into())),
+                (Err(Error::NotFound { .. }), _) => Ok(None),
+                // Neither a range after the end of a truncated object nor a server that ignores ranges has an error
+                // variant of its own.
+                (Err(_), Some(range)) => {
+                    let bytes = store.get(&path).await?.bytes().await?;
+                    let [start, end] = [range.start, range.end].map(|offset| bytes.len().min(offset as usize));
+                    Ok(Some(bytes[start..end].to_vec()))
+                }
+                (Err(error), None) => Err(error),
             }
         })
     }
