@@ -1,7 +1,8 @@
 //! One node's end of the links to all of its peers.
 
 use crate::MAX_SECRET_COUNT;
-use crate::frame::{FrameError, FrameKey, InstanceId};
+use crate::cipher::{FrameKey, FrameNumbers, LinkSecret};
+use crate::frame::{FrameError, InstanceId};
 use crate::modem::Carrier;
 use crate::peer::{KeyPair, Peer};
 use orbital_protocol::{MissionTime, NodeId};
@@ -42,6 +43,7 @@ pub struct Endpoint {
     node: NodeId,
     network_id: [u8; 32],
     instance: InstanceId,
+    frame_numbers: FrameNumbers,
     peers: BTreeMap<NodeId, Peer>,
     /// The peers with a carrier or a timer, so that polling does not depend on the fleet's size.
     active_peers: BTreeSet<NodeId>,
@@ -54,13 +56,14 @@ pub struct Endpoint {
 
 impl Endpoint {
     /// `network_id` is the genesis hash. `instance_seed` must be random and new at every start, because replay
-    /// protection depends on it.
-    pub fn new(node: NodeId, network_id: [u8; 32], instance_seed: u64) -> Self {
-        let [instance @ .., _, _] = (instance_seed ^ instance_seed >> 48).to_le_bytes();
+    /// protection and the nonces depend on its low 96 bits.
+    pub fn new(node: NodeId, network_id: [u8; 32], instance_seed: u128) -> Self {
+        let [instance @ .., _, _] = (instance_seed as u64).to_le_bytes();
         Self {
             node,
             network_id,
             instance,
+            frame_numbers: FrameNumbers((instance_seed >> 48) as u64),
             peers: BTreeMap::new(),
             active_peers: BTreeSet::new(),
             events: VecDeque::new(),
@@ -80,11 +83,12 @@ impl Endpoint {
     ///
     /// After a key rotation, also pass the secret of the previous key: the link works while both sides have any
     /// secret in common. Secrets beyond [`MAX_SECRET_COUNT`] are ignored.
-    pub fn set_peer_secrets(&mut self, peer: NodeId, shared_secrets: &[[u8; 32]]) {
-        let keys = (shared_secrets.iter().take(MAX_SECRET_COUNT))
+    pub fn set_peer_secrets(&mut self, peer: NodeId, secrets: &[LinkSecret]) {
+        let keys = (secrets.iter().take(MAX_SECRET_COUNT))
             .map(|secret| KeyPair {
-                outbound: FrameKey::derive(&self.network_id, secret, self.node, peer),
-                inbound: FrameKey::derive(&self.network_id, secret, peer, self.node),
+                own_key: secret.own_key,
+                outbound: FrameKey::derive(&self.network_id, &secret.shared_secret, self.node, peer),
+                inbound: FrameKey::derive(&self.network_id, &secret.shared_secret, peer, self.node),
             })
             .collect();
         self.peers.entry(peer).or_insert_with(|| Peer::new(peer, self.instance)).set_keys(keys, &mut self.events);
@@ -143,7 +147,8 @@ impl Endpoint {
     ) -> Option<Transmit> {
         let now = self.correct_time(now);
         self.active_peers.iter().find_map(|&peer| {
-            let datagram = self.peers.get_mut(&peer)?.poll_transmit(now, &mut || pull_message(peer))?;
+            let datagram =
+                self.peers.get_mut(&peer)?.poll_transmit(now, &mut self.frame_numbers, &mut || pull_message(peer))?;
             Some(Transmit { peer, datagram })
         })
     }

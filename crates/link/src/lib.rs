@@ -1,4 +1,4 @@
-//! The pass protocol: authenticated, ordered message delivery over a slow, lossy link that may be one-way and may
+//! The pass protocol: encrypted, ordered message delivery over a slow, lossy link that may be one-way and may
 //! end at any byte. No I/O and no clock: time is a parameter, and equal inputs give equal outputs.
 //!
 //! Each direction of a pass is one *stream* of length-prefixed messages, cut into numbered segments. Every frame
@@ -8,6 +8,7 @@
 //! [`Endpoint::handle_timeout`]. After any input, and whenever it has a new message to send, it drains
 //! [`Endpoint::poll_event`], then drains [`Endpoint::poll_transmit`], then waits until [`Endpoint::get_deadline`].
 
+mod cipher;
 mod endpoint;
 mod frame;
 pub mod modem;
@@ -17,6 +18,7 @@ mod receiver;
 mod round_trip;
 mod sender;
 
+pub use cipher::{EncryptedFrame, LinkSecret};
 pub use endpoint::{Endpoint, Event, Transmit};
 pub use frame::{FrameError, check_frame_format};
 

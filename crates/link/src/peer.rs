@@ -1,16 +1,21 @@
 //! The state kept for one peer: keys, both streams, and the session that joins them.
 
-use crate::frame::{FrameError, FrameKey, Header, InstanceId, MAX_OVERHEAD, StreamId, decode_frame};
+use crate::cipher::{EncryptedFrame, FrameKey, FrameNumbers};
+use crate::frame::{FrameError, Header, InstanceId, MAX_OVERHEAD, StreamId, decode_frame};
 use crate::pacer::Pacer;
 use crate::receiver::Receiver;
 use crate::round_trip::RoundTripEstimator;
 use crate::sender::Sender;
 use crate::{Event, MAX_FRAME_SIZE};
-use orbital_protocol::{MissionTime, NodeId};
+use orbital_protocol::{MissionTime, NodeId, X25519PublicKey};
 use std::collections::VecDeque;
 
 /// On a slow link a frame takes at most a second, down to this size.
-const MIN_FRAME_SIZE: usize = 3 * MAX_OVERHEAD;
+const MIN_FRAME_SIZE: usize = MAX_OVERHEAD + 120;
+/// Consecutive probe timeouts after which frames carry this node's public key, in case the peer does not know it.
+const ANNOUNCEMENT_TIMEOUT_COUNT: u32 = 2;
+/// Every probe does so then, and of this many frames with a segment, one per key.
+const ANNOUNCEMENT_INTERVAL: usize = 16;
 /// Consecutive probe timeouts after which a peer that has not answered on this stream is taken to be unable to.
 const HANDSHAKE_TIMEOUT_COUNT: u32 = 5;
 /// Consecutive probe timeouts after which a two-way session becomes one-way.
@@ -19,6 +24,7 @@ const SILENCE_TIMEOUT_COUNT: u32 = 8;
 const RECEIVE_EXPIRY_MS: u64 = 60_000;
 
 pub(crate) struct KeyPair {
+    pub own_key: X25519PublicKey,
     pub outbound: FrameKey,
     pub inbound: FrameKey,
 }
@@ -136,9 +142,11 @@ impl Peer {
         if self.keys.is_empty() {
             return Err(FrameError::UnknownPeer);
         }
-        let (header, payload) = decode_frame(datagram)?;
-        let key_index =
-            self.keys.iter().position(|key| key.inbound.verify_tag(datagram)).ok_or(FrameError::InvalidTag)?;
+        let frame = EncryptedFrame::parse(datagram)?;
+        let (key_index, plaintext) = (self.keys.iter().enumerate())
+            .find_map(|(index, key)| Some((index, key.inbound.decrypt_frame(&frame)?)))
+            .ok_or(FrameError::InvalidTag)?;
+        let (header, payload) = decode_frame(&plaintext)?;
         // A frame that acknowledges the current outbound stream was created after that stream began.
         let is_fresh = self.has_carrier() && header.acknowledgement.is_some_and(|ack| ack.stream == self.stream);
         if let Err(error) = self.check_replay(&header, is_fresh) {
@@ -202,6 +210,7 @@ impl Peer {
     pub fn poll_transmit(
         &mut self,
         now: MissionTime,
+        frame_numbers: &mut FrameNumbers,
         pull_message: &mut dyn FnMut() -> Option<Vec<u8>>,
     ) -> Option<Vec<u8>> {
         let transmitter = self.transmitter.as_mut()?;
@@ -229,7 +238,11 @@ impl Peer {
         header.acknowledgement = self.receiver.as_ref().map(Receiver::create_acknowledgement);
         // Until the peer has shown which key it knows, consecutive frames try each of them.
         let key_index = transmitter.key_index.unwrap_or((header.counter as usize - 1) % self.keys.len());
-        let datagram = self.keys[key_index].outbound.encode_frame(&header, payload);
+        let KeyPair { own_key, outbound, .. } = &self.keys[key_index];
+        let is_announcement_due = transmitter.timeout_count >= ANNOUNCEMENT_TIMEOUT_COUNT
+            && (segment_index.is_none() || header.counter as usize % ANNOUNCEMENT_INTERVAL < self.keys.len());
+        let sender_key = is_announcement_due.then_some(own_key);
+        let datagram = outbound.encrypt_frame(frame_numbers, sender_key, &header, payload);
 
         let send_time = transmitter.pacer.record_frame(now, datagram.len());
         if header.requests_acknowledgement {

@@ -1,30 +1,83 @@
 //! A link endpoint whose keys follow the registry.
 
-use crate::NodeSetup;
+use crate::{NodeSetup, catch_up_links::CatchUpLinks};
 use orbital_link::modem::Carrier;
-use orbital_link::{Endpoint, Event, Transmit};
+use orbital_link::{EncryptedFrame, Endpoint, Event, FrameError, LinkSecret, Transmit};
 use orbital_protocol::{codec::Statement, *};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 /// Derives a peer's link keys on first contact, from each key of this node and the peer's registered key.
 ///
-/// A peer's replaced key is never accepted. Links survive a rotation because the rotating node holds both keys.
+/// A peer's replaced key never opens a session. A node whose registry is too old to know a peer's key learns the newer
+/// head from that peer, over a separate link.
 pub struct Radio {
     endpoint: Endpoint,
-    signers: Vec<Arc<dyn Signer>>,
+    identity: LinkIdentity,
     registry: Hashed<Registry>,
+    /// The last key of every satellite of an earlier committee. A retired one still needs heads and cancellations.
+    past_satellite_keys: BTreeMap<NodeId, X25519PublicKey>,
     /// The key from which each peer's current link keys were derived.
     peer_keys: BTreeMap<NodeId, Option<X25519PublicKey>>,
+    /// Absent unless a [`crate::Relay`] polls them.
+    catch_up_links: Option<CatchUpLinks>,
+}
+
+/// What all endpoints of one node have in common.
+pub(crate) struct LinkIdentity {
+    setup: NodeSetup,
+    genesis_hash: Hash,
+    endpoint_count: u64,
+}
+
+impl LinkIdentity {
+    /// Each endpoint of each start gets its own seed, and so its own nonces.
+    pub fn create_endpoint(&mut self) -> Endpoint {
+        self.endpoint_count += 1;
+        let seed = codec::hash_value("orbital/1/link-instance", &(self.setup.entropy, self.endpoint_count)).0;
+        let seed = u128::from_le_bytes(std::array::from_fn(|index| seed[index]));
+        Endpoint::new(self.setup.node, self.genesis_hash.0, seed).with_clock_speed(self.setup.clock_speed)
+    }
+
+    pub fn derive_secrets(&self, peer_key: &X25519PublicKey) -> Vec<LinkSecret> {
+        let signers = self.setup.signers.iter();
+        signers
+            .map(|signer| LinkSecret {
+                own_key: signer.get_node_keys().x25519,
+                shared_secret: signer.derive_shared_secret(peer_key),
+            })
+            .collect()
+    }
 }
 
 impl Radio {
     pub fn new(setup: &NodeSetup, registry: Hashed<Registry>) -> Self {
-        let seed = codec::hash_value("orbital/1/link-instance", &setup.entropy).0;
-        let seed = u64::from_le_bytes(std::array::from_fn(|index| seed[index]));
-        let endpoint =
-            Endpoint::new(setup.node, setup.genesis.compute_hash().0, seed).with_clock_speed(setup.clock_speed);
-        Self { endpoint, signers: setup.signers.clone(), registry, peer_keys: BTreeMap::new() }
+        let mut identity =
+            LinkIdentity { setup: setup.clone(), genesis_hash: setup.genesis.compute_hash(), endpoint_count: 0 };
+        Self {
+            endpoint: identity.create_endpoint(),
+            identity,
+            registry,
+            past_satellite_keys: BTreeMap::new(),
+            peer_keys: BTreeMap::new(),
+            catch_up_links: None,
+        }
+    }
+
+    pub(crate) fn from_head(setup: &NodeSetup, head: &RootSnapshot) -> Self {
+        let mut radio = Self::new(setup, setup.genesis.registry.clone());
+        radio.catch_up_links = Some(CatchUpLinks::default());
+        radio.set_head(head);
+        radio
+    }
+
+    pub(crate) fn set_head(&mut self, head: &RootSnapshot) {
+        if head.state.registry.committee != self.registry.committee {
+            let later_committees = head.handovers.iter().map(|handover| &handover.committee);
+            for committee in [&self.identity.setup.genesis.registry.committee].into_iter().chain(later_committees) {
+                self.past_satellite_keys.extend(committee.members.iter().map(|member| (member.id, member.keys.x25519)));
+            }
+        }
+        self.set_registry(&head.state.registry);
     }
 
     pub fn set_registry(&mut self, registry: &Hashed<Registry>) {
@@ -39,18 +92,24 @@ impl Radio {
     pub fn handle_carrier(&mut self, peer: NodeId, bytes_per_s: Option<u32>) {
         self.update_peer_key(peer);
         self.endpoint.handle_carrier(peer, bytes_per_s);
+        if let Some(links) = &mut self.catch_up_links {
+            links.handle_carrier(peer, bytes_per_s);
+        }
     }
 
     pub fn handle_carriers(&mut self, carriers: &[Carrier]) {
         carriers.iter().for_each(|carrier| self.update_peer_key(carrier.peer));
         self.endpoint.handle_carriers(carriers);
+        if let Some(links) = &mut self.catch_up_links {
+            links.handle_carriers(carriers);
+        }
     }
 
     pub fn handle_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]) {
-        if !self.peer_keys.contains_key(&peer) && self.registry.get_node_keys(peer).is_some() {
+        if !self.peer_keys.contains_key(&peer) && self.find_peer_key(peer).is_some() {
             self.update_peer_key(peer);
         }
-        if let Err(error) = self.endpoint.handle_datagram(now, peer, datagram) {
+        if let Err(error) = self.dispatch_datagram(now, peer, datagram) {
             tracing::trace!(%peer, %error, "dropped a frame");
         }
     }
@@ -72,15 +131,55 @@ impl Radio {
         std::iter::from_fn(|| self.endpoint.poll_transmit(now, &mut pull_message)).collect()
     }
 
+    /// Returns the messages from peers with unregistered keys. Anyone can have sent them.
+    pub(crate) fn take_unauthenticated_messages(&mut self, now: MissionTime) -> Vec<Vec<u8>> {
+        let Some(links) = &mut self.catch_up_links else { return Vec::new() };
+        links.take_messages(now)
+    }
+
+    /// Returns the frames for peers with unregistered keys. Anyone can read them.
+    pub(crate) fn poll_head_requests(
+        &mut self,
+        now: MissionTime,
+        create_request: impl Fn() -> Vec<u8>,
+    ) -> Vec<Transmit> {
+        let Some(links) = &mut self.catch_up_links else { return Vec::new() };
+        links.poll_transmits(now, create_request)
+    }
+
     pub fn get_deadline(&self) -> Option<MissionTime> {
-        self.endpoint.get_deadline()
+        let catch_up_deadline = self.catch_up_links.as_ref().and_then(CatchUpLinks::get_deadline);
+        self.endpoint.get_deadline().into_iter().chain(catch_up_deadline).min()
+    }
+
+    fn dispatch_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]) -> Result<(), FrameError> {
+        let result = self.endpoint.handle_datagram(now, peer, datagram);
+        let Some(links) = &mut self.catch_up_links else { return result };
+        match result {
+            Ok(()) => links.remove_links(peer),
+            Err(FrameError::UnknownPeer | FrameError::InvalidTag) => {
+                let registered_key = self.peer_keys.get(&peer).copied().flatten();
+                let sender_key = EncryptedFrame::parse(datagram)?.sender_key.filter(|key| Some(*key) != registered_key);
+                return links.handle_datagram(now, &mut self.identity, (peer, sender_key), datagram);
+            }
+            Err(_) => {}
+        }
+        result
+    }
+
+    fn find_peer_key(&self, peer: NodeId) -> Option<X25519PublicKey> {
+        let registered_key = self.registry.get_node_keys(peer).map(|keys| keys.x25519);
+        registered_key.or_else(|| self.past_satellite_keys.get(&peer).copied())
     }
 
     fn update_peer_key(&mut self, peer: NodeId) {
-        let key = self.registry.get_node_keys(peer).map(|keys| keys.x25519);
-        if self.peer_keys.insert(peer, key) != Some(key) {
-            let derive_secrets = |key| self.signers.iter().map(move |signer| signer.derive_shared_secret(&key));
-            self.endpoint.set_peer_secrets(peer, &key.into_iter().flat_map(derive_secrets).collect::<Vec<_>>());
+        let key = self.find_peer_key(peer);
+        let previous_key = self.peer_keys.insert(peer, key);
+        if previous_key != Some(key) {
+            self.endpoint.set_peer_secrets(peer, &key.map_or_else(Vec::new, |key| self.identity.derive_secrets(&key)));
+            if let Some(links) = &mut self.catch_up_links {
+                links.remove_links(peer);
+            }
         }
     }
 }

@@ -72,7 +72,7 @@ impl Relay {
         let blobs = blob_names.into_iter().filter_map(|name| records.take_record(name)).collect();
         let courier = Courier::new(now, courier_config, root.clone(), stored.unwrap_or_default(), blobs);
         Self {
-            radio: Radio::new(&setup, root.registry.clone()),
+            radio: Radio::from_head(&setup, replica.get_snapshot()),
             snapshot: replica.get_snapshot().clone(),
             protocols: Protocols { replica, courier, briefings: Briefings::default(), sessions: BTreeMap::new() },
             setup,
@@ -184,6 +184,11 @@ impl Relay {
                 },
             }
         }
+        for bytes in self.radio.take_unauthenticated_messages(now) {
+            if let Ok(Message::Root(message)) = Message::decode_message(&bytes) {
+                self.protocols.replica.handle_unauthenticated_message(now, &message);
+            }
+        }
         // A clock that has stepped back must reach the replica too, or its deadline would stay far ahead.
         if now >= self.protocols.replica.get_deadline() || now < self.last_time {
             self.protocols.replica.handle_timeout(now);
@@ -200,7 +205,7 @@ impl Relay {
 
     /// Returns the frames that may be sent now.
     pub fn poll_transmits(&mut self, now: MissionTime) -> Vec<Transmit> {
-        self.radio.poll_transmits(now, |peer| {
+        let mut transmits = self.radio.poll_transmits(now, |peer| {
             let messages = std::iter::from_fn(|| self.protocols.poll_message(now, peer));
             messages.map(|message| message.encode_message()).find(|bytes| {
                 let is_within_limit = bytes.len() <= MAX_MESSAGE_SIZE;
@@ -209,7 +214,10 @@ impl Relay {
                 }
                 is_within_limit
             })
-        })
+        });
+        let create_request = || Message::Root(self.protocols.replica.create_head_request()).encode_message();
+        transmits.extend(self.radio.poll_head_requests(now, create_request));
+        transmits
     }
 
     /// Returns the next message of a WAN session.
@@ -263,7 +271,7 @@ impl Relay {
         self.root = register_committees(&self.verifier, replica);
         let BlockId { committee_epoch, view, height, hash } = replica.get_snapshot().head.header.compute_id();
         self.events.push(NodeEvent::Head { time: now, committee_epoch, height, view, hash });
-        self.radio.set_registry(&self.root.registry);
+        self.radio.set_head(&self.snapshot);
         self.protocols.courier.set_root_state(now, self.root.clone());
     }
 

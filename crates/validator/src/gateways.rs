@@ -56,6 +56,30 @@ pub(crate) fn update_dialers(node: &Arc<Node>) {
     }
 }
 
+/// Lets a validator catch up whose head is too old to know the key of any gateway.
+pub(crate) fn spawn_head_probes(node: &Arc<Node>) {
+    for gateway in &node.config.gateways {
+        tokio::spawn(probe_gateway(node.clone(), gateway.center, gateway.address));
+    }
+}
+
+async fn probe_gateway(node: Arc<Node>, center: NodeId, address: std::net::SocketAddr) {
+    let adopt_head = async |endpoint: &orbital_net::Endpoint| {
+        let Some(update) = endpoint.probe_head(center, address, &node.get_snapshot()).await? else { return Ok(()) };
+        let node = node.clone();
+        anyhow::Ok(run_blocking(move || node.adopt_update(*update)).await?)
+    };
+    loop {
+        tokio::time::sleep(orbital_net::HEAD_PROBE_INTERVAL).await;
+        if node.gateways.0.read().get(&center).is_some_and(|(_, connection)| connection.is_connected()) {
+            continue;
+        }
+        if let Err(error) = adopt_head(&node.get_identity().endpoint).await {
+            tracing::debug!(%center, "head probe failed: {error:#}");
+        }
+    }
+}
+
 async fn handle_event(node: Arc<Node>, center: NodeId, event: PeerEvent) {
     let result = run_blocking(move || match event {
         PeerEvent::Up => handle_message(&node, center, FromGateway::RepeatCommands),

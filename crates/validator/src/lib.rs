@@ -102,6 +102,7 @@ async fn serve_center(node: &Arc<Node>, listener: tokio::net::TcpListener) -> an
     if node.config.mirror.enabled {
         tokio::spawn(mirror::follow_root(node.clone()));
     }
+    gateways::spawn_head_probes(node);
     lifecycle::follow_root(node).await
 }
 

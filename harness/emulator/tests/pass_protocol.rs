@@ -3,16 +3,16 @@
 use orbital_config::LinkConditions;
 use orbital_contact_plan::ContactPlan;
 use orbital_emulator::{Channel, ChannelEvent};
-use orbital_link::{Endpoint, Event, FrameError, MAX_MESSAGE_SIZE};
-use orbital_protocol::{MissionTime, NodeId};
+use orbital_link::{EncryptedFrame, Endpoint, Event, FrameError, LinkSecret, MAX_MESSAGE_SIZE};
+use orbital_protocol::{MissionTime, NodeId, X25519PublicKey};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
 const TWO_WAY_PLAN: &str = "a contact +0 +480 0 1 2000\na contact +0 +480 1 0 2000";
 const ONE_WAY_PLAN: &str = "a contact +0 +480 0 1 2000";
 const PASS_CAPACITY: usize = 480 * 2000;
-const SECRET: [u8; 32] = [1; 32];
+const SECRET: LinkSecret = LinkSecret { own_key: X25519PublicKey([9; 32]), shared_secret: [1; 32] };
 
 struct Node {
     endpoint: Endpoint,
@@ -36,7 +36,7 @@ struct Pair {
 }
 
 impl Node {
-    fn new(id: u16, instance_seed: u64) -> Self {
+    fn new(id: u16, instance_seed: u128) -> Self {
         let mut endpoint = Endpoint::new(NodeId(id), [0; 32], instance_seed);
         endpoint.set_peer_secrets(NodeId(1 - id), &[SECRET]);
         Self {
@@ -101,7 +101,7 @@ impl Pair {
     }
 
     fn restart_node(&mut self, node: u16) {
-        self.nodes[usize::from(node)] = Node::new(node, self.random.random());
+        self.nodes[usize::from(node)] = Node::new(node, self.random.random::<u64>().into());
         self.nodes[usize::from(node)].endpoint.handle_carriers(&self.channel.get_carriers(NodeId(node)));
     }
 
@@ -311,7 +311,7 @@ fn never_deliver_replayed_frames_as_fresh() {
 
 #[test]
 fn communicate_only_with_common_secret() {
-    let (old, new) = (SECRET, [2; 32]);
+    let (old, new) = (SECRET, LinkSecret { shared_secret: [2; 32], ..SECRET });
     for plan in [TWO_WAY_PLAN, ONE_WAY_PLAN] {
         for (sender_secrets, receiver_secrets, is_delivery_expected) in [
             (&[new, old][..], &[old][..], true),
@@ -344,4 +344,23 @@ fn keep_sending_after_clock_steps_back() {
     assert!(endpoint.poll_transmit(MissionTime(5_000_000), |_| None).is_some());
     endpoint.handle_timeout(MissionTime(1_000));
     assert!(endpoint.get_deadline().unwrap() < MissionTime(2_000));
+}
+
+#[test]
+fn send_no_plaintext_and_repeat_no_nonce_across_restarts() {
+    for plan in [TWO_WAY_PLAN, ONE_WAY_PLAN] {
+        let (mut pair, mut nonces) = (Pair::new(plan, 0.02, 1), HashSet::new());
+        let message = b"ignition".repeat(500);
+        for start_count in 1..=6 {
+            pair.restart_node(0);
+            pair.nodes[0].outbox.push_back(message.clone());
+            pair.run_until(start_count * 70_000);
+            assert!(std::mem::take(&mut pair.nodes[1].received) == [message.clone()]);
+            for frame in &pair.nodes[0].sent_frames {
+                assert!(frame.windows(8).all(|window| window != b"ignition"));
+                let is_new = nonces.insert(EncryptedFrame::parse(frame).unwrap().nonce);
+                assert!(is_new, "start {start_count} repeats a nonce");
+            }
+        }
+    }
 }

@@ -132,3 +132,16 @@ pub async fn serve_client(
         timeout(CLIENT_TIMEOUT, writer.write_message(&response)).await??;
     }
 }
+
+/// Answers one request for the head. It takes no client permit, so another center cannot lock out the operators.
+pub async fn serve_head_probe(network: &Network, connection: Connection) -> anyhow::Result<()> {
+    let Connection { mut reader, mut writer, .. } = connection;
+    reader.set_max_frame_bytes(MAX_CLIENT_FRAME_BYTES);
+    let GatewayRequest::GetHead { known_position, known_registry_hash } =
+        timeout(WAN_SILENCE_TIMEOUT, reader.read_message()).await??
+    else {
+        anyhow::bail!("a node may request only the head");
+    };
+    let response = super::create_head_response(&network.head.borrow(), known_position, known_registry_hash);
+    Ok(timeout(CLIENT_TIMEOUT, writer.write_message(&response)).await??)
+}

@@ -13,7 +13,9 @@ use orbital_config::GatewayConfig;
 use orbital_link::modem::FromModem;
 use orbital_net::Frame;
 use orbital_net::gateway::{GatewayRequest, GatewayResponse};
-use orbital_protocol::{LogId, MissionTime, NodeId, PrincipalId, RootSnapshot, ToGateway, ValidatorId};
+use orbital_protocol::{
+    Hash, LogId, MissionTime, NodeId, PrincipalId, RootSnapshot, RootUpdate, ToGateway, ValidatorId,
+};
 use orbital_relay::driver::{Host, dispatch_packet, read_setup};
 use orbital_relay::{NodeEvent, NodeSetup, Records};
 use orbital_storage::Directory;
@@ -53,6 +55,7 @@ enum Input {
         request: GatewayRequest,
         reply: oneshot::Sender<GatewayResponse>,
     },
+    UnauthenticatedHead(Box<RootUpdate>),
     EntriesLogged(Vec<u64>),
 }
 
@@ -76,6 +79,7 @@ pub struct GatewayProcess<Node> {
     node: Node,
     head: watch::Sender<Arc<RootSnapshot>>,
     gateways: BTreeMap<NodeId, Link>,
+    connected_gateways: watch::Sender<Vec<NodeId>>,
     validators: BTreeMap<(LogId, ValidatorId), Link>,
     /// Sent after the next commit.
     replies: Vec<(oneshot::Sender<GatewayResponse>, GatewayResponse)>,
@@ -110,6 +114,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             node,
             head,
             gateways: BTreeMap::new(),
+            connected_gateways: network.connected_gateways.clone(),
             validators: BTreeMap::new(),
             replies: Vec::new(),
             ledger_writer: LedgerWriter::new(network),
@@ -141,6 +146,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             Input::WanOpened { peer, link } => {
                 self.close_wan_session(peer);
                 self.gateways.insert(peer, link);
+                self.connected_gateways.send_replace(self.gateways.keys().copied().collect());
                 self.node.open_wan_session(now, peer);
             }
             Input::WanMessage { peer, link_id, message } if self.is_current_link(peer, link_id) => {
@@ -162,6 +168,11 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                 let response = self.answer_request(now, principal, request);
                 self.replies.push((reply, response));
             }
+            Input::UnauthenticatedHead(update) => {
+                if let Some(replica) = self.node.get_replica_mut() {
+                    replica.handle_unauthenticated_message(now, &orbital_root::Message::Jump(update.into()));
+                }
+            }
             Input::EntriesLogged(ids) => ids.into_iter().for_each(|id| self.node.handle_entry_logged(id)),
         }
     }
@@ -170,9 +181,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
         match request {
             GatewayRequest::GetStatus => GatewayResponse::Status(self.node.get_status(now)),
             GatewayRequest::GetHead { known_position, known_registry_hash } => {
-                let snapshot = self.head.borrow();
-                let is_newer = snapshot.head.header.get_position() > known_position;
-                GatewayResponse::Head(is_newer.then(|| Box::new(snapshot.create_update(Some(known_registry_hash)))))
+                create_head_response(&self.head.borrow(), known_position, known_registry_hash)
             }
             GatewayRequest::GetVoteProgress { log, index } => {
                 GatewayResponse::VoteProgress(self.node.get_vote_progress(now, log, index))
@@ -243,7 +252,13 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
 
     fn close_wan_session(&mut self, peer: NodeId) {
         if self.gateways.remove(&peer).is_some() {
+            self.connected_gateways.send_replace(self.gateways.keys().copied().collect());
             self.node.close_wan_session(peer);
         }
     }
+}
+
+fn create_head_response(head: &RootSnapshot, known_position: (u32, u64), known_registry_hash: Hash) -> GatewayResponse {
+    let is_newer = head.head.header.get_position() > known_position;
+    GatewayResponse::Head(is_newer.then(|| Box::new(head.create_update(Some(known_registry_hash)))))
 }

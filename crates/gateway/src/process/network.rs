@@ -3,7 +3,7 @@
 use super::{Input, connections};
 use crossbeam_channel::Sender;
 use orbital_config::{GatewayAddress, GatewayConfig, KeySeed};
-use orbital_net::{Connection, Endpoint, PeerKey, RedialBackoff, RemotePeer, Service};
+use orbital_net::{Connection, Endpoint, HEAD_PROBE_INTERVAL, PeerKey, RedialBackoff, RemotePeer, Service};
 use orbital_protocol::{codec::Statement, *};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -22,7 +22,12 @@ const MAX_CLIENT_COUNT_PER_PRINCIPAL: usize = MAX_CLIENT_COUNT / 2;
 enum Peer {
     Gateway(NodeId),
     Validator(LogId, ValidatorId),
-    Client { principal: PrincipalId, may_upload: bool },
+    Client {
+        principal: PrincipalId,
+        may_upload: bool,
+    },
+    /// A gateway or validator that checks whether its head is too old to know this gateway's key.
+    HeadProbe,
 }
 
 /// The state that all network tasks share.
@@ -30,6 +35,8 @@ pub struct Network {
     pub config: GatewayConfig,
     pub genesis: Arc<Genesis>,
     pub head: watch::Receiver<Arc<RootSnapshot>>,
+    /// Written by the node's thread.
+    pub connected_gateways: watch::Sender<Vec<NodeId>>,
     keys: Vec<(Ed25519PublicKey, KeySeed)>,
     inputs: Sender<Input>,
     client_permits: Semaphore,
@@ -51,6 +58,7 @@ impl Network {
             config: config.clone(),
             genesis,
             head,
+            connected_gateways: watch::Sender::default(),
             keys,
             inputs,
             client_permits,
@@ -88,6 +96,8 @@ impl Network {
             // One connection per pair: the lower number dials.
             let peers = self.config.gateways.iter().filter(|gateway| gateway.center > self.config.center);
             let dialers = futures::future::join_all(peers.map(|gateway| self.dial_gateway(&endpoint, gateway)));
+            let others = self.config.gateways.iter().filter(|gateway| gateway.center != self.config.center);
+            let probes = futures::future::join_all(others.map(|gateway| self.probe_gateway(&endpoint, gateway)));
             let (authorizer, handler) = (self.clone(), self.clone());
             let server = endpoint.clone().serve_connections(
                 listener,
@@ -98,7 +108,7 @@ impl Network {
                 },
             );
             tokio::select! {
-                _ = futures::future::join(server, dialers) => {}
+                _ = futures::future::join3(server, dialers, probes) => {}
                 () = self.wait_until(|| self.select_key().0 != *key) => tracing::info!("switched keys"),
             }
         }
@@ -119,6 +129,22 @@ impl Network {
         }
     }
 
+    /// While `gateway` is not connected, asks it for a head in which its key may have changed.
+    async fn probe_gateway(&self, endpoint: &Endpoint, &GatewayAddress { center, address }: &GatewayAddress) {
+        loop {
+            tokio::time::sleep(HEAD_PROBE_INTERVAL).await;
+            if self.connected_gateways.borrow().contains(&center) {
+                continue;
+            }
+            let known = self.head.borrow().clone();
+            match endpoint.probe_head(center, address, &known).await {
+                Ok(Some(update)) => self.send_input(Input::UnauthenticatedHead(update)),
+                Ok(None) => {}
+                Err(error) => tracing::debug!(%center, %error, "head probe failed"),
+            }
+        }
+    }
+
     /// Ends when the connection does, or when the registry no longer gives its key the same role.
     async fn serve_peer(&self, connection: Connection, peer: Peer) {
         let (key, service) = (connection.peer_key, connection.service);
@@ -126,6 +152,7 @@ impl Network {
             match peer {
                 Peer::Gateway(center) => connections::serve_gateway(self, connection, center).await,
                 Peer::Validator(log, validator) => connections::serve_validator(self, connection, log, validator).await,
+                Peer::HeadProbe => connections::serve_head_probe(self, connection).await,
                 Peer::Client { principal, may_upload } => {
                     let _principal_permit = self.get_principal_permits(principal).acquire_owned().await;
                     let _permit = self.client_permits.acquire().await;
@@ -157,6 +184,8 @@ impl Network {
     fn identify_peer(&self, key: &PeerKey, service: Service) -> Result<Peer, String> {
         let registry = self.head.borrow().state.registry.clone();
         let mut centers = registry.centers.iter();
+        let is_node =
+            || [Service::Wan, Service::Anchoring].into_iter().any(|service| self.identify_peer(key, service).is_ok());
         let peer = match service {
             Service::Wan => centers
                 .find(|(id, center)| center.gateway.ed25519 == *key && **id != self.config.center)
@@ -167,15 +196,18 @@ impl Network {
                     Some(Peer::Validator(LogId { center, epoch: epoch as u32 }, validators.find_validator(key)?))
                 })
             }),
-            Service::GatewayClient => {
-                registry.principals.iter().find(|(_, principal)| principal.key == *key).map(|(id, principal)| {
+            Service::GatewayClient => registry
+                .principals
+                .iter()
+                .find(|(_, principal)| principal.key == *key)
+                .map(|(id, principal)| {
                     let may_upload = principal
                         .roles
                         .iter()
                         .any(|role| matches!(role, Role::Operator | Role::Approver | Role::Relay));
                     Peer::Client { principal: *id, may_upload }
                 })
-            }
+                .or_else(|| is_node().then_some(Peer::HeadProbe)),
             _ => return Err(format!("a gateway does not offer service {service:?}")),
         };
         peer.ok_or_else(|| format!("the registry does not allow key {key} to use service {service:?}"))

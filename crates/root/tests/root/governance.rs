@@ -116,3 +116,59 @@ fn close_a_forked_epoch_and_finalize_the_other_centers() {
     assert_eq!((&log.status, log.get_size()), (&expected, conflict_size / 3 * 2));
     assert_eq!((replica.list_pending_evidence().count(), network.get_highest_view()), (0, create_view(1)));
 }
+
+#[test]
+fn keep_a_revocation_pending_beside_any_number_of_other_operations() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut gateway = Replica::new(forge.create_config(PEER), StoredState::Lost, MissionTime::ZERO);
+    let revocation = forge.fleet.sign_queued_governance(
+        0,
+        99,
+        vec![GovernanceAction::RevokePrincipal { id: FleetSpec::FIRST_OPERATOR }],
+    );
+    let others = (0..40).map(|time| forge.fleet.sign_queued_governance(0, time, Vec::new()));
+    for signed in others.chain([revocation.clone()]) {
+        gateway.submit_item(MissionTime::ZERO, Item::Governance(signed.into()));
+    }
+    assert_eq!(gateway.list_pending_operations().count(), 17);
+    assert!(gateway.list_pending_operations().any(|(_, signed)| **signed == revocation));
+}
+
+#[test]
+fn keep_committee_changes_across_passes_that_are_too_short_for_all() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut head = forge.genesis.create_snapshot();
+    for (sequence, id) in (0..).zip((5..25).map(NodeId)) {
+        let action = GovernanceAction::SetSatellite { id, keys: forge.create_signer(id).get_node_keys() };
+        let signed = forge.fleet.sign_governance(sequence, vec![action]);
+        head =
+            forge.fleet.finalize_block(&head, |state| state.apply_governance(&forge.fleet.context, &signed).unwrap());
+    }
+    let mut gateway = Replica::new(forge.create_config(PEER), StoredState::Lost, MissionTime::ZERO);
+    gateway.handle_unauthenticated_message(MissionTime::ZERO, &Message::Jump(head.create_update(None).into()));
+
+    let (mut satellite, now) = (forge.start_voter(StoredState::Lost), MissionTime::ZERO);
+    // Each pass has room for a summary and three more messages.
+    for _ in 0..7 {
+        assert_eq!(satellite.get_final_height(), 0);
+        gateway.open_session(now, NodeId(1), SessionKind::Pass);
+        gateway.handle_message(now, NodeId(1), satellite.create_head_request());
+        for message in std::iter::from_fn(|| gateway.poll_message(now, NodeId(1))).take(4) {
+            satellite.handle_unauthenticated_message(now, &message);
+        }
+    }
+    assert_eq!(**satellite.get_snapshot(), head);
+}
+
+#[test]
+fn take_only_verified_heads_from_an_unauthenticated_peer() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut satellite = Replica::new(forge.create_config(NodeId(1)), StoredState::Provisioned, MissionTime::ZERO);
+    let (block, initial_status) = (forge.build_child(&forge.get_genesis_block(), 1, 0), satellite.get_status());
+    for message in
+        [Message::Summary(Default::default()), forge.sign_block(&block, None), forge.create_jump(&block, &[3, 4])]
+    {
+        satellite.handle_unauthenticated_message(MissionTime::ZERO, &message);
+        assert_eq!(satellite.get_status(), initial_status);
+    }
+}

@@ -69,6 +69,8 @@ pub struct VirtualFleet {
     pub disks: BTreeMap<NodeId, Disk>,
     pub flight: Recorder,
     pub events: Vec<(NodeId, NodeEvent)>,
+    /// Keys that replace those of genesis at a node's next start.
+    pub current_signers: BTreeMap<NodeId, Arc<dyn Signer>>,
     /// Keys that a node gets at its next start, besides its own.
     pub next_signers: BTreeMap<NodeId, Arc<dyn Signer>>,
     /// While false, gateways get no receipts.
@@ -106,6 +108,7 @@ impl VirtualFleet {
             disks: BTreeMap::new(),
             flight: Recorder::default(),
             events: Vec::new(),
+            current_signers: BTreeMap::new(),
             next_signers: BTreeMap::new(),
             is_ledger_up: true,
             crash_after_execution: None,
@@ -266,8 +269,8 @@ impl VirtualFleet {
         let owner = if node.is_center() { KeyOwner::Gateway(node) } else { KeyOwner::Satellite(node) };
         let (genesis, scheme) = (Arc::new(self.keys.genesis.clone()), self.keys.context.scheme.clone());
         let entropy = self.get_last_entropy();
-        let mut setup =
-            NodeSetup::new(node, genesis, scheme, self.keys.create_signer(owner), self.plan.clone(), entropy);
+        let signer = self.current_signers.get(&node).cloned().unwrap_or_else(|| self.keys.create_signer(owner));
+        let mut setup = NodeSetup::new(node, genesis, scheme, signer, self.plan.clone(), entropy);
         setup.signers.extend(self.next_signers.get(&node).cloned());
         setup.counter = self.counters.get(&node).copied();
         let records = Records::from(&*self.disks.entry(node).or_default());

@@ -2,6 +2,7 @@
 
 mod accounting;
 mod adversaries;
+mod catch_up;
 mod delivery;
 mod fleet;
 mod governance;

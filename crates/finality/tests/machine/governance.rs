@@ -1,0 +1,64 @@
+//! Pending governance operations and the revocations among them.
+
+use crate::branch::*;
+use orbital_finality::FinalityError;
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+
+const OPERATOR: PrincipalId = FleetSpec::FIRST_OPERATOR;
+
+fn sign_revocation(fleet: &TestFleet) -> SignedGovernance {
+    fleet.sign_queued_governance(0, 1000, vec![GovernanceAction::RevokePrincipal { id: OPERATOR }])
+}
+
+fn count_refusing_validators(branch: &Branch) -> usize {
+    let registries = branch.nodes.iter().map(|node| node.machine.get_pending_operations().get_client_registry());
+    registries.filter(|registry| registry.get_client(OPERATOR).is_none()).count()
+}
+
+#[test]
+fn refuse_key_once_its_revocation_is_logged_behind_other_operations() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    for time in 0..40 {
+        branch.commit_entry(time, Entry::Governance(Box::new(fleet.sign_queued_governance(0, time, Vec::new()))));
+    }
+    assert_eq!(count_refusing_validators(&branch), 0);
+    branch.commit_entry(40, Entry::Governance(Box::new(sign_revocation(&fleet))));
+    assert_eq!(count_refusing_validators(&branch), 7);
+    let messages = branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
+    assert_eq!(messages.iter().filter(|message| matches!(message, ToGateway::Governance(_))).count(), 41);
+}
+
+#[test]
+fn spread_a_signed_revocation_that_a_gateway_shows_to_one_validator() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    let mut deliver_revocation = |signed| {
+        let result =
+            branch.nodes[0].machine.handle_gateway_message(&branch.log, branch.now, FromGateway::Revocation(signed));
+        branch.apply_input(|_, _, _| Ok(()));
+        (result, count_refusing_validators(&branch))
+    };
+    let mut forged = sign_revocation(&fleet);
+    forged.signatures.pop();
+    assert!(matches!(deliver_revocation(forged), (Err(FinalityError::Governance(_)), 0)));
+    assert_eq!(deliver_revocation(sign_revocation(&fleet)), (Ok(()), 7));
+}
+
+#[test]
+fn ignore_replayed_revocation_after_the_principal_is_restored() {
+    let fleet = create_fleet();
+    let (mut branch, revocation) = (Branch::new(&fleet, &ALL), sign_revocation(&fleet));
+    branch.commit_entry(1, Entry::Governance(Box::new(revocation.clone())));
+    let principal = fleet.genesis.registry.principals[&OPERATOR].clone();
+    let restoration =
+        fleet.sign_queued_governance(1, 0, vec![GovernanceAction::SetPrincipal { id: OPERATOR, principal }]);
+    branch.receive_snapshot(&fleet.finalize_block(&fleet.genesis.create_snapshot(), |state| {
+        state.apply_governance(&fleet.context, &revocation).unwrap();
+        state.apply_governance(&fleet.context, &restoration).unwrap();
+    }));
+    branch.commit_entry(2, Entry::Governance(Box::new(revocation)));
+    assert_eq!(count_refusing_validators(&branch), 0);
+    assert_eq!(branch.nodes[0].machine.get_pending_operations().list_operations().count(), 0);
+}

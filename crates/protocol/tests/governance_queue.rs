@@ -1,0 +1,196 @@
+//! Queued governance operations, in every order in which the root may take them.
+
+use GovernanceAction::*;
+use orbital_fixtures::{TestFleet, create_stand_in_signer};
+use orbital_protocol::*;
+
+const OPERATOR: PrincipalId = FleetSpec::FIRST_OPERATOR;
+
+fn create_fleet() -> TestFleet {
+    TestFleet::create_stand_in(&FleetSpec::new(5, 2))
+}
+
+fn create_key(seed: u8) -> Ed25519PublicKey {
+    create_stand_in_signer([seed; 32]).get_ed25519_key()
+}
+
+fn set_principal(id: PrincipalId, key: Ed25519PublicKey) -> GovernanceAction {
+    SetPrincipal { id, principal: Principal { name: "name".into(), key, roles: vec![Role::Operator] } }
+}
+
+fn set_block_window(block_window: u16) -> GovernanceAction {
+    SetParameters { parameters: Parameters { block_window, ..Parameters::default() } }
+}
+
+fn get_operator_key(fleet: &TestFleet) -> Ed25519PublicKey {
+    fleet.genesis.registry.principals[&OPERATOR].key
+}
+
+fn revoke_operator(fleet: &TestFleet) -> Vec<GovernanceAction> {
+    vec![RevokePrincipal { id: OPERATOR }, RevokeKey { key: get_operator_key(fleet) }]
+}
+
+fn replace_governance_keys() -> GovernanceAction {
+    SetGovernanceKeys { keys: GovernanceKeys { threshold: 1, keys: vec![create_key(99)] } }
+}
+
+/// Drafts all operations against genesis, one after another.
+fn sign_drafts(fleet: &TestFleet, drafts: Vec<Vec<GovernanceAction>>) -> Vec<SignedGovernance> {
+    (0..).zip(drafts).map(|(time, actions)| fleet.sign_queued_governance(0, time, actions)).collect()
+}
+
+fn apply_operations(fleet: &TestFleet, operations: &[SignedGovernance]) -> RootState {
+    let mut state = fleet.genesis.create_snapshot().state;
+    for signed in operations {
+        state.begin_block(Hash::default());
+        state.apply_governance(&fleet.context, signed).unwrap();
+    }
+    state
+}
+
+fn list_permutations(operations: &[SignedGovernance]) -> Vec<Vec<SignedGovernance>> {
+    let Some((last, others)) = operations.split_last() else { return vec![Vec::new()] };
+    let insert_last = |shorter: Vec<_>| {
+        (0..operations.len())
+            .map(move |index| [&shorter[..index], std::slice::from_ref(last), &shorter[index..]].concat())
+    };
+    list_permutations(others).into_iter().flat_map(insert_last).collect()
+}
+
+fn get_last_result(state: &RootState) -> OperationResult {
+    state.registry.extensions.governance.operations.last().unwrap().result
+}
+
+#[test]
+fn apply_each_operation_once_and_keep_the_last_draft() {
+    let fleet = create_fleet();
+    let registry = &fleet.genesis.registry;
+    let plan = BlobId::from_bytes(b"plan").unwrap();
+    let drafts = vec![
+        vec![set_block_window(10), set_principal(PrincipalId(20), create_key(1))],
+        vec![set_block_window(20)],
+        vec![RetireSatellite { id: NodeId(5) }],
+        vec![SetContactPlan { plan, proposers: registry.proposers.clone() }],
+    ];
+    for operations in list_permutations(&sign_drafts(&fleet, drafts)) {
+        let state = apply_operations(&fleet, &operations);
+        let Registry { parameters, committee, contact_plan, principals, .. } = &*state.registry;
+        assert_eq!((parameters.block_window, committee.members.len(), *contact_plan), (20, 4, plan));
+        assert!(principals.contains_key(&PrincipalId(20)));
+        for (height, signed) in (1..).zip(&operations) {
+            let expected = GovernanceError::Repeated { height };
+            assert_eq!(state.clone().apply_governance(&fleet.context, signed), Err(expected.into()));
+        }
+    }
+}
+
+#[test]
+fn never_undo_a_revocation_by_a_pending_operation() {
+    let fleet = create_fleet();
+    let key = get_operator_key(&fleet);
+    let drafts = vec![
+        vec![set_principal(OPERATOR, create_key(1))],
+        vec![set_principal(PrincipalId(20), key)],
+        revoke_operator(&fleet),
+        vec![set_principal(OPERATOR, key)],
+    ];
+    for operations in list_permutations(&sign_drafts(&fleet, drafts)) {
+        let mut state = apply_operations(&fleet, &operations);
+        assert!(state.registry.principals.iter().all(|(id, principal)| *id != OPERATOR && principal.key != key));
+
+        // A draft that knows of the revocation can reverse it, whatever the drafter's clock reads.
+        let reversal = fleet.sign_queued_governance(4, 0, vec![set_principal(OPERATOR, key)]);
+        state.apply_governance(&fleet.context, &reversal).unwrap();
+        assert_eq!(state.registry.principals[&OPERATOR].key, key);
+    }
+}
+
+#[test]
+fn keep_a_new_key_that_is_drafted_after_the_revocation() {
+    let fleet = create_fleet();
+    let drafts = vec![revoke_operator(&fleet), vec![set_principal(OPERATOR, create_key(1))]];
+    for operations in list_permutations(&sign_drafts(&fleet, drafts)) {
+        assert_eq!(apply_operations(&fleet, &operations).registry.principals[&OPERATOR].key, create_key(1));
+    }
+}
+
+#[test]
+fn apply_only_the_revocations_of_a_refused_operation() {
+    let fleet = create_fleet();
+    let retirement = RetireSatellite { id: NodeId(5) };
+    let mixed_actions = [vec![set_block_window(10), retirement.clone()], revoke_operator(&fleet)].concat();
+    let state = apply_operations(&fleet, &sign_drafts(&fleet, vec![vec![retirement], mixed_actions]));
+    assert_eq!((get_last_result(&state), state.registry.get_client(OPERATOR)), (OperationResult::Refused, None));
+    assert_eq!(state.registry.parameters, fleet.genesis.registry.parameters);
+}
+
+#[test]
+fn let_replaced_governance_keys_only_revoke_and_only_briefly() {
+    let fleet = create_fleet();
+    let mixed_actions = [vec![set_block_window(10)], revoke_operator(&fleet)].concat();
+    let operations =
+        sign_drafts(&fleet, vec![vec![replace_governance_keys()], mixed_actions, vec![set_block_window(10)]]);
+    let state = apply_operations(&fleet, &operations[..2]);
+    assert_eq!(state.registry.get_client(OPERATOR), None);
+    assert_eq!(state.registry.parameters, fleet.genesis.registry.parameters);
+
+    let mut state = apply_operations(&fleet, &operations[..1]);
+    let expected = Err(GovernanceError::from(CertificateError::InvalidSigner).into());
+    assert_eq!(state.apply_governance(&fleet.context, &operations[2]), expected);
+    (0..=REVOCATION_GRACE_BLOCK_COUNT).for_each(|_| state.begin_block(Hash::default()));
+    assert_eq!(state.apply_governance(&fleet.context, &operations[1]), expected);
+}
+
+#[test]
+fn never_revive_an_unqueued_operation_that_has_lost() {
+    let fleet = create_fleet();
+    let mut state = apply_operations(&fleet, &sign_drafts(&fleet, vec![vec![set_block_window(10)]]));
+    let expected = GovernanceError::WrongSequence { sequence: 0, expected_sequence: 1 };
+    let result = state.apply_governance(&fleet.context, &fleet.sign_governance(0, vec![set_block_window(20)]));
+    assert_eq!(result, Err(expected.into()));
+}
+
+#[test]
+fn reconstruct_the_registry_history_in_the_order_of_the_root() {
+    let fleet = create_fleet();
+    let drafts = vec![vec![set_block_window(10)], vec![set_block_window(20)], vec![set_block_window(0)]];
+    for mut operations in list_permutations(&sign_drafts(&fleet, drafts)) {
+        operations.insert(0, fleet.sign_governance(0, vec![set_principal(PrincipalId(20), create_key(1))]));
+        operations.push(fleet.sign_governance(4, vec![replace_governance_keys()]));
+        operations.push(fleet.sign_queued_governance(0, 9, revoke_operator(&fleet)));
+        let registry = apply_operations(&fleet, &operations).registry;
+        let logged =
+            operations.into_iter().map(|governance| LoggedOperation { logged_at: MissionTime::ZERO, governance });
+        let history = RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &registry, logged);
+        assert_eq!((history.is_complete(), history.get_versions().len()), (true, 7));
+    }
+}
+
+#[test]
+fn match_known_encoding() {
+    let fleet = create_fleet();
+    let key = Ed25519PublicKey([0xaa; 32]);
+    let base = BlockId { committee_epoch: 1, view: View { term: 2, rank: 3 }, height: 4, hash: Hash([0xbb; 32]) };
+    let requests = vec![ReadmittedRequest { satellite: NodeId(5), nonce: [0xcc; 16] }];
+    let readmission = ReadmitSatellites(Readmission { base, view: View { term: 6, rank: 7 }, requests });
+    let signed = fleet.sign_queued_governance(
+        0,
+        9,
+        vec![RevokePrincipal { id: PrincipalId(80) }, RevokeKey { key }, readmission],
+    );
+    let (key_hex, hash_hex, nonce_hex) = ("aa".repeat(32), "bb".repeat(32), "cc".repeat(16));
+    let expected = format!(
+        "0000000000000000 04000000 01 50000000 0e {key_hex} 0f 01000000 020000000300 0400000000000000 {hash_hex} \
+         060000000700 01000000 0500 {nonce_hex} 0d 0900000000000000"
+    );
+    assert_eq!(hex::encode(codec::encode(&signed.operation)), expected.replace(' ', ""));
+
+    let operation_hash = signed.operation.compute_id().hash;
+    let registry = apply_operations(&fleet, &[signed]).registry;
+    let expected = format!(
+        "01000000 01 01000000 {operation_hash} 0100000000000000 00 01000000 00 50000000 0000000000000000 \
+         01 0900000000000000 01000000 {key_hex} 0100000000000000 00"
+    );
+    assert_eq!(hex::encode(codec::encode(&registry.extensions)), expected.replace(' ', ""));
+    assert_eq!(serde_json::from_str::<Hashed<Registry>>(&serde_json::to_string(&registry).unwrap()).unwrap(), registry);
+}
