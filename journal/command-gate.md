@@ -27,6 +27,8 @@ and the gate ignores its `not_before`.
 
 ## Old disks
 
+The choices of this section and the next failed in review; [gate-after-start.md](gate-after-start.md) replaces them.
+
 Root rule 9 finds a rollback through the satellite's own votes. It misses a disk that lacks only an execution: a timed burn
 that ran between two passes, with no vote since.
 

@@ -187,7 +187,8 @@ impl MissionGate {
                 self.queue.wait_until(QueueState::has_command_capacity).await;
             }
             let options = OrderOptions { not_before, not_after, execute_at: None, predecessor: None };
-            let order = client.create_order(port.satellite, CommandAction::Packet { bytes: bytes.into() }, options);
+            let mut order = client.create_order(port.satellite, CommandAction::Packet { bytes: bytes.into() }, options);
+            order.extensions.issued_at = Some(not_before);
             let log = client.get_session().get_current_log(self.center).expect("bind_ports has found the center");
             self.queue.update_state(|state| state.push_command(QueuedCommand { order, source, log }));
         };
