@@ -5,13 +5,18 @@ use super::report::{ReportKey, get_required_center_count};
 use super::report_store::{HeldReport, ReportStore};
 use super::reports::StoreId;
 use super::{Courier, Event, ForwardedReport, OVERDUE_MS, Share, Tag};
+use crate::HOUR_MS;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
 
 /// A satellite requests the proofs of its oldest links, this many in one pass.
 const MAX_PROOF_REQUEST_COUNT: usize = 256;
+/// Per satellite. A carrier holds few reports, and nearly all of them are among the newest or the requested ones.
+const MAX_CARRIED_TAG_COUNT: usize = 256;
 /// Returned outcomes precede cancellations, so they get a small part of the pass.
 const MAX_RETURNED_BYTES: usize = 32 * 1024;
+/// A report that is not flooded lives this long on carriers: the longest usual time until a ground pass.
+const SHORT_FORWARDING_PERIOD_MS: u64 = 6 * HOUR_MS;
 
 impl Courier {
     /// Lists this node's requests for proofs, then the reports and proofs that it holds, those of `peer` first.
@@ -24,18 +29,17 @@ impl Courier {
         let mut listed = Vec::new();
         for (id, store) in &self.reports {
             let is_offered_by_signer = id.satellite == peer && node.is_center();
-            // A carrier offers no more than its window, however many links this satellite keeps.
-            let window = (id.satellite != peer && peer.is_satellite()).then(|| store.compute_window(now));
-            let is_listed = |held: &&HeldReport| match &window {
-                // The peer returns every outcome of a starting satellite that this list omits.
-                _ if id.satellite == node && !self.has_returned_outcomes => held.report.is_some(),
-                Some(window) => window.contains(&held.key),
-                None => is_offered_by_signer || held.is_circulating(now),
+            // The peer returns every outcome of a starting satellite that this list omits.
+            let is_starting = id.satellite == node && !self.has_returned_outcomes;
+            let is_listed = |held: &&HeldReport| {
+                is_offered_by_signer || held.is_circulating(now) || (is_starting && held.report.is_some())
             };
-            let reports = store.get_reports().values().rev().filter(is_listed);
+            let is_carrier = peer.is_satellite() && !is_offered_by_signer && !is_starting;
+            let max_count = if is_carrier { MAX_CARRIED_TAG_COUNT } else { usize::MAX };
+            let reports = store.get_reports().values().rev().filter(is_listed).take(max_count);
             listed.extend(reports.enumerate().map(|(rank, held)| (!is_offered_by_signer, rank, id, held)));
             for held in store.list_requested_keys(now).filter_map(|key| store.get_reports().get(&key)) {
-                tags.extend(held.proofs.iter().map(|proof| proof.get_tag()));
+                tags.extend(held.proofs.iter().map(|proof| proof.get_tag()).chain([held.key.tag]));
             }
         }
         // The satellites take turns, so that a truncated inventory omits only reports of the busiest ones.
@@ -68,21 +72,24 @@ impl Courier {
         for (id, store) in self.reports.iter().filter(|(id, _)| id.satellite == peer || !self.is_retired_peer(peer)) {
             let is_own = id.satellite == self.config.node;
             let window = peer.is_satellite().then(|| store.compute_window(now));
+            let requested_keys: BTreeSet<_> = store.list_requested_keys(now).collect();
             for held in store.get_reports().values().filter(|held| !known.contains(&held.key.tag)) {
-                let is_offered = match &window {
-                    Some(window) => window.contains(&held.key),
-                    None => held.is_circulating(now) || (is_own && !held.listed_by.contains(&peer)),
+                let lifetime_ms = held.forward_until.get_ms_since(now);
+                let (is_offered, lifetime_ms) = match &window {
+                    None => (held.is_circulating(now) || (is_own && !held.listed_by.contains(&peer)), lifetime_ms),
+                    Some(window) if !window.contains(&held.key) => continue,
+                    Some(_) if requested_keys.contains(&held.key) || self.is_flooded(held) => (true, lifetime_ms),
+                    Some(_) => (self.needs_carrier(held, known), lifetime_ms.min(SHORT_FORWARDING_PERIOD_MS)),
                 };
                 if is_offered && is_repetition_due(held.received_at) {
                     let rank = if is_own { Rank::OwnReport } else { Rank::CarriedReport };
-                    let lifetime_ms = held.forward_until.get_ms_since(now);
                     items.extend(held.report.clone().map(|report| (rank, Item::Report { report, lifetime_ms })));
                 }
             }
             let (rank, requested): (_, Vec<_>) = match id.satellite == peer {
                 true => (Rank::DirectProof, list_directly_requested(store, known).collect()),
                 false => {
-                    let requested = store.list_requested_keys(now).filter_map(|key| store.get_reports().get(&key));
+                    let requested = requested_keys.iter().filter_map(|key| store.get_reports().get(key));
                     (Rank::CarriedProof, requested.filter(|held| is_repetition_due(held.received_at)).collect())
                 }
             };
@@ -148,6 +155,20 @@ impl Courier {
                 self.events.push_back(Event::Report { report, peer: None, share, is_key_replaced: false });
             }
         }
+    }
+
+    /// A link with a receipt is five times as large as another, so it goes to every satellite only without a WAN.
+    fn is_flooded(&self, held: &HeldReport) -> bool {
+        !self.root.registry.parameters.has_wan
+            || held.report.as_ref().is_none_or(|report| report.get_receipt().is_none())
+    }
+
+    /// Returns whether the report may still have to reach the ground, or retires a bundle that the peer has listed.
+    fn needs_carrier(&self, held: &HeldReport, known: &BTreeSet<Tag>) -> bool {
+        let is_on_ground =
+            self.config.node.is_center() || held.listed_by.len() >= get_required_center_count(&self.root.registry);
+        let has_bundle = |outcome: &Outcome| known.contains(&Tag::from_command(outcome.satellite, outcome.command));
+        !is_on_ground || held.outcome.as_ref().is_some_and(has_bundle)
     }
 
     fn count_missing_proofs(&self, held: &HeldReport, known: &BTreeSet<Tag>) -> usize {

@@ -23,7 +23,13 @@ impl Tag {
     }
 
     pub fn from_report(report: &Report) -> Self {
-        Self::from_hash(hash_value("orbital/1/report-tag", report))
+        Self::from_hash(match report {
+            // Format version 1 had one outcome per command and kind.
+            Report::Unchained(SignedOutcome { outcome, .. }) => {
+                hash_value("orbital/1/outcome-tag", &(outcome.satellite, outcome.command, outcome.kind))
+            }
+            Report::Link(_) => hash_value("orbital/1/report-tag", report),
+        })
     }
 
     /// For a report's tag: the tag with which the signer asks for proofs of the report's root finality.

@@ -66,7 +66,7 @@ impl Report {
 
     pub fn compute_key(&self) -> ReportKey {
         let (position, time) = match self {
-            Self::Unchained(signed) => (None, signed.outcome.time),
+            Self::Unchained(_) => (None, MissionTime::ZERO),
             Self::Link(SignedLink { link, .. }) => (Some((link.incarnation, link.sequence)), link.time),
         };
         ReportKey { position, time, tag: Tag::from_report(self) }

@@ -70,7 +70,10 @@ impl Courier {
                 is_complete = false;
                 break;
             }
-            let (tag, lifetime_ms) = (forwarded.report.compute_key().tag, forwarded.get_lifetime_ms());
+            let is_downlink = self.config.node.is_center() && peer.is_satellite();
+            let is_first_on_ground = is_downlink && self.find_report(&forwarded.report).is_none();
+            let lifetime_ms = if is_first_on_ground { FORWARDING_PERIOD_MS } else { forwarded.get_lifetime_ms() };
+            let tag = forwarded.report.compute_key().tag;
             match self.accept_report(now, Some(peer), forwarded.report, lifetime_ms) {
                 Ok(()) => self.mark_known(peer, tag),
                 Err(error) => self.record_failure(peer, &error),
