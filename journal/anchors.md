@@ -48,3 +48,27 @@ The starting design proved an entry through the block that anchored it and that 
 commits to the newest anchor of every log anyway, so the proof goes straight to the head: one path in the log and one of
 about three hashes in the table. Validators and gateways need no block history to serve reads, and a satellite's storage
 does not grow with the chain. Headers still commit to the history.
+
+## Entry times that stand still
+
+A center's clocks were a day ahead for ten minutes. Entry times never decrease, so the log's time then stood still for a
+day, no cut was reached, and a later burn waited 20.6 hours instead of 0.6.
+
+| Option | Why not |
+|---|---|
+| Let entry times step back | the search by time and the choice of sizes rely on their order |
+| Advance the time by 1 ms per block while it is ahead | a busy log would never fall back to the clock |
+| Replace the cut by one on the local clock when the log is ahead | a validator whose own clock is slow would stop signing the common size, and with two others down no anchor forms |
+| **Keep the cut, and also sign at a cut on the local clock** | chosen |
+
+Without usable times there is no common window of sizes. A validator fixes a lower bound, which for a hazardous command is
+its index, and signs the best-aligned size between that and its current size. That size changes only each time the distance
+doubles, so retries agree whatever the clocks say. The burn now waits 0.58 hours, with the wrong clock or without. Timers
+that were set under the wrong clock are discarded when it steps back, here and in the root's pool.
+
+## A connection that nobody read
+
+After `replace-validators` with unchanged keys, a center was never anchored again. The first guess was that the gateway
+took the keys for those of the old epoch. In fact it noticed the new role and cancelled the reading task, but the node's
+thread kept the writing half. The validators still got heads, so they never redialed. The end of any reading task now drops
+its link. The simulator has no sockets, so only a test on real processes covers this.

@@ -48,3 +48,54 @@ satellites that always complain, cause no view change.
 - **Silence reports across a split WAN.** At first they also ended the view of a single gateway, and the far side of a partition
   reports a live gateway as silent. A 3 + 3 split caused 4 view changes (p99 ratio 1.94), and six isolated centers 5 (1.54).
   They now end only the sequencer's view: 2 view changes each, at 1.27 and 1.24.
+
+## Merged anchors restarted the wait
+
+The wait for a log was the arrival of the first anchor on the path that leads furthest. No signature covers an anchor's
+range, so anyone can merge public anchors into a new one, which then was the whole path. A proposer that omitted one center,
+helped by satellites that sent such anchors, caused no view change in 336 hours.
+
+| The wait starts at | Why not |
+|---|---|
+| The first time that any certificate above the tip's size was known | A hacked center gives satellites 0..100 and the proposer only 0..8. Every later small anchor is then overdue on arrival, and an honest proposer is replaced. |
+| The earliest arrival of an anchor from the tip's size | The same attack, with an anchor 50..100 that waits unusable for a day until the center lets the tip reach 50. The old code had this fault too. |
+| **The time since which the tip has led to the anchor's start without a break** | chosen |
+
+Both rejections are by argument. Two more ways to restart a wait turned up while writing it:
+
+- A summary gave only the greatest size per log. A node with the merged anchor 0..100 never got 8..16, so a block with
+  0..8 left it with nothing to wait for. Summaries now list ranges, which adds 2 kB to the pass p99 of `no-wan`.
+- A full pool evicted the oldest anchor outside the path, which is the one that carries the wait. It now evicts unreachable
+  anchors first, and then those beside a shorter one with the same start.
+
+With ten Byzantine satellites the omitted center is now final after 36 hours, with merged anchors or without.
+
+## A slow proposer
+
+Three planned round trips let a proposer hold every item for 16 hours on `reference`: a p99 ratio of 3.31 and no view change.
+
+| Option | Why not |
+|---|---|
+| Fewer round trips | They are the slack for missed passes; see the fixed timeouts above. |
+| Gateways report a slow proposer, as they report a silent one | Nobody reports if the whole sequencer is slow. |
+| Complain after completed passes with two different gateways | Estimated at 11 hours until 21 satellites have had them. |
+| **Complain after one completed pass with a connected gateway** | chosen |
+
+One gateway can fake such a pass. It has pending anchors only of its own center to show, since other satellites bring the
+blocks with all others, so those anchors do not count. The complaint is signed only during the pass, so a quorum needs 21
+such passes within two periods.
+
+`reference` with `--set gather_delay_ms`, which makes *every* proposer hold items, satellites included:
+
+| Hold | 2 h | 3 h | 4 h | 5 h | 6 h | 16 h |
+|---|---|---|---|---|---|---|
+| p99 ratio (view changes) | 1.24 (0) | 1.41 (0) | 1.61 (2) | 2.42 (11) | 3.29 (18) | 3.93 (14) |
+| Before | not run | not run | 1.52 (0) | not run | not run | 3.31 (0) |
+
+So a proposer keeps its view only below 4 hours. If all its successors are as slow, replacing it makes things worse. A
+`delay` center that is the single proposer, and releases items when 15 satellites have complained, reaches 1.38, against
+2.25 before.
+
+The rule needs passes of more than 5 minutes, a WAN and a ground proposer. Without a WAN the same center reaches 2.22 on
+`no-wan`, where an honest proposer has 1.28. A pass with the proposer itself would be evidence there, but a proposer avoids
+that by sending no summary, so it was not built.

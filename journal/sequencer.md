@@ -30,6 +30,14 @@ moment behind the leader's.
 **Censorship is judged per block.** The core's rule, the age of pending work, does not fit, because the root itself delays blocks
 for up to hours when its window fills. A leader is suspect if an old item is still pending just after its block.
 
+That rule alone never replaced a leader that kept committing, since every commit restarts the core's wait. Keeping the time
+of the first omission replaced it after 6 minutes at the longest timeout. Refusing it any further vote takes less than 3,
+and was chosen.
+
+**An attested height needs a certificate.** No signature covers the height in a share. Two gateways, one more than `f`, could
+attest a proposal at height `u64::MAX`. The others signed and stored it and never signed again, even after a restart. The
+height must now equal that of the core's commit certificate, and a stored proposal above it is discarded.
+
 ## What it gains
 
 Simulated on `reference`, with and without `--set has_sequencer=false`. Without it the best-connected gateway proposes alone.
