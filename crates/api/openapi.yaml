@@ -199,21 +199,45 @@ paths:
       responses:
         "200": { description: The stream., content: { text/event-stream: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/commands:
+    get:
+      operationId: listFleetCommands
+      summary: The commands of all centers that satisfy every given filter, each once, by the time of their first entry.
+      parameters: &commandFilters
+        - { name: center, in: query, description: A center that logged the order., schema: { $ref: "#/components/schemas/Node" } }
+        - { name: satellite, in: query, schema: { $ref: "#/components/schemas/Node" } }
+        - { name: stage, in: query, explode: false, schema: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Stage" } } }
+        - { name: class, in: query, schema: { enum: [routine, hazardous] } }
+        - { name: is_terminal, in: query, description: "`false` selects the commands in flight.", schema: { type: boolean } }
+        - { name: kind, in: query, description: Any other kind of entry is an error., schema: { enum: [command] } }
+        - { name: client, in: query, description: The principal that logged the order or its approval., schema: { type: integer, minimum: 0, maximum: 4294967295 } }
+        - { name: from_ms, in: query, description: Inclusive; the time of that entry., schema: { $ref: "#/components/schemas/Count" } }
+        - { name: to_ms, in: query, description: Exclusive., schema: { $ref: "#/components/schemas/Count" } }
+        - { name: packet_digest, in: query, description: The SHA-256 of a packet or image., schema: { $ref: "#/components/schemas/Hash" } }
+        - { name: cursor, in: query, description: The `next_cursor` of the previous page., schema: { type: string } }
+        - { name: order, in: query, schema: { enum: [ascending, descending], default: descending } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses: &commandPage
+        "200": { description: One page., content: { application/json: { schema: { $ref: "#/components/schemas/CommandPage" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/satellites/{satellite}/history:
+    parameters: [{ name: satellite, in: path, required: true, schema: { $ref: "#/components/schemas/Node" } }]
+    get:
+      operationId: proveHistory
+      summary: Every command that the satellite ran in a period, its signers, and the proof that none is left out.
+      parameters:
+        - { name: from_ms, in: query, description: Inclusive; by the satellite's clock., schema: { $ref: "#/components/schemas/Count" } }
+        - { name: to_ms, in: query, description: Inclusive. The default is just before its newest root-final statement., schema: { $ref: "#/components/schemas/Count" } }
+      responses:
+        "200": { description: A file for `orbital verify`., content: { application/json: { schema: { $ref: "#/components/schemas/History" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/centers/{center}/commands:
     parameters: [{ $ref: "#/components/parameters/Center" }]
     get:
       operationId: listCommands
-      summary: The commands that have an issuing or approving entry on this page of the search.
-      parameters: *search
-      responses:
-        "200":
-          description: One page.
-          content:
-            application/json:
-              schema:
-                $ref: "#/components/schemas/Page"
-                properties: { items: { type: array, items: { $ref: "#/components/schemas/Command" } } }
-        default: { $ref: "#/components/responses/Error" }
+      summary: The same as `/v1/commands?center=`. The order is that of the log, and a cursor is a position.
+      parameters: *commandFilters
+      responses: *commandPage
     post:
       operationId: issueCommand
       summary: Log a submission of one command with an operator's signature.
@@ -223,7 +247,7 @@ paths:
     parameters: [{ $ref: "#/components/parameters/Center" }, { $ref: "#/components/parameters/Command" }]
     get:
       operationId: getCommand
-      summary: What has become of a command, and when it should be root-final and uplinked.
+      summary: What all centers have logged about a command, and when it should be root-final and uplinked.
       responses:
         "200": { description: The command., content: { application/json: { schema: { $ref: "#/components/schemas/Command" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -231,7 +255,7 @@ paths:
     parameters: [{ $ref: "#/components/parameters/Center" }, { $ref: "#/components/parameters/Command" }]
     post:
       operationId: approveCommand
-      summary: Log a submission of the command with the operator's and an approver's signatures.
+      summary: Log a submission of the command with the operator's and an approver's signatures, unless its cancellation has been logged.
       requestBody: { $ref: "#/components/requestBodies/Submission" }
       responses: *submitted
   /v1/centers/{center}/commands/{id}/cancellations:
@@ -275,7 +299,7 @@ components:
         code:
           description: After `retry`, repeat the identical request; a submission may or may not have been logged.
           enum: [invalid-request, unauthorized, forbidden, not-found, method-not-allowed, retry, sequence-gap, sequence-conflict, epoch-closed,
-                 forked, orphaned, unavailable, too-late, conflicting-heads]
+                 forked, orphaned, unavailable, too-late, cancellation-requested, conflicting-heads]
         message: { type: string }
     Page:
       type: object
@@ -313,20 +337,81 @@ components:
           type: object
           description: A proof file for `orbital verify`.
           required: [format_version, genesis_hash, entry_hex, index, tree_size, root_hex, inclusion_hex, verdict, root_record, handovers]
+    Stage:
+      description: From `accepted` on, the value is one that the target has signed.
+      enum: [awaiting-approval, withdrawn, awaiting-root, awaiting-uplink, uplinked, window-ended, outcome-unknown, contested,
+             orphaned, accepted, executed, failed, expired, cancelled, cancelled-too-late, wrong-incarnation,
+             predecessor-failed, unauthorized, held, missed, effect-unknown, wrong-boot]
+    Signers:
+      type: array
+      description: The principals whose signatures verify, under the names and keys of their time.
+      items: { type: object, required: [principal, name, key, key_removed_at_ms] }
+    Requests:
+      type: array
+      items:
+        type: object
+        required: [id, stage, is_authorized, signers, issued_at_ms]
+        properties:
+          stage: { $ref: "#/components/schemas/Stage" }
+          is_authorized: { type: boolean, description: It has the signatures that it needs to act on the command. }
+          signers: { $ref: "#/components/schemas/Signers" }
+    CommandPage:
+      type: object
+      required: [items, next_cursor, total_count, is_complete, unread_logs]
+      properties:
+        items: { type: array, items: { $ref: "#/components/schemas/Command" } }
+        next_cursor: { type: [string, "null"], description: Null on the last page. }
+        total_count: { $ref: "#/components/schemas/Count", description: The matches on all pages. }
+        is_complete: { type: boolean, description: Every log of every center was read to its end during this request. }
+        unread_logs: { type: array, items: { type: object, required: [center, epoch, reason] } }
+        indexed_until: { $ref: "#/components/schemas/Position", description: "For one center: later commands may be missing." }
+    History:
+      type: object
+      required: [format, format_version, genesis_hash, summary, entries, root_records, head_hex]
+      properties:
+        summary:
+          type: object
+          required: [satellite, from_ms, to_ms, is_complete, gaps, commands, content_hash]
+          properties:
+            is_complete: { type: boolean, description: There is no gap. }
+            gaps:
+              type: array
+              items:
+                type: object
+                required: [kind]
+                properties:
+                  kind: { enum: [unproven-period, missing-links, branched-chain, missing-order, missing-authorization, missing-governance] }
+            commands:
+              type: array
+              items:
+                type: object
+                required: [id, outcome, time_ms, record]
+                properties:
+                  outcome: { enum: [executed, failed, effect-unknown, wrong-incarnation] }
+                  record:
+                    type: [object, "null"]
+                    required: [order, class, signers, is_authorized, registry_sequence, location, logged_at_ms]
+                    properties: { signers: { $ref: "#/components/schemas/Signers" } }
     Command:
       type: object
-      required: [id, stage, class, is_authorized, command, location, status, deliveries, outcomes]
+      required: [id, stage, is_terminal, class, is_authorized, registry_sequence, is_registry_history_complete, command, signers,
+                 location, status, claimed_location, cancellations, confirmations, deliveries, outcomes, held_boot, unread_centers]
       properties:
         id: { $ref: "#/components/schemas/Hash" }
-        stage:
-          description: From `accepted` on, the value is one that the target has signed.
-          enum: [awaiting-approval, awaiting-root, awaiting-uplink, uplinked, window-ended, contested, orphaned, accepted,
-                 executed, failed, expired, cancelled, cancelled-too-late, wrong-incarnation, predecessor-failed, unauthorized,
-                 held, missed, effect-unknown, wrong-boot]
+        stage: { $ref: "#/components/schemas/Stage" }
+        is_terminal: { type: boolean, description: Nothing further is expected. }
         class: { enum: [routine, hazardous] }
-        is_authorized:
-          type: boolean
-          description: It has every signature that its class needs. If not, `window-ended` follows from the server's clock.
+        is_authorized: { type: boolean, description: It has every signature that its class needs. }
+        registry_sequence: { $ref: "#/components/schemas/Count", description: The `governance_sequence` of the registry that was applied. }
+        is_registry_history_complete: { type: boolean, description: "If false, former keys and names may be unknown." }
+        signers: { $ref: "#/components/schemas/Signers" }
+        cancellations: { $ref: "#/components/schemas/Requests" }
+        confirmations: { $ref: "#/components/schemas/Requests" }
+        held_boot: { type: [string, "null"], description: The boot that a confirmation must name. }
+        unread_centers: { type: array, description: They may have logged more about it., items: { $ref: "#/components/schemas/Node" } }
+        claimed_location:
+          type: [object, "null"]
+          description: "Set if `location` is the target's copy: where the order should have been logged, but was not found."
         command: { type: object, required: [order, signatures] }
         location: { type: object, required: [log, index] }
         status: { $ref: "#/components/schemas/Status" }

@@ -33,7 +33,8 @@ def test_match_openapi_document(deployment, operator, specification):
         )
         if schema:
             parameters = {"from_ms": 0, "to_ms": 3_600_000} if template == "/v1/passes" else {}
-            response = http.get(template.format(center=CENTER, position="0:0", id=command_id), params=parameters)
+            path = template.format(center=CENTER, satellite=4, position="0:0", id=command_id)
+            response = http.get(path, params=parameters)
             assert response.status_code == 200 and response.json(), template
             validate_body(specification, schema["schema"], response.json())
     for item in http.get(f"/v1/centers/{CENTER}/entries").json()["items"]:
@@ -44,7 +45,7 @@ def test_match_openapi_document(deployment, operator, specification):
 def test_require_token_everywhere_but_health(deployment, operator, specification):
     forged = operator.create_token()[:-2] + ("00" if operator.create_token()[-2:] != "00" else "11")
     for template, operations in specification["paths"].items():
-        url = deployment.url + template.format(center=CENTER, position="0:0", id="0" * 64)
+        url = deployment.url + template.format(center=CENTER, satellite=4, position="0:0", id="0" * 64)
         for method in operations.keys() - {"parameters"}:
             for token in (None, "garbage", forged, operator.create_token(-1)):
                 response = httpx.request(method, url, headers={"Authorization": f"Bearer {token}"} if token else {})

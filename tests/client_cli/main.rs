@@ -3,6 +3,8 @@
 mod commands;
 mod entries;
 mod governance;
+mod history;
+mod history_timing;
 mod mission_gate;
 mod workloads;
 
@@ -47,6 +49,21 @@ impl TestCluster {
         get_stdout(cluster.run_orbital(
             "cluster init --satellite-count 4 --center-count 1 --submitter-count 4 --plan plan.ionrc --speed 60",
         ));
+        cluster
+    }
+
+    /// Four satellites, each of which meets one of the centers for 8 minutes every 40, at 1,200 times wall time.
+    fn create_with_passes(center_count: u16) -> Self {
+        let cluster = Self { directory: tempfile::tempdir().unwrap() };
+        let format_pass = |slot: u32| {
+            let (satellite, center) = (1 + slot % 4, 1001 + slot / 4 % u32::from(center_count));
+            let period = format!("+{} +{}", 600 * slot, 600 * slot + 480);
+            format!("a contact {period} {center} {satellite} 2000\na contact {period} {satellite} {center} 2000\n")
+        };
+        cluster.write_file("plan.ionrc", (0..2_000).map(format_pass).collect::<String>());
+        get_stdout(cluster.run_orbital(&format!(
+            "cluster init --satellite-count 4 --center-count {center_count} --plan plan.ionrc --speed 1200"
+        )));
         cluster
     }
 

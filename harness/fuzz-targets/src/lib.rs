@@ -29,6 +29,7 @@ pub const TARGETS: &[Target] = &[
     define_target("proof-binary", |bytes| check_proof(decode_canonical(bytes))),
     define_target("batch-proof", check_batch_proof),
     define_target("proof-json", |bytes| check_proof(EntryProof::from_json(&String::from_utf8_lossy(bytes)).ok())),
+    define_target("history-json", check_history),
     define_target("genesis", |bytes| {
         drop(Genesis::from_json(&String::from_utf8_lossy(bytes), &*SAMPLES.fleet.context.scheme))
     }),
@@ -109,6 +110,12 @@ fn check_batch_proof(bytes: &[u8]) {
         let proof = prover.prove_entry(index, leaf_bytes.to_vec()).expect("the batch has the leaf");
         assert!(proof.verify(&verifier).is_ok(), "an entry verifies only within its batch");
     }
+}
+
+fn check_history(bytes: &[u8]) {
+    let Ok(history) = orbital_history::HistoryProof::from_json(&String::from_utf8_lossy(bytes)) else { return };
+    let is_accepted = history.verify(&SAMPLES.fleet.genesis, &SAMPLES.fleet.create_verifier()).is_ok();
+    assert!(!is_accepted || history == SAMPLES.create_history(), "a forged history verifies");
 }
 
 fn check_gateway_input(bytes: &[u8]) {

@@ -3,6 +3,7 @@
 use orbital_contact_plan::ContactPlan;
 use orbital_finality::{Prover, RootKnowledge};
 use orbital_fixtures::{FillerLog, TestFleet};
+use orbital_history::{HistoryBasis, HistoryDraft, HistoryProof, HistoryQuery, LoggedEntry};
 use orbital_protocol::*;
 use orbital_root::{Item, Message, Replica, ReplicaConfig, SessionKind, StoredState};
 use std::sync::{Arc, LazyLock};
@@ -65,6 +66,7 @@ impl Samples {
             create_plan().encode(),
             create_telecommand_packet(BURN_APID, &[1; 8]).expect("the packet is valid"),
             self.fleet.genesis.to_json().into(),
+            self.create_history().to_json().into(),
             codec::encode(&FromGateway::Head(Box::new(self.head.create_update(None)))),
             codec::encode(&RootKnowledge::from_snapshot(Arc::new(self.head.clone()))),
         ];
@@ -73,6 +75,26 @@ impl Samples {
         seeds.extend(self.gateway_inputs.iter().map(codec::encode));
         seeds.extend(self.record_root_messages().iter().map(codec::encode));
         seeds
+    }
+
+    /// Returns the history of a satellite that has only started.
+    pub fn create_history(&self) -> HistoryProof {
+        let (fleet, satellite, time, mut log) = (&self.fleet, NodeId(1), MissionTime(9), FillerLog::default());
+        let (boot, previous, event) = (BootId([1; 16]), Hash::default(), ChainEvent::Start { is_disk_current: true });
+        let link = ChainLink { satellite, incarnation: 0, boot, sequence: 0, previous, final_count: 0, time, event };
+        let link = link.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(satellite)));
+        let leaf = TestFleet::create_leaf(time, link.into());
+        let location = EntryLocation { log: LOG, index: log.append_leaf(leaf.clone()) };
+        let (head, verifier) =
+            (fleet.finalize_log(&fleet.genesis.create_snapshot(), &log, LOG), fleet.create_verifier());
+        let basis = HistoryBasis { genesis: &fleet.genesis, verifier: &verifier, head: &head };
+        let entries = [LoggedEntry { location, status: EntryStatus::RootFinal, leaf }];
+        let draft =
+            HistoryDraft::from_entries(basis, HistoryQuery { satellite, from: MissionTime::ZERO, to: None }, &entries);
+        let mut history = HistoryProof::new(basis, draft.expect("the satellite exists").summary);
+        let record = head.prove_record(LOG).expect("the head knows the log");
+        history.add_entry(&record, location.index, codec::encode(&entries[0].leaf), Vec::new());
+        history
     }
 
     /// Returns what each satellite receives while the fleet finalizes one anchor.

@@ -89,7 +89,7 @@ pub async fn print_history(
     let period = arguments.period.resolve_period(&clock)?;
     let follower = session.client.follow_commands();
     let unread_logs = follower.read_logs(Duration::MAX).await;
-    let (mut reports, now) = (follower.list_reports(center, &unread_logs), clock.get_time());
+    let (mut reports, now) = (follower.list_reports(center, &unread_logs).await, clock.get_time());
     spinner.finish_and_clear();
     for report in &mut reports {
         report.apply_time(now);

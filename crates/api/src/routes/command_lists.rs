@@ -182,9 +182,10 @@ async fn read_page(state: &ServerState, parameters: ListParameters) -> ApiResult
         let log = first_unread.map_or(current_log, |unread| unread.log);
         Position { epoch: log.epoch, index: state.commands.get_next_index(log) }
     });
+    let catalog = state.commands.lock_catalog().await;
     let now = state.clock.get_time();
-    let (mut reports, next_key, total_count) =
-        tokio::task::block_in_place(|| state.commands.query_catalog(|catalog| request.select_page(catalog, now)));
+    let (mut reports, next_key, total_count) = tokio::task::block_in_place(|| request.select_page(&catalog, now));
+    drop(catalog);
     for report in &mut reports {
         report.apply_time(now);
         report.unread_centers = UnreadLog::list_centers(&unread_logs);

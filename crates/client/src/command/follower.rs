@@ -7,6 +7,7 @@ use orbital_protocol::*;
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,13 +26,9 @@ pub struct UnreadLog {
 #[derive(Clone)]
 pub struct CommandFollower {
     client: Client,
-    state: Arc<Mutex<FollowerState>>,
-}
-
-#[derive(Default)]
-struct FollowerState {
-    catalog: CommandCatalog,
-    logs: BTreeMap<LogId, LogProgress>,
+    /// It stays locked while signatures are verified, so waiting for it must not block a thread of the runtime.
+    catalog: Arc<tokio::sync::Mutex<CommandCatalog>>,
+    logs: Arc<Mutex<BTreeMap<LogId, LogProgress>>>,
 }
 
 #[derive(Default)]
@@ -50,7 +47,7 @@ struct LogProgress {
 impl Client {
     /// Creates a follower that has read nothing yet.
     pub fn follow_commands(&self) -> CommandFollower {
-        CommandFollower { client: self.clone(), state: Arc::default() }
+        CommandFollower { client: self.clone(), catalog: Arc::default(), logs: Arc::default() }
     }
 
     /// Returns a report for every command that `center` has logged, oldest first, and the logs of any center that
@@ -59,7 +56,7 @@ impl Client {
         self.refresh_head(center).await?;
         let follower = self.follow_commands();
         let unread_logs = follower.read_logs(Duration::MAX).await;
-        let reports = follower.list_reports(Some(center), &unread_logs);
+        let reports = follower.list_reports(Some(center), &unread_logs).await;
         Ok((reports, unread_logs.into_iter().map(|unread| unread.log).collect()))
     }
 }
@@ -70,7 +67,7 @@ impl CommandFollower {
     pub async fn read_logs(&self, timeout: Duration) -> Vec<UnreadLog> {
         let read_log = |log: LogId| async move {
             let read_in_task = async {
-                let read_lock = self.state.lock().logs.entry(log).or_default().read_lock.clone();
+                let read_lock = self.logs.lock().entry(log).or_default().read_lock.clone();
                 let (guard, follower) = (read_lock.lock_owned().await, self.clone());
                 let read = async move {
                     let _guard = guard;
@@ -97,24 +94,25 @@ impl CommandFollower {
 
     /// Returns the index below which every control entry of `log` has been read.
     pub fn get_next_index(&self, log: LogId) -> u64 {
-        self.state.lock().logs.get(&log).map_or(0, |progress| progress.next_index)
+        self.logs.lock().get(&log).map_or(0, |progress| progress.next_index)
     }
 
-    /// Brings the reports up to date with the entries that have been read, and passes the catalog to `query`. It
-    /// verifies the signatures of each command that has changed, so it can block for long.
-    pub fn query_catalog<T>(&self, query: impl FnOnce(&CommandCatalog) -> T) -> T {
-        let catalog = &mut self.state.lock().catalog;
-        let registries = self.client.update_registry_history(catalog.list_operations().cloned());
-        catalog.update_reports(FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries });
-        query(catalog)
+    /// Brings the reports up to date with the entries that have been read. Reads pause until the result is dropped.
+    pub async fn lock_catalog(&self) -> impl Deref<Target = CommandCatalog> + use<> {
+        let (client, mut catalog) = (self.client.clone(), self.catalog.clone().lock_owned().await);
+        let update_reports = move || {
+            let registries = client.update_registry_history(catalog.list_operations().cloned());
+            catalog.update_reports(FleetKeys { verifier: &client.get_trust().verifier, registries: &registries });
+            catalog
+        };
+        tokio::task::spawn_blocking(update_reports).await.expect("the task is not cancelled and does not panic")
     }
 
     /// Lists the commands of `center`, or of all centers, oldest first. `unread_logs` is the result of [`Self::read_logs`].
-    pub fn list_reports(&self, center: Option<NodeId>, unread_logs: &[UnreadLog]) -> Vec<CommandReport> {
-        let mut reports: Vec<_> = self.query_catalog(|catalog| {
-            let is_selected = |report: &&CommandReport| catalog.find_first_location(report, center).is_some();
-            catalog.list_reports().filter(is_selected).cloned().collect()
-        });
+    pub async fn list_reports(&self, center: Option<NodeId>, unread_logs: &[UnreadLog]) -> Vec<CommandReport> {
+        let catalog = self.lock_catalog().await;
+        let is_selected = |report: &&CommandReport| catalog.find_first_location(report, center).is_some();
+        let mut reports: Vec<_> = catalog.list_reports().filter(is_selected).cloned().collect();
         for report in &mut reports {
             report.unread_centers = UnreadLog::list_centers(unread_logs);
         }
@@ -129,7 +127,8 @@ impl CommandFollower {
         while start.index < u64::MAX {
             let page = self.client.collect_control_entries(start).await?;
             let end = EntryLocation { log, index: page.last().map_or(u64::MAX, |(last, _)| last.index + 1) };
-            let FollowerState { catalog, logs } = &mut *self.state.lock();
+            let mut catalog = self.catalog.lock().await;
+            let mut logs = self.logs.lock();
             let progress = logs.entry(log).or_default();
             catalog.remove_entries(start..end);
             for (location, proven) in page {
@@ -149,8 +148,8 @@ impl CommandFollower {
         let session = self.client.get_session();
         let ruling =
             session.get_head().state.get_record(log).map(|record| (record, session.get_evidence(log).is_some()));
-        let mut state = self.state.lock();
-        let progress = state.logs.entry(log).or_default();
+        let mut logs = self.logs.lock();
+        let progress = logs.entry(log).or_default();
         if progress.ruling != ruling {
             (progress.ruling, progress.next_index) = (ruling, progress.final_index);
         }

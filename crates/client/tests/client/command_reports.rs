@@ -80,7 +80,7 @@ async fn name_center_that_does_not_answer_and_keep_its_commands() {
     fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.behavior = Some(refuse_requests.clone()));
     let (report, unread_logs) =
         tokio::join!(client.get_command_report(CENTER, burn), follower.read_logs(Duration::MAX));
-    let reports = [follower.list_reports(None, &unread_logs), vec![report.unwrap()]].concat();
+    let reports = [follower.list_reports(None, &unread_logs).await, vec![report.unwrap()]].concat();
     assert_eq!(Vec::from_iter(reports.into_iter().map(|report| report.unread_centers)), [[OTHER_CENTER]; 3]);
 }
 
@@ -93,7 +93,7 @@ async fn follow_new_entries_anchors_and_closed_epochs() {
         fleet.set_head(CENTER, head);
         client.refresh_head(CENTER).await.unwrap();
         assert_eq!(follower.read_logs(Duration::MAX).await, []);
-        Vec::from_iter(follower.list_reports(Some(CENTER), &[]).iter().map(|report| report.stage))
+        Vec::from_iter(follower.list_reports(Some(CENTER), &[]).await.iter().map(|report| report.stage))
     };
     let burn = log_burn(&fleet, LOG, 0, &[OPERATOR, APPROVER]);
     assert_eq!(list_stages(&FLEET.genesis.create_snapshot()).await, [CommandStage::AwaitingRoot]);

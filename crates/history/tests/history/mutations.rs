@@ -82,7 +82,6 @@ fn reject_every_edit_of_file() {
     let (ledger, proof) = create_history();
     let mutations = list_mutations(&json!(proof));
     assert!(mutations.len() > 500, "mutation_count {}", mutations.len());
-    println!("mutation_count {}", mutations.len());
     let accepted = mutations.iter().filter(|(_, file)| ledger.verify_json(&file.to_string()).is_ok());
     assert_eq!(Vec::from_iter(accepted.map(|(path, _)| path.as_str())), [""; 0]);
 }
@@ -112,4 +111,11 @@ fn reject_any_added_genuine_entry() {
         let extended = ledger.assemble_proof(proof.summary.clone(), &locations);
         assert_eq!(ledger.verify_json(&extended.to_json()), Err(HistoryError::UnexpectedEntry(entry.location)));
     }
+}
+
+/// The summary is derived again, so any change to the derivation needs a new format version.
+#[test]
+fn verify_file_of_version_1() {
+    let summary = Ledger::new().verify_json(include_str!("version_1.json")).unwrap();
+    assert_eq!((summary.is_complete, summary.commands.len()), (true, 2));
 }

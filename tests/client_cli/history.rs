@@ -1,0 +1,87 @@
+//! `orbital command history`, and the history proofs of it and of `orbital audit`.
+
+use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
+use serde_json::{Value, json};
+use std::time::{Duration, Instant};
+
+pub const GENESIS: &str = "--genesis cluster/genesis.json";
+
+#[track_caller]
+pub fn wait_until(mut is_reached: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(300);
+    while !is_reached() {
+        assert!(Instant::now() < deadline, "timed out");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
+
+#[test]
+fn prove_commands_of_two_centers_online_and_from_stores() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    let run_routine =
+        |center| cluster.run_json(&format!("command issue --satellite 3 --apid 16 --data 01 --center {center} --wait"));
+    let from_s = (run_routine(1001)["outcomes"][0]["time"].as_f64().unwrap() + 1.0) / 1e3;
+    let routine = run_routine(1002)["id"].clone();
+    let burn = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01")["id"].clone();
+    cluster.run_json(&format!("command approve {} --as operator-2 --wait", burn.as_str().unwrap()));
+
+    let count_commands = |options| cluster.run_json(&format!("command history {options}")).as_array().unwrap().len();
+    let filters = ["--from -30d", "--center 1002", "--class hazardous", "--stage failed,held", "--satellite 2"];
+    assert_eq!(filters.map(count_commands), [3, 1, 1, 0, 0]);
+
+    let (query, mut summary) = (format!("--satellite 3 --from {from_s}"), Value::Null);
+    wait_until(|| {
+        let output = cluster.run_client(&format!("command history {query} --proof online.json --json"));
+        summary = serde_json::from_slice(&output.stdout).unwrap();
+        output.status.success() && summary["commands"][1]["id"] == burn
+    });
+    let [first, second] = summary["commands"].as_array().unwrap().as_slice() else { panic!("{summary}") };
+    assert_eq!((&first["id"], &first["record"]["location"]["log"]["center"]), (&routine, &json!(1002)));
+    assert_eq!(second["record"]["signers"][1]["name"], "operator-2");
+    let future = cluster.run_client(&format!("command history {query} --to +1d --proof future.json"));
+    assert!(get_error(future).contains("does not prove that the list is complete"));
+    get_stdout(cluster.run_orbital("cluster down"));
+
+    let run_offline = |arguments: &str| cluster.run_orbital(&format!("{arguments} {GENESIS} --json"));
+    let read_summary = |arguments: &str| serde_json::from_str::<Value>(&get_stdout(run_offline(arguments))).unwrap();
+    assert_eq!(read_summary("verify online.json"), summary);
+    assert!(get_error(run_offline("verify future.json")).contains("is valid, but"));
+    let text = std::fs::read_to_string(cluster.directory.path().join("online.json")).unwrap();
+    cluster.write_file("edited.json", text.replace("operator-2", "operator-3"));
+    assert!(get_error(run_offline("verify edited.json")).contains("summary.commands does not follow"));
+
+    let to_s = summary["to_ms"].as_f64().unwrap() / 1e3;
+    let list_sources = |center| (1..=7).map(move |number| format!("cluster/validator-{center}-{number}/data"));
+    let format_audit =
+        |sources: Vec<String>| format!("audit {} {query} --to {to_s} --proof stored.json", sources.join(" --with "));
+    let partial: Value =
+        serde_json::from_slice(&run_offline(&format_audit(list_sources(1001).collect())).stdout).unwrap();
+    assert_eq!(partial["is_complete"], false, "the order at center 1002 is missing");
+    read_summary(&format_audit(list_sources(1001).chain(list_sources(1002)).collect()));
+    assert_eq!(read_summary("verify stored.json")["commands"], summary["commands"]);
+}
+
+#[test]
+fn name_unreachable_center_and_refuse_approval_of_cancelled_command() {
+    let cluster = TestCluster::create_with_passes(2);
+    let validators: Vec<_> = (1..=7).map(|number| format!("validator-1001-{number}")).collect();
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {}", validators.join(","))));
+    let report = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01 --valid-for 500h");
+    let id = report["id"].as_str().unwrap();
+    assert_eq!(report["unread_centers"], json!([1002]));
+
+    cluster.run_json(&format!("command cancel {id}"));
+    let status = get_stdout(cluster.run_client(&format!("command status {id}")));
+    for expected in ["withdrawn", "requested by operator-1", "center 1002 did not answer"] {
+        assert!(status.contains(expected), "{status}");
+    }
+    assert!(
+        get_error(cluster.run_client(&format!("command approve {id} --as operator-2"))).contains("cannot be approved")
+    );
+
+    let history = cluster.run_orbital("command history");
+    assert!(String::from_utf8_lossy(&history.stdout).contains(id));
+    let error = get_error(history);
+    assert!(error.contains("center 1002") && error.contains("the list is incomplete"), "{error}");
+}
