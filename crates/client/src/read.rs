@@ -11,6 +11,7 @@ use orbital_net::ledger::{
 };
 use orbital_protocol::{CheckpointCertificate, Leaf, LogId, NodeId, PrincipalId, ValidatorId, codec};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
@@ -241,12 +242,14 @@ impl Client {
             Ok(())
         };
         let fetch_entries = |channel: Arc<Channel>| async move {
-            let locations = expect_response!(channel, request.clone(), Locations);
+            let mut locations = expect_response!(channel, request.clone(), Locations);
             if locations.len() > MAX_LOCATION_COUNT as usize
                 || locations.iter().any(|location| location.log.center != log.center)
             {
                 return Err(ClientError::from_invalid_answer("the locations are too many or of another center"));
             }
+            // In the same order, all validators would prove the same entries at the same time.
+            locations.shuffle(&mut rand::rng());
             let locations = futures::stream::iter(locations.into_iter().map(Ok));
             locations
                 .try_for_each_concurrent(MAX_CONCURRENT_PROOF_COUNT, |location| prove_entry(channel.clone(), location))

@@ -194,10 +194,7 @@ impl CommandReport {
         request.is_authorized &= is_executed
             || (status != EntryStatus::Orphaned
                 && command.may_cancel(&self.command, keys.verifier.get_context(), registry));
-        // The target signs no outcome for a command that never reaches it. A held command may have run before.
-        if is_executed && self.outcomes.iter().all(|outcome| outcome.kind == OutcomeKind::Accepted) {
-            (self.stage, self.is_terminal) = (CommandStage::Reported(OutcomeKind::Cancelled), true);
-        } else if request.is_authorized && self.stage == CommandStage::AwaitingApproval {
+        if request.is_authorized && self.stage == CommandStage::AwaitingApproval {
             self.stage = CommandStage::Withdrawn;
         }
         self.cancellations.push(request);

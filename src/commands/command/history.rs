@@ -99,7 +99,7 @@ pub async fn print_history(
     if reports.iter().any(|report| !report.is_registry_history_complete) {
         eprintln!("warning: a governance operation was not found, so former keys and names may be missing");
     }
-    print_reports(session, &reports, arguments.csv.as_deref())?;
+    print_reports(session, &reports, &unread_logs, arguments.csv.as_deref())?;
     let is_partial = unread_logs
         .iter()
         .any(|unread| !unread.is_remainder_read && center.is_none_or(|center| center == unread.log.center));
@@ -113,7 +113,12 @@ fn warn_of_unread_logs(unread_logs: &[UnreadLog]) {
     }
 }
 
-fn print_reports(session: &ClientSession, reports: &[CommandReport], csv_path: Option<&Path>) -> anyhow::Result<()> {
+fn print_reports(
+    session: &ClientSession,
+    reports: &[CommandReport],
+    unread_logs: &[UnreadLog],
+    csv_path: Option<&Path>,
+) -> anyhow::Result<()> {
     let Some(path) = csv_path else {
         let format_line = |report: &CommandReport| {
             let (class, satellite) = (format_variant(report.class), report.command.order.satellite);
@@ -124,7 +129,8 @@ fn print_reports(session: &ClientSession, reports: &[CommandReport], csv_path: O
                 report.id, report.issued_at
             )
         };
-        let lines: Vec<_> = reports.iter().map(format_line).collect();
+        let notices = unread_logs.iter().map(|unread| format!("INCOMPLETE: {} was not read to its end", unread.log));
+        let lines: Vec<_> = reports.iter().map(format_line).chain(notices).collect();
         return session
             .print_result(&reports, if lines.is_empty() { "no commands".to_owned() } else { lines.join("\n") });
     };

@@ -76,10 +76,11 @@ impl CommandFollower {
                 tokio::spawn(read).await
             };
             let result = tokio::time::timeout(timeout, read_in_task).await;
-            let is_remainder_read = matches!(
-                result,
-                Ok(Ok(Err(ClientError::MirrorEnded(_) | ClientError::Refused(crate::Refusal::Unavailable))))
-            );
+            let is_remainder_read = match result {
+                Ok(Ok(Err(ClientError::MirrorEnded(_)))) => self.get_next_index(log) > 0,
+                Ok(Ok(Err(ClientError::Refused(crate::Refusal::Unavailable)))) => true,
+                _ => false,
+            };
             let reason = match result {
                 Ok(Ok(Ok(()))) => return None,
                 Ok(Ok(Err(error))) => error.to_string(),

@@ -63,7 +63,7 @@ async fn refuse_approval_after_cancellation_at_another_center() {
 
     log_execution(&fleet, OTHER_LOG, expected);
     let report = approver.get_command_report(CENTER, report.id).await.unwrap();
-    assert_eq!(report.get_terminal_outcome(), Some(OutcomeKind::Cancelled));
+    assert_eq!((report.stage, report.cancellations[0].stage), (CommandStage::Withdrawn, EXECUTED));
 }
 
 #[tokio::test]

@@ -12,6 +12,13 @@ pub(super) struct LoggedPoint<'a> {
     pub entry: &'a LoggedEntry,
 }
 
+impl LoggedPoint<'_> {
+    /// Returns when the event happened. A satellite adds an outcome to its chain a moment after deciding it.
+    pub fn get_event_time(&self) -> MissionTime {
+        self.entry.leaf.entry.get_outcome().map_or(self.point.time, |outcome| outcome.time.min(self.point.time))
+    }
+}
+
 /// The standing of the key that signed a statement, at the time when the statement was logged.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum KeyValidity {

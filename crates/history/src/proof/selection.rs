@@ -73,7 +73,8 @@ impl<'a> Selection<'a> {
         let (mut chained_executions, mut known_outcomes) = (Vec::new(), BTreeSet::new());
         for logged in &points {
             self.add_evidence(logged.entry);
-            if let Some(outcome) = self.get_execution(logged.entry).filter(|_| self.period.contains(&logged.point.time))
+            if let Some(outcome) =
+                self.get_execution(logged.entry).filter(|_| self.period.contains(&logged.get_event_time()))
             {
                 let is_new = known_outcomes.insert(outcome);
                 chained_executions.extend(is_new.then_some(outcome));
@@ -140,9 +141,13 @@ fn select_evidence(basis: HistoryBasis<'_>, query: HistoryQuery, entries: &[&Log
         operations.iter().map(|(_, operation)| operation.clone()),
     );
     let keys = FleetKeys { verifier: basis.verifier, registries: &registries };
-    let points = collect_points(keys, satellite, entries);
-    let last_proven_ms = points.last().map_or(0, |logged| logged.point.time.0.saturating_sub(1));
+    let mut points = collect_points(keys, satellite, entries);
+    let last_proven_ms = points.last().map_or(0, |logged| logged.get_event_time().0.saturating_sub(1));
     let to = to.unwrap_or(from.max(MissionTime(last_proven_ms)));
+    // The link of an event in the period must not pass for the first point after it.
+    for logged in points.iter_mut().filter(|logged| (from..=to).contains(&logged.get_event_time())) {
+        logged.point.time = logged.point.time.min(to);
+    }
 
     let mut copies = BTreeMap::<_, Vec<_>>::new();
     let ledger_entries = entries.iter().copied().filter(|entry| matches!(entry.leaf.entry, Entry::Command(_)));

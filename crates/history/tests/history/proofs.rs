@@ -65,6 +65,23 @@ fn prove_that_nothing_ran_only_until_newest_statement() {
 }
 
 #[test]
+fn select_by_time_of_execution_and_not_of_its_link() {
+    let (mut ledger, from) = start_ledger();
+    let burns = [(); 2].map(|()| ledger.log_burn(HOME));
+    let (outcomes, executed_at) = (burns.each_ref().map(|burn| ledger.create_outcome(burn, Executed)), ledger.now);
+    ledger.now = executed_at.add_ms(5);
+    for outcome in outcomes {
+        ledger.log_link(ChainEvent::Outcome { outcome, copy: None });
+        assert_eq!(list_causes(&ledger.summarize_history(from, Some(executed_at))), [UnprovenCause::AfterLastPoint]);
+    }
+    ledger.log_chain_head();
+    for (from, to, expected_count) in [(executed_at, Some(executed_at), 2), (executed_at.add_ms(1), None, 0)] {
+        let summary = ledger.summarize_history(from, to);
+        assert_eq!((summary.is_complete, summary.commands.len()), (true, expected_count));
+    }
+}
+
+#[test]
 fn name_period_between_last_head_and_restart() {
     let (mut ledger, from) = start_ledger();
     execute_burn(&mut ledger, HOME);

@@ -143,7 +143,7 @@ fn show_cancellation_from_another_center() {
     );
 
     ledger.log_outcome(&cancellation, Executed);
-    assert_eq!(ledger.create_report(&burn).get_terminal_outcome(), Some(Cancelled));
+    assert_eq!(ledger.create_report(&burn).cancellations[1].stage, Reported(Executed));
 }
 
 #[test]

@@ -1,0 +1,67 @@
+# The ground's account of commands
+
+## Problem
+
+Reports came from one center's log, under the newest registry, through an index that forgot.
+
+| Steps | Result |
+|---|---|
+| B3: another center logs the outcome | `executed` at neither center |
+| B4: rekey or revoke an approver, or retire the satellite | 202 of 202 executed burns had one signer and were unauthorized |
+| B5: 65,536 unsigned commands, or 16 replays of `accepted` | the burn was not found; `executed` read as `accepted` |
+| B6: cancel before approval | no trace, and approval succeeded |
+| A4: wipe a satellite that has accepted a burn | `accepted` for ever |
+
+Reading the code confirmed two suspicions and found three more faults. Outcomes were sorted by time, so a later
+`wrong-incarnation` replaced `executed`. Any satellite's outcome for an invented identifier evicted a history. Signers were
+printed from unverified principal numbers. One gateway could claim at any time that a window had ended. The HTTP server
+cached a report for good at its first terminal outcome.
+
+## The validators' index
+
+| Option | Assessment |
+|---|---|
+| A quota per author, evicting its own oldest entries | A gateway could still evict the `executed` that it had logged |
+| A quota, and a scan of the disk for evicted entries | One flood would make every lookup a scan |
+| Index only entries whose signatures verify | After a revocation and a restart, old commands would vanish: B4 again |
+| Fingerprints per segment, deduplicated at each query | About 8 bytes per entry by estimate, but replays are then read and verified at every lookup |
+| **No eviction; one slot per command, kind, owner and content** | Chosen. 140,000 entries added 7.3 MB, or 53 bytes each |
+
+Memory grows with the number of distinct entries, as the log does. A bound needs the index on disk, or a rate limit per
+principal at admission; neither is built.
+
+## The registry of a command's time
+
+Root blocks have no time, and nodes keep no old registries. Storing each registry with its head would not cover existing
+data. Replaying logged operations does, and the head's registry hash verifies the result. The first guess was one operation
+per sequence number. But two valid operations can compete, and the log does not say which won, so the replay is a search.
+
+"The registry at the time of logging" is not enough either. A satellite learns of a revocation hours later and rightly runs
+a command in between. A fixed grace period fails in a long root outage. So a command that its target admitted is judged under
+the closest registry that authorizes it, and a signer whose key had been removed is marked.
+
+## Proving completeness
+
+| Option | Assessment |
+|---|---|
+| A quorum of validators vouches for a list | Not checkable offline, and a hacked center is the case that matters |
+| Every leaf of the period | 12 billion per center and week at full load |
+| **The satellite's outcome chain, with root-final proofs of its links and of the orders** | Chosen: 4.8 kB per command |
+
+Author and verifier run one function that derives the summary and selects the evidence, so an added entry is an error and a
+removed one is a gap. Tests reject all 1,059 single edits of a 10-entry file, and each of its 1,023 proper subsets shows a gap
+when the summary is derived again.
+
+Two things that the first design missed:
+
+- The holder of a satellite's replaced key could sign a head that ends the chain early. Such statements now need the hash
+  chain to a valid key.
+- A link is timed a few milliseconds after its outcome. Selecting by the link's time passed every in-memory test, and on real
+  processes listed a command from before the period; at the other end it would have omitted one from a "complete" list.
+
+## Speed
+
+A list of 10,000 commands at six centers reads 70,000 entries, each with its own proof, and took 8.8 to 11.3 s in a test
+build. With the machine overloaded it took 14 to 18 s, and pages ran into the 10 s timeout. Every validator of the quorum was
+proving the same entries in the same order; each now takes them in a random order. The HTTP server first verified signatures
+under a lock on which runtime threads waited, and now does so on a blocking thread.
