@@ -13,6 +13,8 @@ const MAX_INVENTORY_TAG_COUNT: usize = 8192;
 const MAX_WAN_INVENTORY_TAG_COUNT: usize = 65_536;
 /// A pass that lasts longer than this repeats its opening exchange.
 const INVENTORY_INTERVAL_MS: u64 = HOUR_MS;
+/// The end of a one-way pass cuts off the chunks that the link has buffered, so the next pass repeats this many.
+const BLIND_OVERLAP_CHUNK_COUNT: u32 = 2;
 const MAX_BLOB_REQUEST_COUNT: usize = 256;
 /// Per pass, for data that is neither for the peer nor from this node.
 const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
@@ -111,7 +113,14 @@ impl Courier {
         if let Some(session) = self.sessions.remove(&peer)
             && session.kind == SessionKind::OneWayPass
         {
-            self.blind_cursors.extend(session.blob_requests.into_iter().map(|(id, count)| ((peer, id), count)));
+            for (id, count) in session.blob_requests {
+                // A cursor of 0 with a greater `count` means that this pass began a new cycle.
+                let cursor = self.blind_cursors.get(&(peer, id)).copied().filter(|cursor| *cursor >= count);
+                let has_advanced =
+                    count.saturating_add(BLIND_OVERLAP_CHUNK_COUNT) < cursor.unwrap_or(Blob::count_chunks(id));
+                self.blind_cursors
+                    .insert((peer, id), if has_advanced { count + BLIND_OVERLAP_CHUNK_COUNT } else { count });
+            }
         }
     }
 

@@ -306,3 +306,20 @@ fn forward_outcome_from_a_record_of_version_1() {
         assert!(run_pass(&mut courier, now, GATEWAY).contains(&expected));
     }
 }
+
+#[test]
+fn repeat_the_chunks_that_the_end_of_a_one_way_pass_may_have_cut_off() {
+    let (mut ledger, bytes) = (Ledger::new(), vec![5; 20 * orbital_command::CHUNK_BYTES]);
+    let [mut gateway, mut target] = [GATEWAY, TARGET].map(|node| create_courier(&ledger, node, ContactPlan::default()));
+    let image = gateway.upload_blob(START, BOTH_OPERATORS[0], &bytes).unwrap();
+    let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(1) };
+    gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&order)).unwrap();
+    for now in (1..=8).map(MissionTime) {
+        gateway.open_session(now, TARGET, SessionKind::OneWayPass);
+        let messages: Vec<_> =
+            std::iter::from_fn(|| gateway.poll_message(now, TARGET, Urgency::Normal)).take(8).collect();
+        gateway.close_session(TARGET);
+        messages.into_iter().take(7).for_each(|message| target.handle_message(now, GATEWAY, message, false));
+    }
+    assert!(target.read_blob(image) == Some(bytes));
+}

@@ -215,7 +215,6 @@ fn execute_recovery_command_without_transmitter_and_with_clock_one_year_ahead() 
 }
 
 #[test]
-#[ignore = "needs links to retired satellites"]
 fn refuse_burn_of_retired_satellite_and_log_outcome() {
     for is_cancelled in [false, true] {
         let mut fleet = VirtualFleet::start();
