@@ -87,3 +87,6 @@ One center, 4 to 10 satellites, 1,200 times wall time, a test build on a busy ma
 | A4, wipe | `accepted` for ever | `wrong-incarnation`, with the effect stated as unknown |
 | A5, start with the clock a year ahead | deaf until wiped | offset shown as +31,535,998.6 s; the next burn ran once |
 | A6, restart without transmitter | nothing in 7 uplinks | ran in the first; a recovery command also after a wipe, a year ahead |
+| A7, retirement | `cancel` refused; ran unlogged | `cancel` accepted; not run; `unauthorized` logged |
+
+Each of the 16 mutants `gate-*` and `satellite-executes-*` fails the test that is meant for it.
