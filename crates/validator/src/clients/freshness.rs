@@ -4,7 +4,7 @@ use super::tree::get_root_log;
 use crate::{epoch::Epoch, node::Node};
 use orbital_net::ledger::Refusal;
 use orbital_protocol::LogView;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::time::timeout;
 
 /// How long a request waits for a lease that has run out, or for a transfer to end.
@@ -49,6 +49,7 @@ pub(super) async fn require_settled_log(epoch: &Epoch) -> Result<(), Refusal> {
 
 async fn wait_for_lease(epoch: &Epoch) -> Result<(), Refusal> {
     let mut lease_ends = epoch.lease_end.subscribe();
-    let has_lease = lease_ends.wait_for(|lease_end| lease_end.is_some_and(|lease_end| lease_end > Instant::now()));
+    let has_lease =
+        lease_ends.wait_for(|lease_end| lease_end.is_some_and(|lease_end| lease_end > epoch.lease_clock.get_time()));
     timeout(WAIT_TIMEOUT, has_lease).await.map(drop).map_err(|_| Refusal::NotReady)
 }

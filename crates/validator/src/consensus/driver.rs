@@ -277,7 +277,7 @@ impl Driver {
     }
 
     fn handle_heartbeat(&mut self, peer: ValidatorId, heartbeat: Heartbeat, previous: Option<Heartbeat>) {
-        self.lease.record_heartbeat(self.now, peer, heartbeat);
+        self.lease.record_heartbeat(self.epoch.lease_clock.get_time(), peer, heartbeat);
         let Some(previous) = previous else { return self.send_heartbeat(peer, Some(heartbeat.sent_at_us)) };
         // A head that is merely in flight from a gateway does not stay behind for two heartbeats.
         let head_position = self.snapshot.head.header.get_position();
@@ -289,7 +289,7 @@ impl Driver {
 
     fn send_heartbeat(&self, peer: ValidatorId, echoed_us: Option<u64>) {
         let heartbeat = Heartbeat {
-            sent_at_us: self.now.as_micros() as u64,
+            sent_at_us: self.epoch.lease_clock.get_time().as_micros() as u64,
             echoed_us,
             log_size: self.ledger.get_status().size,
             head_position: self.snapshot.head.header.get_position(),
@@ -388,7 +388,6 @@ impl Driver {
         // Reads use the prover's head, which can lag behind `self.snapshot`.
         let head_position = self.epoch.prover.borrow().get_knowledge().snapshot.head.header.get_position();
         let lease_end = self.lease.compute_end(status.size, head_position).filter(|_| status.is_ready());
-        let lease_end = lease_end.map(|lease_end| self.started_at + lease_end);
         self.epoch.lease_end.send_if_modified(|published| std::mem::replace(published, lease_end) != lease_end);
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A peer *confirms* time `t` if it echoed this validator's heartbeat from `t` and reported a state that this validator
 //! has reached. If a quorum, this validator included, confirms `t`, nothing that a quorum knew before `t` is missing.
-//! The times come from the local clock, so messages that waited in a socket during a pause confirm nothing recent.
+//! The times come from the local [`super::LeaseClock`],
+//! so messages that waited in a socket during a pause confirm nothing recent.
 
 use super::Heartbeat;
 use orbital_protocol::{ValidatorId, compute_quorum_size};

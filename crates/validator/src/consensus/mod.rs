@@ -2,11 +2,13 @@
 
 mod driver;
 mod lease;
+mod lease_clock;
 mod mesh;
 mod signer;
 mod wal_writer;
 mod wire;
 
+pub(crate) use lease_clock::LeaseClock;
 pub(crate) use mesh::accept_peer;
 pub use wire::{Heartbeat, Hello, PeerMessage};
 

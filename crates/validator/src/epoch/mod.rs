@@ -14,7 +14,7 @@ pub use stored_head::{read_stored_head, read_stored_state, write_stored_head, wr
 
 use crate::{
     clients::TreeCache,
-    consensus::ConsensusHandle,
+    consensus::{ConsensusHandle, LeaseClock},
     node::{Identity, Node},
     transfer::{TransferHandle, TransferInput},
 };
@@ -34,7 +34,7 @@ use std::{
         atomic::{AtomicBool, AtomicU64},
     },
     thread::JoinHandle,
-    time::Instant,
+    time::Duration,
 };
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -111,7 +111,8 @@ pub(crate) struct Epoch {
     /// The size of the newest certified anchor, final or not.
     pub anchored_size: AtomicU64,
     /// Until when a quorum vouches that this validator's log and root head are current.
-    pub lease_end: watch::Sender<Option<Instant>>,
+    pub lease_end: watch::Sender<Option<Duration>>,
+    pub lease_clock: LeaseClock,
     /// `None` while consensus does not run.
     pub ledger_status: Mutex<Option<LedgerStatus>>,
     /// The write-ahead log cannot grow, so the validator refuses submissions.
@@ -194,6 +195,7 @@ impl Epoch {
             branch_status: watch::Sender::new(BranchStatus::Behind),
             anchored_size: AtomicU64::new(0),
             lease_end: watch::Sender::new(None),
+            lease_clock: LeaseClock::new(),
             ledger_status: Mutex::new(None),
             is_disk_full: AtomicBool::new(false),
             tree_cache: TreeCache::default(),
@@ -228,7 +230,7 @@ impl Epoch {
     }
 
     pub fn has_lease(&self) -> bool {
-        self.lease_end.borrow().is_some_and(|lease_end| lease_end > Instant::now())
+        self.lease_end.borrow().is_some_and(|lease_end| lease_end > self.lease_clock.get_time())
     }
 
     /// Starts consensus if this process is one of the log's validators and has not run it yet.
