@@ -22,6 +22,16 @@ groups:
         for: 10m
         labels: { severity: critical }
         annotations: { summary: "The root has anchored entries of center {{ $labels.center }} that its validators do not serve." }
+      - alert: OrbitalMirrorLag
+        expr: orbital_center_mirror_lag_seconds > 5 or orbital_center_mirror_up == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "No other center is within 5 s of the log of center {{ $labels.center }}." }
+      - alert: OrbitalAnchorNotMirrored
+        expr: orbital_center_unmirrored_anchored_entries > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Center {{ $labels.center }} has anchored {{ $value }} entries that no other center holds." }
       - alert: OrbitalCenterStopped
         expr: orbital_center_accepting == 0
         for: 30s

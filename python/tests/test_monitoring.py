@@ -17,6 +17,8 @@ CASES = {
     "OrbitalRootLag": ({"orbital_center_root_lag_seconds": 25_000}, "60000x900"),
     "OrbitalFork": ({"orbital_forks_pending": 0}, "1x900"),
     "OrbitalEntriesUnavailable": ({"orbital_center_unavailable_entries": 0}, "5x900"),
+    "OrbitalMirrorLag": ({"orbital_center_mirror_lag_seconds": 1, "orbital_center_mirror_up": 1}, "6x900"),
+    "OrbitalAnchorNotMirrored": ({"orbital_center_unmirrored_anchored_entries": 0}, "1x900"),
     "OrbitalCenterStopped": ({"orbital_center_accepting": 1}, "0x900"),
     "OrbitalValidatorDown": ({"orbital_center_ready_validators": 7, "orbital_center_validators": 7}, "6x900"),
     "OrbitalGatewayDown": ({"orbital_gateway_up": 1}, "0x900"),
@@ -35,6 +37,12 @@ CASES = {
     "OrbitalScrubError": ({"orbital_validator_scrub_errors": 3}, "3x770 4x130"),
     "OrbitalDiskLow": ({"orbital_validator_available_disk_bytes": 10**12}, "1000000x900"),
 }
+# A fleet of one center has no mirrors. tests/center_loss checks these metrics.
+MIRROR_METRICS = {
+    "orbital_center_mirror_up",
+    "orbital_center_mirror_lag_seconds",
+    "orbital_center_unmirrored_anchored_entries",
+}
 FLEET_OF_FOUR = {"orbital_gateway_voting_satellites": 4, "orbital_root_quorum_size": 3, "orbital_root_satellites": 4}
 
 
@@ -46,7 +54,8 @@ def read_metrics(deployment):
 def test_export_every_metric_that_a_rule_reads(deployment, operator):
     entry = operator.wait_until_ruled(operator.submit_entries([create_operator_action("measured")]))
     wait_until(lambda: read_metrics(deployment)["orbital_center_root_final_entries"] > entry.position.entry_index)
-    assert set(re.findall(r"orbital_\w+", RULE_FILE.read_text())) <= read_metrics(deployment).keys()
+    missing = set(re.findall(r"orbital_\w+", RULE_FILE.read_text())) - read_metrics(deployment).keys()
+    assert missing == MIRROR_METRICS
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")

@@ -37,11 +37,14 @@ enum Action {
         /// Start no gateways and satellites. Validators still certify anchors, but none becomes root-final.
         #[arg(long, conflicts_with = "cluster")]
         no_root: bool,
+        /// Let no validator mirror another center, to measure what the mirrors cost.
+        #[arg(long, conflicts_with = "cluster")]
+        no_mirror: bool,
     },
 }
 
 pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
-    let Action::Run { file, report: report_path, cluster, center, keep_directory, no_root } = action;
+    let Action::Run { file, report: report_path, cluster, center, keep_directory, no_root, no_mirror } = action;
     if std::env::var_os("ORBITAL_LOG").is_some() {
         orbital_config::initialize_logging();
     }
@@ -58,7 +61,12 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
             let executable = std::env::current_exe().context("cannot find the orbital binary")?;
             run_local_workload(
                 &workload,
-                &LocalOptions { executable, directory: keep_directory, has_root: !no_root },
+                &LocalOptions {
+                    executable,
+                    directory: keep_directory,
+                    has_root: !no_root,
+                    has_mirrors: !no_root && !no_mirror,
+                },
                 &show_progress,
             )?
         }

@@ -31,8 +31,12 @@ pub struct TestCenter {
 impl TestCenter {
     /// Writes the files of a center. No validator runs yet.
     pub fn create() -> Self {
+        Self::create_in_fleet(1)
+    }
+
+    fn create_in_fleet(center_count: u16) -> Self {
         orbital_config::initialize_logging();
-        let mut options = ClusterOptions::new(4, 1, Default::default(), true);
+        let mut options = ClusterOptions::new(4, center_count, Default::default(), true);
         options.spec.principals.truncate(3);
         for client in CLIENTS {
             assert_eq!(options.spec.add_principal(format!("client-{client}"), vec![Role::Submitter]), client);
@@ -52,10 +56,18 @@ impl TestCenter {
     }
 
     pub async fn start_processes() -> Self {
-        let mut center = Self::create();
-        NUMBERS.for_each(|number| center.start_process(number));
-        center.wait_until_ready(NUMBERS).await;
-        center
+        Self::create().start_validators().await
+    }
+
+    /// Like [`Self::start_processes`], in a fleet with a second center, of which nothing runs yet.
+    pub async fn start_with_mirror_center() -> Self {
+        Self::create_in_fleet(2).start_validators().await
+    }
+
+    async fn start_validators(mut self) -> Self {
+        NUMBERS.for_each(|number| self.start_process(number));
+        self.wait_until_ready(NUMBERS).await;
+        self
     }
 
     pub fn start_process(&mut self, number: u8) {

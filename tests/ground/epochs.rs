@@ -75,7 +75,7 @@ impl Drop for TestGateway {
     }
 }
 
-fn restart_with_key_of(center: &mut TestCenter, log: LogId, number: u8) {
+pub fn restart_with_key_of(center: &mut TestCenter, log: LogId, number: u8) {
     center.kill_process(number);
     let key_path = center.read_config(number).node.key;
     std::fs::remove_file(&key_path).unwrap();

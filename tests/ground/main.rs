@@ -9,5 +9,6 @@ mod epochs;
 mod events;
 mod load;
 mod maintenance;
+mod mirrors;
 mod processes;
 mod submissions;

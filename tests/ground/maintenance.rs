@@ -1,13 +1,17 @@
 //! Scrubbing, repair and fork resolution in running validator processes.
 
-use crate::{center::*, epochs::TestGateway, load::*};
+use crate::{center::*, epochs::TestGateway, load::*, mirrors::*};
 use orbital_client::EntryLocation;
 use orbital_net::ledger::{Refusal, Request, Response};
 use orbital_net::{Endpoint, Service};
 use orbital_protocol::*;
 use orbital_storage::{Directory, EntryLog, LogOptions, LogReader, LogRecord};
 use orbital_transfer::{ChunkRequest, LogRequest, LogResponse};
-use std::{fs, os::unix::fs::FileExt, path::PathBuf};
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
 
 pub fn get_log_path(center: &TestCenter, number: u8) -> PathBuf {
     orbital_validator::get_log_directory(&center.cluster.get_data_directory(get_process_id(number)), LOG)
@@ -15,7 +19,11 @@ pub fn get_log_path(center: &TestCenter, number: u8) -> PathBuf {
 
 /// Returns the synced records of a validator, or `None` if it has none or any is corrupt.
 pub fn read_stored_records(center: &TestCenter, number: u8) -> Option<Vec<LogRecord>> {
-    let reader = LogReader::open_read_only(&Directory::open(get_log_path(center, number)).ok()?).ok()??;
+    read_log_records(&get_log_path(center, number))
+}
+
+pub fn read_log_records(log_path: &Path) -> Option<Vec<LogRecord>> {
+    let reader = LogReader::open_read_only(&Directory::open(log_path).ok()?).ok()??;
     let records = reader.read_records(0, usize::MAX).ok()?;
     (records.last()?.get_indexes().end == reader.get_size()).then_some(records)
 }
@@ -130,10 +138,12 @@ async fn refuse_corrupt_entry_until_a_peer_repairs_it_with_valid_signatures() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn set_losing_branch_aside_only_after_ruling_and_once_winner_is_available() {
-    let mut center = TestCenter::start_processes().await;
+    let mut center = TestCenter::start_with_mirror_center().await;
+    start_mirror(&mut center, |_| {});
     let gateway = TestGateway::start(&center);
     let loser = commit_records(&center, 10, 1000).await;
     wait_for_status(&center, 7, 9_999, None, Ok(EntryStatus::GroundFinal)).await;
+    wait_for_mirrored_records(&center, LOG, &loser).await;
 
     // The winner differs from index 3000 on, has 6000 entries, and exists only on validator 1, which is down.
     let mut winner = loser[..6].to_vec();
@@ -146,11 +156,15 @@ async fn set_losing_branch_aside_only_after_ruling_and_once_winner_is_available(
     gateway.heads.send_replace(center.head.clone());
     wait_for_status(&center, 7, 4500, None, Ok(EntryStatus::Contested)).await;
 
-    // The winner is available but the epoch is still open: no validator may change branches.
+    // The winner is available but the epoch is still open: no validator may change branches. The mirror signs
+    // nothing and does change, which shows that the winner could be fetched.
     center.start_process(1);
-    center.get_status(1).await;
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-    assert_eq!(center.get_status(7).await.size, 10_000);
+    wait_for_mirrored_records(&center, LOG, &winner).await;
+    center.supervisor.kill_process(MIRROR);
+    for number in 2..=7 {
+        assert_eq!(center.get_status(number).await.size, 10_000);
+        assert!(read_stored_records(&center, number).as_ref() == Some(&loser));
+    }
     let (client, location) =
         (center.create_client(FleetSpec::AUDITOR, NUMBERS), EntryLocation { log: LOG, index: 4500 });
     let losing_hash = losing_leaf.as_ref().map(Leaf::compute_hash);
@@ -165,7 +179,7 @@ async fn set_losing_branch_aside_only_after_ruling_and_once_winner_is_available(
     center.head = center.fleet.finalize_block(&center.head, |state| state.apply_evidence(context, &evidence).unwrap());
     gateway.heads.send_replace(center.head.clone());
     wait_for_status(&center, 7, 9_999, None, Ok(EntryStatus::Orphaned)).await;
-    assert_eq!(get_entry_status(&center, 7, 4500, None).await, Err(Refusal::Unavailable));
+    wait_for_status(&center, 7, 4500, None, Err(Refusal::Unavailable)).await;
     let has_alert =
         async || center.supervisor.read_log_tail(get_process_id(7)).contains("anchored entries are unavailable");
     wait_until("validator 7 raises an alert", has_alert).await;

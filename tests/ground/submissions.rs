@@ -77,3 +77,20 @@ async fn refuse_excess_as_overloaded_and_still_admit_other_clients() {
     retrying.submit_signed(&center.sign_submission(LOG, CLIENTS[0], admitted_count - 1, 4_000, 0)).await.ok();
     retrying.submit_signed(&center.sign_submission(LOG, CLIENTS[0], admitted_count, 4_000, 0)).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn log_equal_entries_of_two_submitters_with_one_key_separately() {
+    let center = TestCenter::start_processes().await;
+    let submitters = [(); 2].map(|()| center.create_client(CLIENTS[0], NUMBERS).open_submitter(CENTER));
+    for submitter in &submitters {
+        submitter.wait_until_connected().await;
+    }
+    let mut indexes = Vec::new();
+    for _ in 0..3 {
+        let [first, second] =
+            submitters.each_ref().map(|submitter| submitter.submit_entries(crate::load::create_digests(0)));
+        indexes.extend([first.await.unwrap().first_index, second.await.unwrap().first_index]);
+    }
+    indexes.sort();
+    assert_eq!(indexes, [0, 1, 2, 3, 4, 5]);
+}

@@ -2,7 +2,7 @@
 
 use crate::{indexer::Indexer, state::ServerState};
 use futures::future::join_all;
-use orbital_client::{Client, ClientError, EntryLocation, Refusal, ValidatorStatus};
+use orbital_client::{Client, ClientError, EntryLocation, MirrorReport, Refusal, ValidatorStatus};
 use orbital_net::gateway::{BlockVotes, GatewayStatus};
 use orbital_protocol::*;
 use serde::Serialize;
@@ -101,6 +101,8 @@ pub(crate) struct CenterOverview {
     pub unavailable_count: Option<u64>,
     /// The age of the oldest entry that is not root-final; 0 if there is none, and `None` if it cannot be read.
     pub root_lag_ms: Option<u64>,
+    /// `None` if the fleet has no mirrors, or this server reaches no other center.
+    pub mirror: Option<MirrorReport>,
     pub is_accepting: bool,
     pub validator_count: usize,
     /// Those that answered.
@@ -137,11 +139,21 @@ pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
         let forks = join_all(logs.map(|log| collect_fork(&state.client, &head, *log))).await;
         state.fleet_report.send_replace(Some(Arc::new(FleetReport {
             start_time,
-            centers: centers.into_iter().flatten().collect(),
+            centers: add_mirror_reports(&head, centers.into_iter().flatten().collect()),
             forks: forks.into_iter().flatten().collect(),
         })));
         tokio::time::sleep(REFRESH_INTERVAL).await;
     }
+}
+
+fn add_mirror_reports(head: &RootSnapshot, centers: Vec<CenterOverview>) -> Vec<CenterOverview> {
+    let statuses: Vec<_> =
+        centers.iter().flat_map(|center| center.validators.iter().map(|status| (center.center, status))).collect();
+    let summarize_center = |center: &CenterOverview| {
+        MirrorReport::summarize_statuses(head, center.center, &statuses).filter(|_| centers.len() > 1)
+    };
+    let reports: Vec<_> = centers.iter().map(summarize_center).collect();
+    centers.into_iter().zip(reports).map(|(center, mirror)| CenterOverview { mirror, ..center }).collect()
 }
 
 async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOverview> {
@@ -195,6 +207,7 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
             .into_iter()
             .sum(),
         root_lag_ms,
+        mirror: None,
         is_accepting: center_state == CenterState::Accepting,
         validator_count: validator_set.members.len(),
         validators,

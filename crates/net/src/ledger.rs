@@ -26,7 +26,7 @@ pub const MAX_LOCATION_COUNT: u32 = 1_024;
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ClientMessage {
     /// Answered by [`ServerMessage::Committed`] or [`ServerMessage::Refused`]. The connection's key must be that of
-    /// `submission.client`. Repeating a submission, at any validator and at any time, returns the first result.
+    /// `submission.client`. Repeating the same bytes, at any validator and at any time, returns the first result.
     Submit(SignedSubmission),
     /// Answered by a [`ServerMessage::Response`] with the same `id`.
     Request { id: u64, request: Request },
@@ -108,6 +108,8 @@ pub enum Request {
     FindGovernance { log: LogId, skip_count: u32 },
     /// Like [`Self::ReadEntries`], from the tree of the newest receipt of a closed epoch.
     ReadNonFinalEntries { log: LogId, start_index: u64, max_count: u32 },
+    /// Answered by [`Response::SubmissionSignature`]: that of the submission that holds the entry.
+    GetSubmissionSignature(EntryLocation),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -123,6 +125,7 @@ pub enum Response {
     Locations(Vec<EntryLocation>),
     Done,
     NoteSignature(Ed25519Signature),
+    SubmissionSignature(Ed25519Signature),
 }
 
 /// Consecutive leaves of one log.

@@ -1,6 +1,6 @@
 //! An append-only file of checksummed items, for data that can be fetched again.
 //!
-//! An item is `length: u32`, that many bytes, and a checksum that is seeded with the item's offset. Nothing is synced:
+//! An item is `length: u32`, that many bytes, and a checksum that is seeded with the item's offset. No append is synced:
 //! opening the file keeps the items before the first damaged one, so a crash leaves a prefix of them.
 
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
@@ -13,6 +13,8 @@ const LENGTH_BYTES: usize = 4;
 const MAX_ITEM_BYTES: usize = 32 << 20;
 
 pub struct ItemFile {
+    directory: Directory,
+    name: String,
     file: File,
     end_offset: u64,
 }
@@ -20,7 +22,7 @@ pub struct ItemFile {
 impl ItemFile {
     /// Opens or creates the file, and passes each intact item to `visit_item` with its offset.
     pub fn open(directory: &Directory, name: &str, visit_item: impl FnMut(u64, &[u8])) -> Result<Self, StorageError> {
-        let mut items = Self { file: directory.create_file(name, Caching::Buffered)?, end_offset: 0 };
+        let mut items = Self::open_at_start(directory, name)?;
         items.visit_items(visit_item)?;
         if !items.file.read_at(items.end_offset, 1)?.is_empty() {
             // Otherwise a later crash could bring back the items after the damaged one.
@@ -37,7 +39,9 @@ impl ItemFile {
         visit_item: impl FnMut(u64, &[u8]),
     ) -> Result<(), StorageError> {
         let file = directory.to_read_only().find_file(name, Caching::Buffered)?;
-        file.map_or(Ok(()), |file| Self { file, end_offset: 0 }.visit_items(visit_item))
+        file.map_or(Ok(()), |file| {
+            Self { directory: directory.clone(), name: name.into(), file, end_offset: 0 }.visit_items(visit_item)
+        })
     }
 
     fn visit_items(&mut self, mut visit_item: impl FnMut(u64, &[u8])) -> Result<(), StorageError> {
@@ -59,6 +63,26 @@ impl ItemFile {
         self.file.write_at(offset, &item)?;
         self.end_offset += item.len() as u64;
         Ok(offset)
+    }
+
+    /// Atomically replaces the file by one with the items at `offsets`, in that order, and returns their new offsets.
+    pub fn retain_items(&mut self, offsets: impl Iterator<Item = u64>) -> Result<Vec<u64>, StorageError> {
+        let (mut items, mut new_offsets) =
+            (Self::open_at_start(&self.directory, &format!("{}.new", self.name))?, Vec::new());
+        items.file.set_length(0)?;
+        for offset in offsets {
+            let corruption = || StorageError::Corrupt { path: self.directory.get_path().join(&self.name), offset };
+            new_offsets.push(items.append_item(&self.read_item(offset)?.ok_or_else(corruption)?)?);
+        }
+        items.file.sync_data()?;
+        self.directory.rename_file(&items.name, &self.name)?;
+        (self.file, self.end_offset) = (items.file, items.end_offset);
+        Ok(new_offsets)
+    }
+
+    fn open_at_start(directory: &Directory, name: &str) -> Result<Self, StorageError> {
+        let file = directory.create_file(name, Caching::Buffered)?;
+        Ok(Self { directory: directory.clone(), name: name.into(), file, end_offset: 0 })
     }
 
     /// Returns `None` if no intact item starts at `offset`.

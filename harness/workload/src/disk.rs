@@ -23,6 +23,13 @@ pub fn measure_allocated_bytes(directory: &Path) -> u64 {
     list_files(directory).iter().map(|(_, metadata)| metadata.blocks() * 512).sum()
 }
 
+/// Like [`measure_allocated_bytes`] for a validator's data directory, without its mirrors of other centers' entries.
+pub(crate) fn measure_own_log_bytes(directory: &Path) -> u64 {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let epochs = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("epoch-"));
+    epochs.map(|entry| measure_allocated_bytes(&entry.path())).sum()
+}
+
 /// Copies `source` recursively. No process may write to it meanwhile.
 pub fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
     for entry in WalkDir::new(source) {

@@ -232,7 +232,7 @@ impl LoadRecord {
                             "{name} has not repaired {unreadable_count} entries that fail their checksum"
                         ));
                     }
-                    let disk_bytes = replica.data_directory.map_or(0, crate::disk::measure_allocated_bytes);
+                    let disk_bytes = replica.data_directory.map_or(0, crate::disk::measure_own_log_bytes);
                     report.disk_bytes_per_entry = report.disk_bytes_per_entry.max(disk_bytes as f64 / size as f64);
                 }
                 _ => {}

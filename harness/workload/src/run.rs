@@ -7,6 +7,7 @@ use crate::report::WorkloadReport;
 use crate::specification::Workload;
 use crate::usage::ProcessUsage;
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster};
+use orbital_config::{ConfigFile, ValidatorConfig};
 use orbital_contact_plan::ContactPlan;
 use std::fmt::Write;
 use std::path::PathBuf;
@@ -25,6 +26,8 @@ pub struct LocalOptions {
     pub directory: Option<PathBuf>,
     /// Whether gateways, satellites and the link emulator run too, so that anchors become root-final during the load.
     pub has_root: bool,
+    /// Whether the validators mirror the other centers. They learn the addresses from the gateways.
+    pub has_mirrors: bool,
 }
 
 /// Starts a cluster on this machine, runs the workload with its faults, and checks the stored logs.
@@ -39,6 +42,11 @@ pub fn run_local_workload(
     cluster_options.spec.parameters.anchor_interval_ms = ANCHOR_INTERVAL_MS;
     workload.add_principals(&mut cluster_options.spec);
     let cluster = create_cluster(directory, &cluster_options)?;
+    if !options.has_mirrors {
+        for id in cluster.get_process_ids().into_iter().filter(|id| matches!(id, ProcessId::Validator { .. })) {
+            ValidatorConfig::update_file(&cluster.get_config_path(id), |config| config.mirror.enabled = false)?;
+        }
+    }
     let network = IsolationNetwork::install_proxies(&cluster, workload)?;
     let mut supervisor = Supervisor::new(&cluster, &options.executable);
     supervisor.start_processes(|id| options.has_root && !matches!(id, ProcessId::Validator { .. }))?;

@@ -224,7 +224,13 @@ impl Driver<'_> {
         for (index, (submission, _)) in submissions.iter().enumerate() {
             match self.shared.client.search_entries(submission, is_closed_as_planned).await? {
                 SubmissionLookup::Logged(acknowledgement) => {
-                    self.shared.complete_submission(submission.sequence, Ok(acknowledgement))
+                    let SharedState { client, signer, .. } = self.shared;
+                    let signature = signer.sign_submission(client.get_session().get_context(), submission);
+                    match client.has_logged_signature(acknowledgement.get_location(0), signature).await? {
+                        true => self.shared.complete_submission(submission.sequence, Ok(acknowledgement)),
+                        // Another submitter has logged equal entries.
+                        false => unlogged_sequences.push(submission.sequence),
+                    }
                 }
                 SubmissionLookup::Taken => unlogged_sequences.push(submission.sequence),
                 SubmissionLookup::Absent => {

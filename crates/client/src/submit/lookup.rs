@@ -1,8 +1,12 @@
 //! Finds out whether a submission without a receipt is in the log.
 
 use super::Acknowledgement;
+use crate::channel::{Channel, expect_response};
+use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, EntryLocation};
-use orbital_protocol::Submission;
+use orbital_net::ledger::Request;
+use orbital_protocol::{Ed25519Signature, Submission};
+use std::sync::Arc;
 
 /// What a log holds under a submission's client and sequence number.
 #[derive(Clone, Debug)]
@@ -17,6 +21,20 @@ impl Client {
     /// The result accounts for every submission that was ground-final before the call.
     pub async fn look_up_submission(&self, submission: &Submission) -> Result<SubmissionLookup, ClientError> {
         self.search_entries(submission, false).await
+    }
+
+    /// Returns whether the submission at `location` has `signature`. No proof covers it, but the honest validators are a
+    /// majority of any quorum.
+    pub(super) async fn has_logged_signature(
+        &self,
+        location: EntryLocation,
+        signature: Ed25519Signature,
+    ) -> Result<bool, ClientError> {
+        let fetch_signature = |channel: Arc<Channel>| async move {
+            Ok(expect_response!(channel, Request::GetSubmissionSignature(location), SubmissionSignature))
+        };
+        let signatures = self.query_validators(Query::new(location.log, Agreement::Quorum), fetch_signature).await?;
+        Ok(2 * signatures.iter().filter(|logged| **logged == signature).count() > signatures.len())
     }
 
     /// With `is_closed_as_planned`, absence counts only from validators that hold the closing entry.

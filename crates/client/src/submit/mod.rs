@@ -9,15 +9,19 @@ mod connection;
 mod driver;
 mod lookup;
 mod pipeline;
+mod signer;
 
 pub use lookup::SubmissionLookup;
 
 use crate::{Client, ClientError};
 use orbital_net::Frame;
 use orbital_net::ledger::{ClientMessage, EntryLocation};
-use orbital_protocol::{CheckpointCertificate, Entry, Hash, LogId, MissionTime, NodeId, PrincipalId, Submission};
+use orbital_protocol::{
+    CheckpointCertificate, Entry, Hash, LogId, MissionTime, NodeId, PrincipalId, SignedSubmission, Submission,
+};
 use parking_lot::{Mutex, MutexGuard};
 use pipeline::Pipeline;
+use signer::SubmissionSigner;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
@@ -81,6 +85,7 @@ pub struct Submitter {
 struct SharedState {
     client: Client,
     center: NodeId,
+    signer: SubmissionSigner,
     pipeline: Mutex<Pipeline>,
     /// Wakes the driver when the pipeline stops being empty.
     work_added: Notify,
@@ -98,6 +103,7 @@ impl Client {
         let shared = Arc::new(SharedState {
             client: self.clone(),
             center,
+            signer: SubmissionSigner::new(&self.0.keys),
             pipeline: Mutex::new(Pipeline::new(limits)),
             work_added: Notify::new(),
             connected: Default::default(),
@@ -187,7 +193,8 @@ impl SharedState {
         for _ in 0..max_count {
             let Some(submission) = pipeline.assign_sequence() else { return };
             let frame = MutexGuard::unlocked(&mut pipeline, || {
-                let signed = (*submission).clone().sign(self.client.get_session().get_context(), &self.client.0.keys);
+                let signature = self.signer.sign_submission(self.client.get_session().get_context(), &submission);
+                let signed = SignedSubmission { submission: (*submission).clone(), signature };
                 Frame::encode_message(&ClientMessage::Submit(signed))
             });
             pipeline.attach_frame(&submission, frame);

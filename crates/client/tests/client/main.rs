@@ -3,6 +3,7 @@
 mod command_reports;
 mod commands;
 mod finality;
+mod mirror_reports;
 mod mock;
 mod reads;
 mod submissions;

@@ -45,6 +45,8 @@ pub struct MockValidator {
 pub struct World {
     pub logs: BTreeMap<(LogId, u8), FillerLog>,
     pub validators: BTreeMap<(NodeId, u8), MockValidator>,
+    /// By the location of the submission's first entry, and by branch.
+    signatures: BTreeMap<(EntryLocation, u8), Ed25519Signature>,
     /// What clients have reported, and to which center.
     pub evidence: Vec<(NodeId, ForkEvidence)>,
 }
@@ -217,8 +219,8 @@ impl World {
     fn answer_message(&mut self, center: NodeId, number: u8, message: &ClientMessage) -> Vec<ServerMessage> {
         let validator = self.validators[&(center, number)].clone();
         match message {
-            ClientMessage::Submit(SignedSubmission { submission, .. }) => {
-                self.commit_submission(&validator, submission).unwrap_or_else(|refusal| {
+            ClientMessage::Submit(SignedSubmission { submission, signature }) => {
+                self.commit_submission(&validator, submission, signature).unwrap_or_else(|refusal| {
                     vec![ServerMessage::Refused { log: submission.log, sequence: submission.sequence, refusal }]
                 })
             }
@@ -235,6 +237,7 @@ impl World {
         &mut self,
         validator: &MockValidator,
         submission: &Submission,
+        signature: &Ed25519Signature,
     ) -> Result<Vec<ServerMessage>, Refusal> {
         let Submission { log, client, sequence, .. } = *submission;
         if log.epoch != validator.epoch {
@@ -245,7 +248,8 @@ impl World {
         if sequence > expected_sequence {
             return Err(Refusal::SequenceGap { expected_sequence });
         } else if sequence == expected_sequence {
-            view.append_submission(MissionTime(view.get_size()), submission);
+            let index = view.append_submission(MissionTime(view.get_size()), submission);
+            self.signatures.insert((EntryLocation { log, index }, validator.branch), *signature);
         }
         let (first_index, Leaf { time, .. }) = find_submission(view, client, Some(sequence)).unwrap();
         let indexes = first_index..first_index + submission.entries.len() as u64;
@@ -320,6 +324,9 @@ impl World {
                 Response::Locations(list_control_entries(*log, *start_index).collect())
             }
             Request::FindGovernance { log, .. } => Response::Locations(list_control_entries(*log, 0).collect()),
+            Request::GetSubmissionSignature(location) => Response::SubmissionSignature(
+                *self.signatures.get(&(*location, validator.branch)).ok_or(Refusal::Pending)?,
+            ),
             Request::SignNote { .. } => unreachable!("no test of the mock asks for a note"),
             Request::ReportEvidence(evidence) => {
                 self.evidence.push((center, (**evidence).clone()));
@@ -330,7 +337,7 @@ impl World {
     }
 }
 
-fn create_status(center: NodeId) -> ValidatorStatus {
+pub fn create_status(center: NodeId) -> ValidatorStatus {
     // Zeros decode as a status whatever its fields are, apart from the few that the client reads.
     let status: ValidatorStatus = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
     ValidatorStatus { log: LogId { center, epoch: 0 }, is_ready: true, ..status }

@@ -102,7 +102,7 @@ fn look_up_submission(epoch: &Epoch, signed: &SignedSubmission) -> Result<Run, R
     let is_never_final = match &record {
         Some(record) if record.get_indexes().end <= final_size => {
             let placement = Placement { first_index: record.first_index, time: record.time };
-            let is_same = record.signed.submission == signed.submission;
+            let is_same = record.signed == *signed;
             return is_same.then(|| Run::new(signed, placement)).ok_or(Refusal::SequenceConflict);
         }
         Some(record) if !root_log.status.is_active() && record.first_index < final_size => {

@@ -66,6 +66,14 @@ pub(super) async fn answer_request(node: Arc<Node>, request: Request) -> Result<
         Request::ListControlEntries { log, start_index, max_count } => {
             list_control_entries(&node, get_epoch(log)?, start_index, max_count).await
         }
+        Request::GetSubmissionSignature(EntryLocation { log, index }) => {
+            let reader = get_epoch(log)?.get_active_branch().reader;
+            if index >= reader.get_size() {
+                return Err(Refusal::Pending);
+            }
+            let record = run_blocking(move || reader.read_record(index)).await.map_err(describe_storage_failure)?;
+            Ok(Response::SubmissionSignature(record.signed.signature))
+        }
         Request::ReportCertificate(certificate) => {
             queue_input(&*get_epoch(certificate.get_checkpoint().log)?, FinalityInput::Certificate(*certificate))?;
             Ok(Response::Done)
@@ -157,6 +165,11 @@ pub(super) async fn get_entry(
 /// Tries the active branch, then the orphaned ones from the newest.
 pub(crate) fn prove_entry(epoch: &Epoch, index: u64, leaf_hash: Option<Hash>) -> Result<EntryProof, Refusal> {
     let (prover, active_branch) = (epoch.get_prover(), epoch.get_active_branch());
+    // Without the end of the newest anchor, only an older head can prove an entry.
+    let lacks_anchor = active_branch.reader.get_size() < get_root_log(epoch, &prover).get_size();
+    let older_prover =
+        epoch.matching_head.get_prover().filter(|older| lacks_anchor && index < get_root_log(epoch, older).get_size());
+    let prover = older_prover.unwrap_or(prover);
     let prove_in_branch = |branch: &Branch, winner: Option<&LogReader>| {
         let certificate = branch.receipt.as_deref().cloned().map(CheckpointCertificate::Receipt);
         let winner = winner.map(|reader| reader as &dyn LogView);

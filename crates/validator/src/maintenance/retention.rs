@@ -82,7 +82,10 @@ impl RetentionTask {
         let snapshot = &prover.get_knowledge().snapshot;
         // Only the newest entries are worth local disk, and a closed epoch has none of them.
         let retained_bytes = snapshot.state.get_active_validators(epoch.log).map_or(0, |_| self.retained_bytes);
-        if archiver.upload_records(snapshot)? == ArchiveProgress::Unfinished {
+        let lacks_anchor = epoch.matching_head.get_size() < prover.get_record().record.checkpoint.size;
+        let older_prover = epoch.matching_head.get_prover().filter(|_| lacks_anchor);
+        let archived_head = older_prover.as_ref().map_or(snapshot, |older| &older.get_knowledge().snapshot);
+        if archiver.upload_records(archived_head)? == ArchiveProgress::Unfinished {
             return Ok(true);
         }
         let governance_sequence = snapshot.state.registry.governance_sequence;

@@ -24,6 +24,8 @@ use tokio::{sync::Notify, task::JoinSet, time::Instant};
 
 const FORMAT_VERSION: u8 = 1;
 const DIRECTORY_NAME: &str = "control";
+/// The file is rewritten once it has this many replaced items, plus one for every two current ones.
+const MIN_REPLACED_ITEM_COUNT: usize = 16;
 const RELOAD_DELAY: Duration = Duration::from_secs(5);
 
 /// One item of the file `control/CENTER-EPOCH`, after its version byte.
@@ -41,10 +43,13 @@ pub(crate) struct ControlIndex {
     pub offsets: BTreeMap<u64, u64>,
     pub commands: CommandIndex,
     final_size: u64,
+    /// Includes the items that later ones have replaced.
+    item_count: usize,
 }
 
 impl ControlIndex {
     fn add_item(&mut self, node: &Node, offset: u64, item: &ControlItem) {
+        self.item_count += 1;
         match item {
             ControlItem::FinalSize(size) => self.final_size = *size,
             ControlItem::Proof(proof) => {
@@ -156,6 +161,11 @@ impl ControlCopy {
 
     fn store_proofs(&self, node: &Node, proofs: Vec<EntryProof>, final_size: u64) -> Result<(), StorageError> {
         let (file, index) = &mut *self.store.lock();
+        if index.item_count > index.offsets.len() * 3 / 2 + MIN_REPLACED_ITEM_COUNT {
+            let new_offsets = file.retain_items(index.offsets.values().copied())?;
+            index.offsets.values_mut().zip(new_offsets).for_each(|(offset, new_offset)| *offset = new_offset);
+            (index.item_count, index.final_size) = (index.offsets.len(), 0);
+        }
         let size_item = (final_size > index.final_size).then_some(ControlItem::FinalSize(final_size));
         for item in proofs.into_iter().map(|proof| ControlItem::Proof(Box::new(proof))).chain(size_item) {
             let offset = file.append_item(&codec::encode_versioned(FORMAT_VERSION, &item))?;
