@@ -43,6 +43,8 @@ const STATE_FORMAT_VERSION: u8 = 1;
 const STATE_NAME: &str = "root";
 /// A mirror is rarely read, so it keeps less of its log in memory.
 const MIRROR_CACHE_DIVISOR: usize = 8;
+/// A third of the usual share of a core. With much less, a busy machine would let the mirror fall behind.
+const MIRROR_NICE_INCREMENT: i32 = 5;
 const LOG_DIRECTORY_NAME: &str = "log";
 
 /// Returns where a validator with `data_directory` keeps the entries of `log`.
@@ -215,6 +217,14 @@ impl Epoch {
         ];
         *epoch.transfer_thread.lock() = Some(crate::transfer::spawn_worker(node, &epoch, transfer_inputs)?);
         Ok(epoch)
+    }
+
+    /// Lets consensus have a contended core before the calling thread, if that works for a mirror.
+    pub fn lower_mirror_priority(&self) {
+        // Only Linux keeps a nice value per thread.
+        if self.is_mirror && cfg!(target_os = "linux") {
+            let _best_effort = rustix::process::nice(MIRROR_NICE_INCREMENT);
+        }
     }
 
     pub fn get_active_branch(&self) -> Branch {

@@ -24,6 +24,7 @@ pub(crate) fn spawn_worker(
     let (thread_node, epoch) = (node.clone(), epoch.clone());
     node.spawn_thread("maintenance", move || {
         let node = thread_node;
+        epoch.lower_mirror_priority();
         let mut retention = RetentionTask::new(&node, &epoch, syncer.clone());
         let mut scrubbing = ScrubTask::new(node.clone(), syncer);
         let mut orphaned_branch_count = 0;

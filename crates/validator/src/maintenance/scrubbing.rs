@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 /// Keeps a short log from being read continuously.
 const PASS_PAUSE: Duration = Duration::from_secs(5);
+/// At the full rate, scrubbing was more than a quarter of a mirror's CPU time.
+const MIRROR_RATE_DIVISOR: u32 = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After this time the next damaged span has its turn.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
@@ -68,7 +70,10 @@ impl ScrubTask {
         }
         match outcome? {
             ScrubOutcome::Intact { byte_count } => {
-                delay = Duration::from_secs_f64(byte_count as f64 / self.node.config.scrub_bytes_per_s.get() as f64)
+                delay = Duration::from_secs_f64(byte_count as f64 / self.node.config.scrub_bytes_per_s.get() as f64);
+                if log.center != self.node.config.center {
+                    delay *= MIRROR_RATE_DIVISOR;
+                }
             }
             ScrubOutcome::Repaired => tracing::warn!(%log, "rebuilt corrupt tree or index data"),
             ScrubOutcome::Damaged(damage) => {

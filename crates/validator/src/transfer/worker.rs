@@ -91,6 +91,7 @@ pub(crate) fn spawn_worker(
         has_write_failed: false,
     };
     node.spawn_thread("transfer", move || {
+        worker.epoch.lower_mirror_priority();
         worker.process_inputs(&inputs);
         Ok(())
     })

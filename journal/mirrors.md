@@ -1,0 +1,68 @@
+# Mirrors and the one transfer protocol
+
+**Problem.** A root-final entry existed in one building. Destroying a center and following the documented recovery lost 7
+of 12 entries, and the restored ones could not be read, fetched by peers or backed up (D1). There were also two transfer
+protocols: for a record whose key had rotated, catch-up needed three identical copies and repair took the first (D5).
+
+**Decision.** Every validator of the next center pulls the whole log into an ordinary epoch without consensus, so that
+scrubbing, retention, proofs, audit and backup needed no second implementation. One state machine, `Replicator`, decides
+every fetch outside consensus, and catch-up shares its chunks and its rule for signatures.
+
+## Options
+
+Only the rows with numbers were measured.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who holds the copy | all 7 validators of one center | The gateway: one untrusted disk, and no quorum for lists. Three validators: 3/7 of the cost, but a list would need all three. |
+| Direction | pull | Push needs a queue per mirror in the validator that confirms entries. Waiting for the mirror before an anchor would close the window during a WAN outage, but lets one center stop another's burns. |
+| Addresses | announced by two gateways, whose configuration already lists them | In `node.toml`: existing fleets would have no mirror until 42 files were edited. From every gateway: one hacked gateway could send the whole fleet to any address. |
+| Completeness of control entries | three sources list each range | No Merkle proof shows that a list is complete. Sending the proofs with each list would transfer each three times. |
+| Absence at a mirror | its own error, `MirrorEnded` | `NotFound` is wrong if only the client is cut off from the center. |
+| Detecting an outage | a probe of the validators' status | The age of a request: a list of 1,024 proofs is slow at a healthy center too. |
+| A partly lost log | keep the older root head | Keeping only the record proof, as before: a batch needs the anchor's certificate, and a backup the head. |
+| A single restored copy with a rotated key | accept it if the epoch is closed and a quorum lacks it | Any former key of the client: a leaked one could then re-sign later records, and without a WAN not every former key is known. |
+| Entries above the last anchor | kept, as orphaned | A governance action that closes an epoch at a receipt would make them root-final. The root's state has room only for a BLS certificate, so it was not built. |
+
+## Numbers
+
+Largest age of an unmirrored entry in a minute of virtual time, at 80 ms round trip, with two of seven sources faulty:
+
+| Fault | None | Silent | Forged receipts | Altered records | Slow (0.9 s) | Stale receipts | Withheld records | Overstated size |
+|---|---|---|---|---|---|---|---|---|
+| Lag, s | 0.4 | 0.4 | 0.4 | 0.6 | 0.9 | 0.9 | 2.1 | 2.1 |
+
+Three runs of `tests/center_loss` on one machine at 20,000 entries/s lost 600, 700 and 200 entries, from the last 28, 31
+and 9 ms. That is far below the poll interval of 250 ms, because the seven mirrors poll at different moments and then fetch
+from each other.
+
+CPU per validator in percent of a core: two centers at 20,000 entries/s each, development build, on a machine whose load
+average was above 60, one run each.
+
+| Thread | `transfer` | `maintenance` | `service` | `log-sync` | Others |
+|---|---|---|---|---|---|
+| Without a mirror | 0.0 | 3.0 | 3.9 | 0.5 | 18.1 |
+| First version | 4.1 | 5.5 | 5.1 | 0.8 | 19.3 |
+
+The estimate had been 4 points in all, and had left out scrubbing. Three pairs of `six-centers` runs of the first version
+overloaded that machine (load average up to 225): p99 was 0.9, 6.0 and 0.5 s without mirrors, and 17.5, 54.2 and 0.9 s with
+them. That says nothing about an idle machine, but it is why a mirror's threads now have a lower priority and scrub at a
+quarter of the rate. `SCHED_IDLE` was not tried, because a saturated machine would then stop mirroring.
+
+## Mistakes
+
+- The replicator dropped every receipt below its certified size unread, so it missed a shorter conflicting branch. The fork
+  test found it.
+- Batches of a partly lost log were proven under the older head, and single entries were not.
+- Control copies appended a new proof for each pending entry at each anchor. A benchmark with 70,000 commands and 42
+  validators reached 14 GB, probably for that reason. The file is now rewritten.
+- The test that no validator changes branches in an open epoch slept for 1 s and then found no change, which a slow machine
+  satisfies too. It now waits until a mirror has changed, and a test on virtual time shows that a member sends no request.
+
+## Two documented limits that were wrong answers
+
+- The read lease used the monotonic clock alone, which can omit a suspension. It now also follows the wall clock. If the
+  host freezes both, only a quorum round per read would help, and that was not built.
+- Two processes with one key that submitted equal entries got one entry between them, because RFC 8032 gave them equal
+  bytes. A nonce in the submission would change frozen bytes, so each submitter salts its signature's nonce instead, and a
+  retry must repeat the signature. A faulty validator can still confirm one entry to both: no tree covers signatures.
