@@ -38,6 +38,11 @@ and was chosen.
 attest a proposal at height `u64::MAX`. The others signed and stored it and never signed again, even after a restart. The
 height must now equal that of the core's commit certificate, and a stored proposal above it is discarded.
 
+**The backoff is limited in mission time.** The limit was 16 base timeouts, which is 40 minutes at speed 600. The first 35
+hours of `short` with a `delay` center had a p99 ratio of 1.67 on real processes, where the simulator gave 1.01. With a limit
+of 32 s, and at least two base timeouts, it was 1.03. Each figure is one run, on a machine that other work overloaded, the
+first more heavily.
+
 ## What it gains
 
 Simulated on `reference`, with and without `--set has_sequencer=false`. Without it the best-connected gateway proposes alone.

@@ -15,8 +15,9 @@ use crate::{Clock, Content, DurableState, Message, ProposalBuilder, Status};
 /// A gateway that is further behind than this many bytes jumps to the newest commit certificate.
 const RETAINED_BYTE_COUNT: usize = 64 << 10;
 
-/// The limit of the timeout's backoff, in base timeouts.
-const MAX_TIMEOUT_FACTOR: u32 = 16;
+/// The limit of the timeout's backoff. A faulty leader can raise the timeout to it and delay every item by twice as
+/// much, so it grows with accelerated mission time only as far as one doubling needs.
+const MAX_TIMEOUT: Duration = Duration::from_secs(32);
 
 /// How often a proposal that fails its check is checked again within a timeout, and in total.
 const CHECKS_PER_TIMEOUT: u32 = 8;
@@ -99,7 +100,7 @@ impl Instance {
             // Each root block is built on the released tip, so one proposal is in flight at a time.
             pipeline_depth: 1,
             base_timeout,
-            max_timeout: base_timeout * MAX_TIMEOUT_FACTOR,
+            max_timeout: MAX_TIMEOUT.max(2 * base_timeout),
             retained_byte_count: RETAINED_BYTE_COUNT,
             ..bft::Config::new(membership.id.0, membership.gateways.len() as u8, own_index)
         };

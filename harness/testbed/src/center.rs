@@ -168,7 +168,8 @@ impl CenterClient {
         for key in keys {
             let result = self.get_client().get_entry(get_location(key), Some(key.leaf_hash)).await;
             // During the run this answer may mean that a validator is still fetching the entry.
-            if matches!(result, Err(ClientError::Refused(Refusal::Unavailable))) {
+            if matches!(result, Err(ClientError::Refused(Refusal::Unavailable))) && !self.is_under_withheld_anchor(key)
+            {
                 self.context.update_observer(|observer, now| observer.observe_missing_entry(now, key));
             }
             self.observe_answer(key, result);
@@ -202,6 +203,20 @@ impl CenterClient {
             let online_count = numbers.filter(|&number| conditions.is_validator_online(self.center, number)).count();
             online_count >= compute_quorum_size(VALIDATOR_COUNT.into())
         })
+    }
+
+    /// Tests whether the root has anchored the index of `key` for a center that anchors a branch which nobody holds.
+    /// No validator can prove a status there, so `unavailable` is the specified answer.
+    fn is_under_withheld_anchor(&self, key: EntryKey) -> bool {
+        use orbital_scenario::{
+            CenterStrategy::{Delay, Flood},
+            FaultKind::CenterByzantine,
+        };
+        let withholds_branch = self.context.scenario.faults.iter().any(|fault| {
+            matches!(&fault.kind, CenterByzantine { nodes, strategy: Flood | Delay } if nodes.contains(&self.center))
+        });
+        let head = self.get_client().get_session().get_head();
+        withholds_branch && head.state.chain.logs.get(&key.log).is_some_and(|log| key.index < log.get_size())
     }
 
     /// Reports a submission that got no receipt since `start`, unless a fault of the scenario explains it.
