@@ -1,0 +1,201 @@
+//! `orbital governance` against real validators, gateways and satellites, which are always in contact.
+
+use orbital_client::Client;
+use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster};
+use orbital_config::{ClientProfile, ConfigFile};
+use orbital_contact_plan::{Contact, ContactPlan};
+use orbital_protocol::*;
+use std::process::Command;
+use std::time::Duration;
+
+const CENTERS: [NodeId; 2] = [NodeId(1001), NodeId(1002)];
+const TIMEOUT: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+struct Fixture {
+    supervisor: Supervisor,
+    cluster: Cluster,
+    _directory: TemporaryDirectory,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let pairs = (1..=4).flat_map(|number| CENTERS.map(|center| (NodeId(number), center)));
+        let (start, end) = (MissionTime::ZERO, MissionTime::from_seconds(86_400));
+        let contacts = (pairs.flat_map(|(satellite, center)| [(satellite, center), (center, satellite)]))
+            .map(|(sender, receiver)| Contact { start, end, sender, receiver, bytes_per_s: 100_000 });
+        let mut options = ClusterOptions { speed: 50.0, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
+        options.spec.validator_count = 4;
+        let directory = TemporaryDirectory::create_directory().unwrap();
+        let cluster = create_cluster(directory.get_path(), &options).unwrap();
+        let supervisor = Supervisor::new(&cluster, env!("CARGO_BIN_EXE_orbital").as_ref());
+        Self { supervisor, cluster, _directory: directory }
+    }
+
+    fn start_processes(&mut self, is_selected: impl Fn(ProcessId) -> bool) {
+        self.supervisor.start_processes(is_selected).unwrap();
+        self.supervisor.wait_until_listening(TIMEOUT).unwrap();
+    }
+
+    fn list_processes(&self, is_selected: impl Fn(ProcessId) -> bool) -> Vec<ProcessId> {
+        self.cluster.get_process_ids().into_iter().filter(|id| is_selected(*id)).collect()
+    }
+
+    fn wipe_process(&mut self, id: ProcessId) {
+        self.supervisor.kill_process(id);
+        self.cluster.wipe_data(id).unwrap();
+        self.start_processes(|other| other == id);
+    }
+
+    /// Returns the standard output, or after a failure the standard error.
+    fn run_orbital(&self, arguments: &str) -> Result<String, String> {
+        let directory = self.cluster.get_directory();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_orbital"));
+        command.current_dir(directory).env("ORBITAL_CLUSTER", directory).env_remove("ORBITAL_PROFILE");
+        let output = command.args(arguments.split(' ')).output().unwrap();
+        let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        if output.status.success() { Ok(stdout) } else { Err(stderr) }
+    }
+
+    fn draft_action(&self, file: &str, action: &str) -> Result<String, String> {
+        self.run_orbital(&format!("governance draft {file} {action} --timeout 120s --json"))
+    }
+
+    fn submit_operation(&self, file: &str, options: &str) -> Result<String, String> {
+        for number in 1..=2 {
+            let arguments =
+                format!("governance sign {file} --key governance/governor-{number}.key --genesis genesis.json");
+            self.run_orbital(&arguments).unwrap();
+        }
+        self.run_orbital(&format!("governance submit {file} --timeout 120s {options}"))
+    }
+
+    #[track_caller]
+    fn wait_for_sequence(&self, sequence: u64) -> Registry {
+        let read_registry = || -> Registry {
+            serde_json::from_str(&self.run_orbital("governance registry --as auditor --timeout 120s").unwrap()).unwrap()
+        };
+        wait_until("the operations are final", || read_registry().governance_sequence == sequence);
+        read_registry()
+    }
+}
+
+#[track_caller]
+fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let poll_condition = || {
+        std::thread::sleep(POLL_INTERVAL);
+        condition()
+    };
+    assert!(orbital_cluster::wait_until(TIMEOUT, poll_condition), "timeout: {description}");
+}
+
+fn is_satellite(id: ProcessId) -> bool {
+    matches!(id, ProcessId::Satellite(_))
+}
+
+#[test]
+fn refuse_revoked_key_at_every_center_before_root_finality_and_apply_every_operation() {
+    let mut fixture = Fixture::new();
+    fixture.start_processes(|id| !is_satellite(id));
+    for (id, name) in [(20, "alice"), (21, "bob")] {
+        fixture.run_orbital(&format!("key generate {name}.key")).unwrap();
+        fixture
+            .draft_action(name, &format!("set-principal {id} {name}.key.pub --name {name} --roles auditor"))
+            .unwrap();
+        fixture.submit_operation(name, "--as operator-1").unwrap();
+    }
+    assert!(
+        fixture.draft_action("unknown", "revoke-principal 22").unwrap_err().contains("principal 22 does not exist")
+    );
+    wait_until("a gateway holds the pending principal", || {
+        fixture.draft_action("revocation", "revoke-principal 21").is_ok()
+    });
+    fixture.draft_action("revocation", "revoke-principal 1").unwrap();
+    assert!(fixture.submit_operation("revocation", "--as operator-1 --wait").unwrap_err().contains("own key"));
+    fixture.submit_operation("revocation", "--as operator-1").unwrap();
+
+    let submit_entry =
+        |name, center| fixture.run_orbital(&format!("submit action text --as {name} --center {center} --timeout 120s"));
+    let is_refused = |center| submit_entry("operator-1", center).is_err_and(|error| error.contains("revoked"));
+    assert!(is_refused(CENTERS[0]));
+    wait_until("the other center refuses the key", || is_refused(CENTERS[1]));
+    for center in CENTERS {
+        submit_entry("operator-2", center).unwrap();
+    }
+
+    fixture.start_processes(is_satellite);
+    let registry = fixture.wait_for_sequence(3);
+    assert_eq!([1, 20, 21].map(|id| registry.principals.contains_key(&PrincipalId(id))), [false, true, false]);
+    assert!(fixture.submit_operation("bob", "--as operator-2").unwrap_err().contains("already taken"));
+}
+
+#[test]
+fn readmit_more_wiped_satellites_than_the_quorum_can_spare() {
+    let mut fixture = Fixture::new();
+    fixture.start_processes(|_| true);
+    fixture.draft_action("first", "revoke-principal 2").unwrap();
+    fixture.submit_operation("first", "--wait").unwrap();
+    assert!(fixture.draft_action("early", "readmit-satellites").unwrap_err().contains("pending rejoin request"));
+    let wiped = [1, 2].map(|number| ProcessId::Satellite(NodeId(number)));
+    wiped.into_iter().for_each(|id| fixture.supervisor.kill_process(id));
+    wiped.into_iter().for_each(|id| fixture.wipe_process(id));
+
+    fixture.supervisor.kill_process(ProcessId::Gateway(CENTERS[1]));
+    assert!(fixture.draft_action("incomplete", "readmit-satellites").unwrap_err().contains("--skip-center 1002"));
+    let mut draft_count = 0;
+    wait_until("both rejoin requests have arrived", || {
+        draft_count += 1;
+        let draft = fixture.draft_action(&format!("draft-{draft_count}"), "readmit-satellites --skip-center 1002");
+        draft.is_ok_and(|text| text.matches("nonce_hex").count() == 2)
+    });
+    fixture.start_processes(|id| id == ProcessId::Gateway(CENTERS[1]));
+    fixture.submit_operation(&format!("draft-{draft_count}"), "--as operator-1").unwrap();
+    let registry = fixture.wait_for_sequence(2);
+    assert_eq!(registry.get_operation_record(1).unwrap().result, OperationResult::Applied);
+}
+
+#[test]
+fn catch_up_on_the_ground_after_every_key_is_replaced_and_discarded() {
+    let mut fixture = Fixture::new();
+    let gateways = CENTERS.map(ProcessId::Gateway);
+    let validators = fixture.list_processes(|id| id.get_center() == Some(CENTERS[0]) && !gateways.contains(&id));
+    let rotated = [&gateways[..], &validators].concat();
+    let edit_config = |fixture: &Fixture, id, old_text, new_text| {
+        let path = fixture.cluster.get_config_path(id);
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(old_text, new_text)).unwrap();
+    };
+    for &id in &rotated {
+        fixture.run_orbital(&format!("key generate {id}/next.key")).unwrap();
+        edit_config(&fixture, id, "[node]\n", "[node]\nnext_key = \"next.key\"\n");
+    }
+    fixture.start_processes(|id| rotated.contains(&id) || id.get_center().is_none());
+    for (center, id) in CENTERS.into_iter().zip(gateways) {
+        fixture.draft_action("rotation", &format!("set-gateway {center} {id}/next.key.pub")).unwrap();
+    }
+    let key_paths: Vec<_> = validators.iter().map(|id| format!("{id}/next.key.pub")).collect();
+    fixture.draft_action("rotation", &format!("replace-validators 1001 {}", key_paths.join(" "))).unwrap();
+    fixture.submit_operation("rotation", "--wait").unwrap();
+
+    for id in fixture.list_processes(|id| is_satellite(id) || rotated.contains(&id)) {
+        fixture.supervisor.kill_process(id);
+    }
+    for &id in &rotated {
+        edit_config(&fixture, id, "next_key = \"next.key\"\n", "");
+        edit_config(&fixture, id, "secret.key", "next.key");
+    }
+    fixture.start_processes(|id| gateways.contains(&id));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let profile = ClientProfile::read_file(&fixture.cluster.get_profile_path("operator-1")).unwrap();
+    let client = Client::from_profile(&profile).unwrap();
+    let are_gateways_connected = || {
+        let status = runtime.block_on(client.get_gateway_status(CENTERS[1]));
+        status.is_ok_and(|status| status.connected_gateways == [CENTERS[0]])
+    };
+    wait_until("both gateways have the new head", are_gateways_connected);
+    fixture.wipe_process(gateways[1]);
+    wait_until("the wiped gateway has caught up without a satellite", are_gateways_connected);
+    fixture.wipe_process(validators[0]);
+    let epoch_directory = fixture.cluster.get_data_directory(validators[0]).join("epoch-1");
+    wait_until("the wiped validator has opened the current epoch", || epoch_directory.exists());
+}
