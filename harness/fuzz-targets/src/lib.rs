@@ -51,6 +51,8 @@ pub const TARGETS: &[Target] = &[
     define_borsh_target::<orbital_transfer::LogRequest>("log-request"),
     define_borsh_target::<orbital_transfer::LogResponse>("log-response"),
     define_borsh_target::<orbital_gateway::WanMessage>("wan-message"),
+    define_borsh_target::<orbital_root::RecoveryReport>("recovery-report"),
+    define_borsh_target::<Registry>("registry"),
     define_target("to-gateway", check_gateway_input),
     define_target("from-gateway", check_gateway_output),
     // Space links.

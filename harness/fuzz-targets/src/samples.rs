@@ -72,6 +72,14 @@ impl Samples {
         ];
         seeds.extend(self.proofs.iter().flat_map(|proof| [codec::encode(proof), proof.to_json().into()]));
         seeds.push(codec::encode(&self.batch_proof));
+        let revocation = self.fleet.sign_queued_governance(
+            0,
+            1,
+            vec![GovernanceAction::RevokePrincipal { id: FleetSpec::FIRST_OPERATOR }],
+        );
+        let mut state = self.head.state.clone();
+        state.apply_governance(&self.fleet.context, &revocation).expect("the operator exists");
+        seeds.extend([codec::encode(&state.registry), codec::encode(&ToGateway::Governance(revocation))]);
         seeds.extend(self.gateway_inputs.iter().map(codec::encode));
         seeds.extend(self.record_root_messages().iter().map(codec::encode));
         seeds

@@ -1,0 +1,59 @@
+# Governance operations queue, and a revocation never loses
+
+## Problem
+
+An operation applied only at the registry's exact sequence number, and the root takes hours to advance it. A revocation
+drafted while another operation was pending got the same number and failed after 3.9 h. The leaked key stayed valid for
+8.1 h and cancelled another operator's burn (C7).
+
+Two constraints shaped the fix. Stored blocks are executed again at each start, so old operations must give the same registry
+hash. And an old operation that lost its race is still validly signed, so no new rule may revive it.
+
+## Where to keep the new state
+
+The registry's bytes are hashed into genesis, every head and every proof, and other fields follow it in stored records.
+
+| Option | Verdict |
+|---|---|
+| An optional field at the end | A decoder cannot tell it from the next field of the enclosing record |
+| A second registry type | Every user of the registry would match on a version |
+| A flag in the top bit of `governance_sequence` | A genesis file may legally set that bit |
+| **A marker of four `ff` bytes, then tagged fields, before the old bytes** | The old bytes start with the committee epoch, which cannot reach that value. Default values are omitted, so later fields change no hash either. |
+
+## Ordering
+
+Only the last option was built; the others failed on paper.
+
+| Option | Drawback |
+|---|---|
+| Draft with the next free number | Two drafters without a WAN still collide, and a revocation waits behind an operation that is never submitted |
+| Any number up to the current one, once per hash | Revives old losers, and an older `set-principal` undoes a revocation |
+| Refuse an operation whose subject changed since its drafting | The second of two plan updates still fails after hours |
+| Last writer wins, by the drafter's clock alone | One draft from a clock in the future blocks its subject |
+| **Last writer wins per subject, by (sequence at drafting, clock); a marker action selects the rule** | 41 bytes of registry per operation |
+
+Cases that the first sketch missed:
+
+- The manual's own example puts a revocation and another action in one operation. If the other conflicts, the revocation
+  must still apply, so a refused operation keeps its revocations.
+- A later draft that only changes a principal's roles carries the leaked key again. So the CLI also revokes the key itself.
+- A pending `set-governance-keys` voids the revocation's signatures. Letting the old keys revoke forever would let discarded
+  keys remove every operator. They keep that one power for 512 blocks.
+- An operation that does not apply could wait in the pools and apply months later. The root now takes it and records it as refused.
+- Validators kept 16 pending operations and dropped the last, which would have been the revocation.
+
+## Refusal on the ground
+
+Validators judge clients by the head's registry minus pending revocations. That judgement decides only votes: a certified
+block is applied whatever a validator thinks of its authors, and blocks up to the lock are not judged again, so logs cannot
+diverge. A gateway that told only three of seven validators could make them refuse the other four's blocks, so validators
+pass a new revocation to each other.
+
+The signatures are checked on the finality thread, moments after the commit. Checking them on the consensus thread would close
+that gap, but would let the leaked key stall consensus with forged operations.
+
+## Result
+
+Real processes, 4 satellites and 2 centers, 1,200 times real time, one run: with another operation pending, the leaked key's
+cancellation was refused at the other center 132 ms (wall time) after `submit` returned, including the start of the CLI. Both
+operations were final after 4 h, and the burn ran.
