@@ -32,6 +32,44 @@ paths:
       responses:
         "200": { description: The overview., content: { application/json: { schema: { $ref: "#/components/schemas/Overview" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/session:
+    get:
+      operationId: getSession
+      summary: The token's principal, and the constants that a client needs to sign and to show times.
+      responses:
+        "200":
+          description: Mission time t is Unix time `clock_origin_unix_ms + t / clock_speed`.
+          content:
+            application/json:
+              schema: { type: object, required: [principal, name, key, roles, genesis_hash, clock_origin_unix_ms, clock_speed] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/commands/{id}:
+    parameters: [{ $ref: "#/components/parameters/Command" }]
+    get:
+      operationId: getCommandDetail
+      summary: A command of any center, with its signed bytes and the votes that it waits for.
+      description: The code is `not-found` only if every center was read to its end, and `retry` otherwise.
+      responses:
+        "200":
+          description: The command.
+          content:
+            application/json:
+              schema:
+                allOf: [{ $ref: "#/components/schemas/Command" }]
+                required: [order_hex, votes]
+                properties:
+                  order_hex: { type: string, contentEncoding: base16, description: The encoded order that operators sign. }
+                  votes:
+                    description: A gateway's unproven account. Null unless the stage is `awaiting-root` and a gateway answers.
+                    type: [object, "null"]
+                    required: [gateway, phase, height, voters, missing]
+                    properties:
+                      phase: { enum: [proposal, prepare, commit, final], description: In `proposal` no block holds the command yet. }
+                      missing:
+                        description: By `next_pass`, which is the `center` and `start_ms` of the next planned downlink, or null.
+                        type: array
+                        items: { type: object, required: [satellite, is_silent, next_pass] }
+        default: { $ref: "#/components/responses/Error" }
   /v1/registry:
     get:
       operationId: getRegistry
@@ -319,6 +357,7 @@ components:
         center: { $ref: "#/components/schemas/Node" }
         position: { $ref: "#/components/schemas/Position" }
         status: { $ref: "#/components/schemas/Status" }
+        command_id: { $ref: "#/components/schemas/Hash", description: Present if the entry is an order or a delivery or outcome of one. }
         leaf:
           type: object
           required: [time_ms, client, sequence, position, entry]

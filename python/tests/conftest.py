@@ -71,19 +71,19 @@ class Deployment:
             self.run_orbital("governance", "sign", path, "--key", key, "--genesis", "cluster/genesis.json")
         self.run_orbital("governance", "submit", path, "--wait")
 
-    def replace_validators(self):
+    def replace_validators(self, center=CENTER):
         """Start a new epoch with the same keys."""
-        paths = [self.directory / f"validator-{CENTER}-{number}.pub" for number in range(1, 8)]
+        paths = [self.directory / f"validator-{center}-{number}.pub" for number in range(1, 8)]
         for path in paths:
             path.write_text(self.run_orbital("key", "show", f"cluster/{path.stem}/secret.key").stdout)
-        self.apply_operation("replace-validators", CENTER, *paths)
+        self.apply_operation("replace-validators", center, *paths)
 
     def read_genesis(self):
         return Genesis.read_file(self.directory / "cluster/genesis.json")
 
-    def create_client(self, name, url=None, **options):
+    def create_client(self, name, url=None, center=CENTER, **options):
         key = SecretKey.read_file(self.directory / "cluster/clients" / name / "secret.key")
-        return Client(url or self.url, self.read_genesis(), key, CENTER, **options)
+        return Client(url or self.url, self.read_genesis(), key, center, **options)
 
     def open_http(self, name):
         token = self.run_orbital("token", "--as", name).stdout.strip()
@@ -100,11 +100,11 @@ def format_plan():
     )
 
 
-def run_deployment(directory):
+def run_deployment(directory, center_count=1, speed=600):
     deployment = Deployment(directory)
     (deployment.directory / "plan.ionrc").write_text(format_plan())
-    fleet = ("--satellite-count", len(SATELLITES), "--center-count", 1)
-    deployment.run_orbital("cluster", "init", *fleet, "--plan", "plan.ionrc", "--speed", 600)
+    fleet = ("--satellite-count", len(SATELLITES), "--center-count", center_count)
+    deployment.run_orbital("cluster", "init", *fleet, "--plan", "plan.ionrc", "--speed", speed)
     deployment.run_orbital("cluster", "up")
     try:
         deployment.start_main_server()

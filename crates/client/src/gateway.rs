@@ -10,7 +10,7 @@ use orbital_forecast::{DEFAULT_MISS_PROBABILITY, Forecast, ForecastInput, comput
 use orbital_net::gateway::{GatewayRequest, GatewayResponse, GatewayStatus, MAX_BLOB_BYTES};
 use orbital_net::ledger::Refusal;
 use orbital_net::{Frame, RemotePeer, Service};
-use orbital_protocol::{BlobId, CommandClass, MissionTime, NodeId};
+use orbital_protocol::{BlobId, CommandClass, EntryLocation, MissionTime, NodeId, VoteProgress};
 
 impl Client {
     /// Uploads a software image or contact plan to every gateway that the client can reach, since any antenna may
@@ -91,11 +91,7 @@ impl Client {
         let (index, logged_at) =
             if report.stage == AwaitingApproval { (u64::MAX, now) } else { (report.location.index, report.logged_at) };
         let (log, order) = (report.location.log, &report.command.order);
-        let GatewayResponse::VoteProgress(mut progress) =
-            self.query_gateway(log.center, &GatewayRequest::GetVoteProgress { log, index }).await?
-        else {
-            return Err(ClientError::from_invalid_answer("expected VoteProgress"));
-        };
+        let mut progress = self.get_vote_progress(log.center, EntryLocation { log, index }).await?;
         // A routine command does not wait for the root.
         progress.is_final |= is_routine;
         Ok(Some(compute_forecast(&ForecastInput {
@@ -109,6 +105,19 @@ impl Client {
             progress: &progress,
             miss_probability: DEFAULT_MISS_PROBABILITY,
         })))
+    }
+
+    /// Returns the unproven account that the gateway of `center` gives of the root's votes on the entry at `location`.
+    pub async fn get_vote_progress(
+        &self,
+        center: NodeId,
+        location: EntryLocation,
+    ) -> Result<VoteProgress, ClientError> {
+        let EntryLocation { log, index } = location;
+        match self.query_gateway(center, &GatewayRequest::GetVoteProgress { log, index }).await? {
+            GatewayResponse::VoteProgress(progress) => Ok(progress),
+            _ => Err(ClientError::from_invalid_answer("expected VoteProgress")),
+        }
     }
 
     pub(crate) async fn query_gateway(

@@ -68,6 +68,11 @@ impl MissionClock {
         self.config.speed
     }
 
+    /// Returns the Unix time of mission time 0.
+    pub fn get_origin_unix_ms(&self) -> u64 {
+        self.config.origin_unix_ms
+    }
+
     /// Returns the wall time until the clock shows `deadline`: zero if it has passed.
     pub fn get_wall_delay(&self, deadline: MissionTime) -> Duration {
         self.convert_milliseconds(deadline.0 as f64 - self.get_elapsed_ms(get_unix_time()))

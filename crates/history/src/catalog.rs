@@ -107,6 +107,11 @@ impl CommandCatalog {
         self.reports.values()
     }
 
+    /// Returns one of [`Self::list_reports`].
+    pub fn get_report(&self, command: CommandId) -> Option<&CommandReport> {
+        self.reports.get(&command)
+    }
+
     /// Returns the command that an order, delivery or outcome names.
     pub fn get_command_id(entry: &Entry) -> Option<CommandId> {
         match entry {

@@ -19,7 +19,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 /// A dead gateway must not delay the status.
-const FORECAST_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const GATEWAY_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize)]
 pub(super) struct CommandBody {
@@ -36,7 +36,7 @@ pub(super) async fn add_forecast(state: &ServerState, report: CommandReport) -> 
     let plan = state.client.get_session().get_head().state.registry.contact_plan;
     let key = ForecastKey { command: report.id, location: report.location, stage: report.stage, plan };
     let forecast = state.forecasts.get_forecast(key, compute_forecast(state, &report));
-    let forecast = timeout(FORECAST_TIMEOUT, forecast).await.ok().flatten();
+    let forecast = timeout(GATEWAY_TIMEOUT, forecast).await.ok().flatten();
     CommandBody { report, forecast }
 }
 

@@ -7,6 +7,7 @@ use crate::{
 };
 use axum::{Json, extract::State};
 use orbital_client::{ClientError, EntryLocation, ProvenEntry};
+use orbital_history::CommandCatalog;
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -20,22 +21,29 @@ pub(super) struct EntryBody {
     pub position: Position,
     status: EntryStatus,
     pub leaf: Leaf,
+    /// The command that an order, a delivery or an outcome names.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    command_id: Option<CommandId>,
 }
 
 impl EntryBody {
+    fn new(center: NodeId, position: Position, status: EntryStatus, leaf: Leaf) -> Self {
+        Self { center, position, status, command_id: CommandCatalog::get_command_id(&leaf.entry), leaf }
+    }
+
     /// `proof` is one that this process has built from verified leaves.
     pub fn list_from_proof(proof: &BatchProof) -> impl Iterator<Item = Self> {
         let (LogId { center, epoch }, status) =
             (proof.last_entry.get_checkpoint().log, proof.last_entry.verdict.get_status());
         proof.list_leaves().map(move |(index, bytes)| {
             let leaf = codec::decode(bytes).expect("the client has decoded the leaf");
-            Self { center, position: Position { epoch, index }, status, leaf }
+            Self::new(center, Position { epoch, index }, status, leaf)
         })
     }
 
     pub fn from_batch(location: EntryLocation, leaf: Leaf, root_final_size: u64) -> Self {
         let status = if location.index < root_final_size { EntryStatus::RootFinal } else { EntryStatus::GroundFinal };
-        Self { center: location.log.center, position: Position::from_location(location), status, leaf }
+        Self::new(location.log.center, Position::from_location(location), status, leaf)
     }
 }
 
@@ -49,10 +57,7 @@ pub(super) struct ProvenEntryBody {
 impl ProvenEntryBody {
     pub fn new(ProvenEntry { entry, proof }: ProvenEntry) -> Self {
         let VerifiedEntry { status, log, index, leaf, .. } = entry;
-        Self {
-            entry: EntryBody { center: log.center, position: Position { epoch: log.epoch, index }, status, leaf },
-            proof,
-        }
+        Self { entry: EntryBody::new(log.center, Position { epoch: log.epoch, index }, status, leaf), proof }
     }
 }
 

@@ -1,11 +1,13 @@
 //! The routes, and authentication for all of them except the health check and the static files.
 
+mod command_detail;
 mod command_lists;
 mod commands;
 mod entries;
 mod events;
 mod fleet;
 mod search;
+mod session;
 mod submissions;
 
 use crate::{
@@ -59,11 +61,13 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
     let monitoring_routes = Router::new()
         .route("/metrics", get(fleet::get_metrics))
         .route("/v1/overview", get(fleet::get_overview))
+        .route("/v1/session", get(session::get_session))
         .route_layer(require_token(HeadPolicy::LastConfirmed));
     Router::new()
         .route("/v1/registry", get(fleet::get_registry))
         .route("/v1/passes", get(fleet::list_passes))
         .route("/v1/commands", get(command_lists::list_fleet_commands))
+        .route("/v1/commands/{id}", get(command_detail::get_command_detail))
         .route("/v1/satellites/{satellite}/history", get(command_lists::prove_history))
         .route("/v1/blobs", post(submissions::upload_blob).layer(DefaultBodyLimit::max(MAX_BLOB_BYTES as usize)))
         .route("/v1/centers/{center}/checkpoint", get(entries::get_checkpoint))
@@ -84,9 +88,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route("/openapi.yaml", serve_file("application/yaml", include_str!("../../openapi.yaml")))
         .route("/", serve_file("text/html; charset=utf-8", include_str!("../../console/index.html")))
         .route("/console.css", serve_file("text/css", include_str!("../../console/console.css")))
-        .route("/console.js", serve_file("text/javascript", include_str!("../../console/console.js")))
-        .route("/panels.js", serve_file("text/javascript", include_str!("../../console/panels.js")))
-        .route("/dom.js", serve_file("text/javascript", include_str!("../../console/dom.js")))
+        .route("/console.js", serve_file("text/javascript", include_str!("../../console/dist/console.js")))
         .method_not_allowed_fallback(reject_method)
         .fallback(async || ApiError::from_not_found("no such path; /openapi.yaml lists the API"))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))

@@ -1,0 +1,73 @@
+import type { VNode } from "preact";
+import { CommandDialog } from "./commands/CommandDialog";
+import { CommandList } from "./commands/CommandList";
+import { PassChart } from "./fleet/PassChart";
+import { CenterTable, ForkReport, SatelliteTable } from "./fleet/tables";
+import { VoteChart } from "./fleet/VoteChart";
+import { Lookup } from "./lookup/Lookup";
+import { OverviewContext, useOverview, usePolledQuery, useSession } from "./session";
+import type { Overview } from "./types";
+import { Alert, Fields } from "./ui/elements";
+import { Panel, Placeholder, useLastError } from "./ui/Panel";
+import { Time } from "./ui/Time";
+
+const OVERVIEW_INTERVAL_MS = 1000;
+
+export function Dashboard(): VNode {
+  const query = usePolledQuery<Overview>("overview", { refetchInterval: OVERVIEW_INTERVAL_MS });
+  const error = useLastError(query);
+  if (!query.data) return <Placeholder error={error} />;
+  const { age_ms, head_age_ms, forks } = query.data;
+  const source = { query, sourceAgeMs: age_ms };
+  return (
+    <OverviewContext.Provider value={query}>
+      <main>
+        <Panel id="summary" title="Fleet" query={query} sourceAgeMs={head_age_ms ?? Infinity}>
+          <Summary />
+        </Panel>
+        {forks.length > 0 && (
+          <Panel id="forks" title="Forks" {...source}>
+            {forks.map((fork) => (
+              <ForkReport key={`${fork.center}:${fork.epoch}`} fork={fork} />
+            ))}
+          </Panel>
+        )}
+        <CommandList />
+        <Lookup />
+        <Panel id="centers" title="Centers" {...source}>
+          <CenterTable />
+        </Panel>
+        <Panel id="votes" title="Root blocks in flight" {...source}>
+          <VoteChart />
+        </Panel>
+        <Panel id="satellites" title="Satellites" {...source}>
+          <SatelliteTable />
+        </Panel>
+        <PassChart />
+      </main>
+      <CommandDialog />
+    </OverviewContext.Provider>
+  );
+}
+
+function Summary(): VNode {
+  const { time_ms, head, satellites, quorum_size, blocks_in_flight } = useOverview();
+  const { clock_speed } = useSession();
+  const proposer = head.view.rank === 0 ? "sequencer" : `rank ${head.view.rank}`;
+  return (
+    <>
+      <Fields
+        values={{
+          Time: <Time timeMs={time_ms} hasOffset={false} />,
+          "Root head": `#${head.height} · ${head.hash.slice(0, 12)}`,
+          Proposer: head.height === 0 ? "no block yet" : `${proposer}, term ${head.view.term}`,
+          Quorum: `${quorum_size} of ${satellites.length} satellites`,
+          "Accelerated clock": clock_speed !== 1 && `${clock_speed}×; durations are mission time`,
+        }}
+      />
+      {blocks_in_flight === null && (
+        <Alert>No gateway answers. Newer root heads and outcomes may exist in orbit.</Alert>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,149 @@
+// Everything about the command that the URL's fragment names.
+
+import type { VNode } from "preact";
+import { useLayoutEffect, useRef } from "preact/hooks";
+import { useSelectedCommand } from "../fragment";
+import { ProofButton } from "../lookup/ProofButton";
+import { useOverview, usePolledQuery } from "../session";
+import type { Command, CommandDetail, CommandRequest, PendingVotes } from "../types";
+import { Alert, Fields, Table } from "../ui/elements";
+import { Panel } from "../ui/Panel";
+import { Status } from "../ui/Status";
+import { Time } from "../ui/Time";
+import { CommandLink, expectsForecast, Forecast, formatSigners, Stage, STAGES, UnreadCentersAlert } from "./labels";
+import { OrderView, useVerifiedOrder } from "./OrderView";
+
+/** A modal dialog, which returns the keyboard focus to the link that opened it. */
+export function CommandDialog(): VNode {
+  const [id, clearSelection] = useSelectedCommand();
+  const dialog = useRef<HTMLDialogElement>(null);
+  useLayoutEffect(() => (id ? dialog.current?.showModal() : dialog.current?.close()), [id]);
+  return (
+    <dialog ref={dialog} aria-label="Command" onClose={clearSelection}>
+      <button class="close" onClick={clearSelection}>
+        Close
+      </button>
+      {id && <CommandPanel key={id} id={id} />}
+    </dialog>
+  );
+}
+
+function CommandPanel({ id }: { id: string }): VNode {
+  const query = usePolledQuery<CommandDetail>(`commands/${encodeURIComponent(id)}`);
+  const command = query.data;
+  const { data: order, error } = useVerifiedOrder(id, command?.order_hex);
+  return (
+    <Panel id="command" title={`Command ${id.slice(0, 12)}`} query={query}>
+      {command && (
+        <>
+          <p id="stage">
+            <Stage command={command} /> <span class="hint">{STAGES[command.stage]?.[1]}</span>
+          </p>
+          <UnreadCentersAlert centers={command.unread_centers} />
+          {command.claimed_location && (
+            <Alert>
+              This is the satellite's copy. The command was not found in the log of center{" "}
+              {command.claimed_location.log.center}.
+            </Alert>
+          )}
+          <h3>Signed order</h3>
+          {error && <Alert>{error.message} It cannot be signed here; check it with `orbital command status`.</Alert>}
+          {order && <OrderView order={order} />}
+          <h3>Progress</h3>
+          <Progress command={command} />
+          {command.stage === "awaiting-root" && <MissingVotes votes={command.votes} />}
+        </>
+      )}
+    </Panel>
+  );
+}
+
+function Progress({ command }: { command: Command }): VNode {
+  const { log, index } = command.location;
+  const position = `${log.epoch}:${index}`;
+  const describeRequest = (name: string, request: CommandRequest) => ({
+    key: request.id,
+    timeMs: request.issued_at_ms,
+    content: (
+      <>
+        {name} <CommandLink id={request.id} /> by {formatSigners(request.signers)}:{" "}
+        {request.stage === "executed" ? "applied" : <Stage command={request} />}
+        {!request.is_authorized && ", lacks a signature"}
+      </>
+    ),
+  });
+  const describeEvent = (timeMs: number, text: string) => ({ key: `${timeMs}:${text}`, timeMs, content: <>{text}</> });
+  const events = [
+    describeEvent(command.issued_at_ms, "Logged"),
+    ...command.cancellations.map((request) => describeRequest("Cancellation", request)),
+    ...command.confirmations.map((request) => describeRequest("Confirmation", request)),
+    ...command.deliveries.map(({ time, event }) =>
+      describeEvent(
+        time,
+        `A gateway reports: ${event.kind === "uplinked" ? `sent to satellite ${event.satellite}` : "window ended"}`,
+      ),
+    ),
+    ...command.outcomes.map(({ time, kind }) => describeEvent(time, `The satellite signed: ${kind}`)),
+  ];
+  return (
+    <>
+      <Fields
+        values={{
+          Class: command.class,
+          Signers: formatSigners(command.signers),
+          "Ledger entry": (
+            <>
+              {position} at center {log.center}, {command.status}{" "}
+              <ProofButton
+                center={log.center}
+                position={position}
+                isExpectedLeaf={(leaf) => JSON.stringify(leaf).includes(JSON.stringify(command.command.order))}
+              />
+            </>
+          ),
+          "Forecast: root-final": expectsForecast(command) && <Forecast command={command} event="root_final" />,
+          "Forecast: uplink": expectsForecast(command) && <Forecast command={command} event="uplinked" />,
+        }}
+      />
+      <Table
+        rows={events.toSorted((left, right) => left.timeMs - right.timeMs)}
+        getKey={(row) => row.key}
+        columns={{ Time: (row) => <Time timeMs={row.timeMs} />, Event: (row) => row.content }}
+      />
+    </>
+  );
+}
+
+function MissingVotes({ votes }: { votes: PendingVotes | null }): VNode {
+  const { quorum_size, time_ms } = useOverview();
+  if (!votes) return <Alert>The votes are unknown: no gateway answers.</Alert>;
+  const tally = `Block ${votes.height} has ${votes.voters.length} of the ${quorum_size} ${votes.phase} votes that it needs`;
+  const summary = {
+    proposal: "No root block holds the command yet",
+    prepare: tally,
+    commit: tally,
+    final: "The votes are complete",
+  }[votes.phase];
+  return (
+    <div id="missing-votes">
+      <h3>Missing votes</h3>
+      <p>
+        {summary}, according to gateway {votes.gateway}.
+      </p>
+      <Table
+        rows={votes.missing}
+        getKey={(row) => row.satellite}
+        columns={{
+          Satellite: (row) => (
+            <>
+              {row.satellite} {row.is_silent && <Status severity="bad" text="no recent vote" />}
+            </>
+          ),
+          "Next pass": ({ next_pass: pass }) =>
+            !pass ? "not in plan" : pass.start_ms <= time_ms ? "in progress" : <Time timeMs={pass.start_ms} />,
+          Center: (row) => row.next_pass?.center,
+        }}
+      />
+    </div>
+  );
+}

@@ -1,0 +1,85 @@
+// Stages, identifiers and signers, as every view shows them.
+
+import type { VNode } from "preact";
+import { selectCommand } from "../fragment";
+import type { Command, CommandRequest, CommandSigner } from "../types";
+import { Alert } from "../ui/elements";
+import { Status, type Severity } from "../ui/Status";
+import { Time } from "../ui/Time";
+
+export const STAGES: Record<string, [Severity, string]> = {
+  "awaiting-approval": ["pending", "It lacks the signature of a second person."],
+  "awaiting-root": ["pending", "It is approved, and waits for the satellites' votes."],
+  "awaiting-uplink": ["pending", "It waits for a pass."],
+  uplinked: ["pending", "A gateway claims to have sent it. The satellite has not answered."],
+  accepted: ["pending", "The satellite holds it until its time, predecessor or image arrives."],
+  held: ["bad", "The satellite has restarted and cannot tell whether it ran. Check telemetry, then confirm or cancel."],
+  executed: ["good", "The satellite has executed it."],
+  withdrawn: ["neutral", "It was cancelled before its approval, and cannot be approved."],
+  cancelled: ["neutral", "The satellite has cancelled it. It never ran."],
+  "cancelled-too-late": ["bad", "The command that it cancels had already started."],
+  "window-ended": ["bad", "Its window ended without an outcome. If it could be sent, an outcome may still arrive."],
+  "outcome-unknown": ["bad", "Its outcome is overdue. It may have run; check telemetry."],
+  "effect-unknown": ["bad", "It will not run, but may have run before a restart; check telemetry."],
+  failed: ["bad", "Its execution started, and failed or was interrupted; check telemetry."],
+  missed: ["bad", "It could not start within its tolerance. It never ran."],
+  expired: ["bad", "Its window ended before it could start. It never ran."],
+  "predecessor-failed": ["bad", "Its predecessor was not executed. It never ran."],
+  unauthorized: ["bad", "The satellite found that its signers have no authority for it."],
+  "wrong-incarnation": ["bad", "The satellite has lost its state. It may have run before that; check telemetry."],
+  "wrong-boot": ["bad", "The satellite has restarted again. Confirm the held command again."],
+  contested: ["bad", "Its center has forked, and the root has not ruled."],
+  orphaned: ["bad", "It was logged on a branch that lost."],
+};
+
+export function Stage({ command: { stage, is_authorized } }: { command: CommandRequest }): VNode {
+  // A command that lost its authorization to a revocation could be sent before that, so the stage stays in the text.
+  const text = stage === "window-ended" && !is_authorized ? "window-ended, not approved in time" : stage;
+  return <Status severity={STAGES[stage]?.[0] ?? "bad"} text={text} />;
+}
+
+export function CommandLink({ id }: { id: string }): VNode {
+  function handleClick(event: MouseEvent): void {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    selectCommand(id);
+  }
+  return (
+    <a href={`#command=${id}`} title={id} onClick={handleClick}>
+      <code>{id.slice(0, 12)}</code>
+    </a>
+  );
+}
+
+export const formatSigners = (signers: CommandSigner[]): string =>
+  signers
+    .map(({ name, key_removed_at_ms }) => (key_removed_at_ms === null ? name : `${name} (key removed)`))
+    .join(", ") || "no valid signature";
+
+export function UnreadCentersAlert({ centers }: { centers: number[] }): VNode | null {
+  if (centers.length === 0) return null;
+  return (
+    <Alert>
+      Incomplete: center {[...new Set(centers)].join(", ")} could not be read to its end. Commands may be missing, and
+      stages outdated.
+    </Alert>
+  );
+}
+
+const FORECAST_STAGES = ["awaiting-approval", "awaiting-root", "awaiting-uplink", "uplinked"];
+
+export const expectsForecast = (command: Command): boolean =>
+  command.class === "hazardous" && FORECAST_STAGES.includes(command.stage);
+
+export function Forecast({ command, event }: { command: Command; event: "root_final" | "uplinked" }): VNode | null {
+  if (!expectsForecast(command)) return null;
+  if (event === "root_final" && command.is_authorized && command.status === "root-final") return <>reached</>;
+  if (!command.forecast) return <>unknown</>;
+  const [timeMs, warning] = [command.forecast[event].expected_ms, command.forecast.warning];
+  return (
+    <>
+      {timeMs === null ? "not in plan" : <Time timeMs={timeMs} />}{" "}
+      {event === "uplinked" && warning && <Status severity="bad" text={warning} />}
+    </>
+  );
+}

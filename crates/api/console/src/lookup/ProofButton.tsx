@@ -1,0 +1,39 @@
+import { useMutation } from "@tanstack/preact-query";
+import type { VNode } from "preact";
+import { fetchJson } from "../api";
+import { useSession } from "../session";
+import type { LoggedEntry, ProvenEntry } from "../types";
+import { Alert } from "../ui/elements";
+
+const OBJECT_URL_LIFETIME_MS = 60_000;
+
+interface ProofButtonProps {
+  center: number;
+  position: string;
+  /** In a forked log, two entries can have one position. */
+  isExpectedLeaf: (leaf: LoggedEntry["leaf"]) => boolean;
+}
+
+/** Downloads the proof file that `orbital verify` reads. */
+export function ProofButton({ center, position, isExpectedLeaf }: ProofButtonProps): VNode {
+  const { token } = useSession();
+  async function downloadProof(): Promise<void> {
+    const { leaf, proof } = await fetchJson<ProvenEntry>(token, `centers/${center}/entries/${position}`);
+    if (!isExpectedLeaf(leaf))
+      throw new Error(
+        `Center ${center} returned another branch's entry at ${position}. Try again after the root has ruled.`,
+      );
+    const href = URL.createObjectURL(new Blob([JSON.stringify(proof, null, 2)], { type: "application/json" }));
+    Object.assign(document.createElement("a"), { href, download: "proof.json" }).click();
+    setTimeout(() => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
+  }
+  const { mutate, error } = useMutation({ mutationFn: downloadProof });
+  return (
+    <>
+      <button class="link" onClick={() => mutate()}>
+        proof.json
+      </button>
+      {error && <Alert>{error.message}</Alert>}
+    </>
+  );
+}

@@ -1,0 +1,150 @@
+// The responses of the API, as far as the console reads them. `openapi.yaml` describes the fields.
+
+export interface Principal {
+  name: string;
+  key: string;
+  roles: string[];
+}
+
+export interface Identity extends Principal {
+  principal: number;
+  genesis_hash: string;
+  clock_origin_unix_ms: number;
+  clock_speed: number;
+}
+
+export interface Overview {
+  time_ms: number;
+  age_ms: number;
+  head_age_ms: number | null;
+  head: { height: number; hash: string; view: { term: number; rank: number } };
+  satellites: { satellite: number; incarnation: number }[];
+  quorum_size: number;
+  blocks_in_flight: { height: number; prepare_count: number; commit_count: number }[] | null;
+  centers: Center[];
+  forks: Fork[];
+}
+
+export interface Center {
+  center: number;
+  epoch: number;
+  state: "accepting" | "stopped" | "forked" | "unknown";
+  size: number | null;
+  root_final_size: number;
+  root_lag_ms: number | null;
+  unavailable_count: number | null;
+  validator_count: number;
+  validators: { is_ready: boolean }[];
+  gateway: Gateway | null;
+  mirror: { lag_ms: number | null; unmirrored_anchored_count: number } | null;
+}
+
+export interface Gateway {
+  center: number;
+  outcome_chains: ChainStatus[];
+  satellite_clock_offsets_ms: [number, number][];
+}
+
+export interface ChainStatus {
+  satellite: number;
+  missing_link_count: number;
+  branch_count: number;
+  lost_disk_count: number;
+  last_heard_at: number;
+}
+
+export interface Fork {
+  center: number;
+  epoch: number;
+  is_ruled: boolean;
+  culprits: number[];
+  root_final_size: number;
+  branches: { size: number; root: string; signers: number[] }[];
+}
+
+export interface Pass {
+  start_ms: number;
+  end_ms: number;
+  sender: number;
+  receiver: number;
+}
+
+export interface CommandSigner {
+  principal: number;
+  name: string;
+  key: string;
+  key_removed_at_ms: number | null;
+}
+
+export interface CommandRequest {
+  id: string;
+  stage: string;
+  is_authorized: boolean;
+  signers: CommandSigner[];
+  issued_at_ms: number;
+}
+
+export interface Estimate {
+  expected_ms: number | null;
+}
+
+export interface Command extends CommandRequest {
+  class: "routine" | "hazardous";
+  is_terminal: boolean;
+  status: string;
+  location: { log: { center: number; epoch: number }; index: number };
+  claimed_location: Command["location"] | null;
+  command: {
+    order: {
+      satellite: number;
+      not_after: number;
+      execute_at: number | null;
+      tolerance_ms?: number;
+      action: { kind: string };
+    };
+    signatures: [number, string][];
+  };
+  cancellations: CommandRequest[];
+  confirmations: CommandRequest[];
+  deliveries: { time: number; event: { kind: "uplinked"; satellite: number } | { kind: "expired" } }[];
+  outcomes: { time: number; kind: string }[];
+  held_boot: string | null;
+  unread_centers: number[];
+  forecast: { root_final: Estimate; uplinked: Estimate; warning: string | null } | null;
+}
+
+export interface CommandDetail extends Command {
+  order_hex: string;
+  votes: PendingVotes | null;
+}
+
+export interface PendingVotes {
+  gateway: number;
+  phase: "proposal" | "prepare" | "commit" | "final";
+  height: number | null;
+  voters: number[];
+  missing: { satellite: number; is_silent: boolean; next_pass: { center: number; start_ms: number } | null }[];
+}
+
+export interface Page<Item> {
+  items: Item[];
+  next_cursor: string | null;
+  is_complete: boolean;
+}
+
+export interface CommandPage extends Page<Command> {
+  total_count: number;
+  unread_logs: { center: number }[];
+}
+
+export interface LoggedEntry {
+  center: number;
+  position: string;
+  status: string;
+  command_id?: string;
+  leaf: { time_ms: number; client: number; entry: { kind: string; bytes?: string } };
+}
+
+export interface ProvenEntry extends LoggedEntry {
+  proof: object;
+}

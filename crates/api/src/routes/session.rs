@@ -1,0 +1,33 @@
+//! The caller's identity, and the constants that a client needs to sign and to show times.
+
+use super::{Caller, SharedState, convert_token_error};
+use crate::error::ApiResult;
+use axum::{Extension, Json, extract::State};
+use orbital_protocol::{Hash, Principal, PrincipalId, TokenError};
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub(super) struct SessionBody {
+    principal: PrincipalId,
+    #[serde(flatten)]
+    registration: Principal,
+    genesis_hash: Hash,
+    /// Mission time `t` is Unix time `clock_origin_unix_ms + t / clock_speed`.
+    clock_origin_unix_ms: u64,
+    clock_speed: f64,
+}
+
+pub(super) async fn get_session(
+    State(state): SharedState,
+    Extension(Caller(principal)): Extension<Caller>,
+) -> ApiResult<Json<SessionBody>> {
+    let session = state.client.get_session();
+    let registration = session.get_head().state.registry.principals.get(&principal).cloned();
+    Ok(Json(SessionBody {
+        principal,
+        registration: registration.ok_or_else(|| convert_token_error(TokenError::InvalidSignature(principal)))?,
+        genesis_hash: session.get_context().genesis_hash,
+        clock_origin_unix_ms: state.clock.get_origin_unix_ms(),
+        clock_speed: state.clock.get_speed(),
+    }))
+}

@@ -1,0 +1,26 @@
+import pytest
+from conftest import run_deployment
+
+from .browser import Page, start_chromium, start_firefox
+
+
+@pytest.fixture(params=[start_chromium, start_firefox], ids=["chromium", "firefox"])
+def page(request, tmp_path_factory):
+    download_directory = tmp_path_factory.mktemp("downloads")
+    with request.param(download_directory) as driver:
+        driver.set_window_size(1400, 1100)
+        yield Page(driver, download_directory)
+        assert driver.execute_script("return window.pageErrors") == []
+
+
+@pytest.fixture
+def two_center_deployment(tmp_path):
+    yield from run_deployment(tmp_path, center_count=2)
+
+
+@pytest.fixture
+def offline_deployment(tmp_path):
+    """Two centers without a link to the satellites, so that every command stays in progress."""
+    for deployment in run_deployment(tmp_path, center_count=2, speed=60):
+        deployment.kill_nodes("emulator")
+        yield deployment
