@@ -32,22 +32,25 @@ Largest age of an unmirrored entry in a minute of virtual time, at 80 ms round t
 |---|---|---|---|---|---|---|---|---|
 | Lag, s | 0.4 | 0.4 | 0.4 | 0.6 | 0.9 | 0.9 | 2.1 | 2.1 |
 
-Three runs of `tests/center_loss` on one machine at 20,000 entries/s lost 600, 700 and 200 entries, from the last 28, 31
-and 9 ms. That is far below the poll interval of 250 ms, because the seven mirrors poll at different moments and then fetch
+Four runs of `tests/center_loss` on one machine at 20,000 entries/s lost 200 to 800 entries, from the last 9 to
+46 ms. That is far below the poll interval of 250 ms, because the seven mirrors poll at different moments and then fetch
 from each other.
 
 CPU per validator in percent of a core: two centers at 20,000 entries/s each, development build, on a machine whose load
-average was above 60, one run each.
+average was above 60 for the first two rows and about 32 for the others, one run each.
 
 | Thread | `transfer` | `maintenance` | `service` | `log-sync` | Others |
 |---|---|---|---|---|---|
 | Without a mirror | 0.0 | 3.0 | 3.9 | 0.5 | 18.1 |
 | First version | 4.1 | 5.5 | 5.1 | 0.8 | 19.3 |
+| Without a mirror | 0.0 | 2.6 | 5.1 | 0.5 | 62.8 |
+| Final version | 3.4 | 3.8 | 5.4 | 1.1 | 62.4 |
 
 The estimate had been 4 points in all, and had left out scrubbing. Three pairs of `six-centers` runs of the first version
 overloaded that machine (load average up to 225): p99 was 0.9, 6.0 and 0.5 s without mirrors, and 17.5, 54.2 and 0.9 s with
 them. That says nothing about an idle machine, but it is why a mirror's threads now have a lower priority and scrub at a
-quarter of the rate. `SCHED_IDLE` was not tried, because a saturated machine would then stop mirroring.
+quarter of the rate. `SCHED_IDLE` was not tried, because a saturated machine would then stop mirroring. In the last two
+rows p99 was 22 ms without mirrors and 29 ms with them, and p50 was 7.9 and 6.6 ms, so other work decided those figures.
 
 ## Mistakes
 
