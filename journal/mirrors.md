@@ -56,6 +56,7 @@ rows p99 was 22 ms without mirrors and 29 ms with them, and p50 was 7.9 and 6.6 
 
 - The replicator dropped every receipt below its certified size unread, so it missed a shorter conflicting branch. The fork
   test found it.
+- The mutant `mirror-returns-to-losing-branch` survived until the test offered a losing branch shorter than the anchor.
 - Batches of a partly lost log were proven under the older head, and single entries were not.
 - Control copies appended a new proof for each pending entry at each anchor. A benchmark with 70,000 commands and 42
   validators reached 14 GB, probably for that reason. The file is now rewritten.

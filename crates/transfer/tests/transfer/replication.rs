@@ -97,7 +97,9 @@ fn report_the_other_branch_and_follow_the_root_while_the_epoch_is_open() {
     assert_eq!(compute_checkpoint(&network.local.log), compute_checkpoint(&loser));
     assert_eq!(network.conflicting_receipts[0].checkpoint, compute_checkpoint(&winner));
 
-    // The only holder of the winner proves the difference and then withholds the records.
+    // The only holder of the winner proves the difference and then withholds the records. Validator 1 offers a part of
+    // the losing branch that is shorter than the anchor.
+    network.set_logs([1], &loser.copy_prefix(60));
     network.filter = Box::new(|number, response| {
         (number != 7 || !matches!(response, LogResponse::Records(_))).then_some((Duration::ZERO, response))
     });
