@@ -65,3 +65,6 @@ A list of 10,000 commands at six centers reads 70,000 entries, each with its own
 build. With the machine overloaded it took 14 to 18 s, and pages ran into the 10 s timeout. Every validator of the quorum was
 proving the same entries in the same order; each now takes them in a random order. The HTTP server first verified signatures
 under a lock on which runtime threads waited, and now does so on a blocking thread.
+
+Neither change was timed by itself, because the machine's load varied more than tenfold between runs. The benchmark now has two
+centers: with six, the validators' copies of other centers' control entries filled more than 8 GB.

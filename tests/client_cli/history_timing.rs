@@ -12,7 +12,7 @@ use std::process::{Command, Output, Stdio};
 use std::time::Instant;
 
 const SATELLITE: NodeId = NodeId(4);
-const CENTER_COUNT: u16 = 6;
+const CENTER_COUNT: u16 = 2;
 
 /// Logs executed commands, spread over the centers, and the whole chain at each center. Returns the last command.
 async fn log_commands(cluster: &TestCluster, command_count: u64) -> CommandId {
