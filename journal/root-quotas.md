@@ -51,6 +51,11 @@ p99 ratio of the other centers to the floor, with `center-byzantine`:
 
 `root-deadlines.md` covers the last two rows.
 
+On real processes at speed 600, the first 35 hours of `short` had a p99 ratio of 1.03 with `delay`, and of 1.13 and 1.28 in two
+runs with `flood`, all without a violation. Other work kept the load average of the 32 cores between 35 and 170, so the runs do
+not show how much of that the flood caused. One candidate is that gateways verify every anchor that arrives over the WAN, which
+has no rate limit: 30 per second at that speed.
+
 ## Wrong guesses
 
 `no-wan` got slower at first: its p50 rose from 17.96 to 18.10 hours, because 7 of 300 commands were up to 6 hours late. We
