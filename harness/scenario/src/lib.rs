@@ -8,6 +8,7 @@ mod conditions;
 mod fault;
 pub mod generator;
 mod observer;
+mod operators;
 mod report;
 mod scenario;
 mod submissions;
@@ -16,6 +17,7 @@ pub use commands::{CommandKind, ScenarioCommand, format_commands, parse_commands
 pub use conditions::Conditions;
 pub use fault::{CenterStrategy, Fault, FaultKind};
 pub use observer::{EntryKey, Observer};
+pub use operators::Operators;
 pub use report::{CommandReport, CommandStatus, Distribution, ForkReport, Promise, Report, Violation};
 pub use scenario::{FleetSize, GroundNetwork, Scenario, VALIDATOR_COUNT};
 pub use submissions::{COLLUDING_OPERATOR, ScheduledSubmission, Subject};

@@ -3,7 +3,7 @@
 use crate::{CommandKind, FaultKind, Scenario};
 use orbital_protocol::{
     BURN_APID, BlobId, CommandAction, CommandOrder, Entry, FleetSpec, HOUSEKEEPING_APID, Hash, KEY_ROTATION_APID,
-    MissionTime, NodeId, PrincipalId, Role, create_telecommand_packet,
+    MissionTime, NodeId, OrderExtensions, PrincipalId, Role, create_telecommand_packet,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -96,24 +96,30 @@ impl Scenario {
             nonce: (index as u128).to_le_bytes(),
             satellite: command.satellite,
             incarnation,
-            not_before: MissionTime::ZERO,
+            not_before: command.submit_time,
             not_after: self.get_validity_end(),
             execute_at: command.execute_time,
             predecessor: None,
-            extensions: Default::default(),
+            extensions: OrderExtensions { issued_at: Some(command.submit_time), ..Default::default() },
             action,
         };
         (order, image)
     }
 
-    /// Returns a time that no clock reaches during the run, however skewed.
+    /// Returns the time and the order of the cancellation of `order`, which is that of the command with `index`.
+    pub fn create_cancellation(&self, index: usize, order: &CommandOrder) -> Option<(MissionTime, CommandOrder)> {
+        let cancel_time = self.commands[index].cancel_time?;
+        let mut cancellation = order.create_cancellation(order.nonce);
+        cancellation.extensions.issued_at = Some(cancel_time);
+        Some((cancel_time, cancellation))
+    }
+
+    /// Returns the first time after the run, every submission and the tolerance of every timed command.
     fn get_validity_end(&self) -> MissionTime {
-        let skews_ms = self.faults.iter().map(|fault| match fault.kind {
-            FaultKind::ClockSkew { offset_s, .. } => MissionTime::from_fractional_seconds(offset_s).0,
-            _ => 0,
+        let start_deadlines = (self.commands.iter()).map(|command| {
+            command.execute_time.map_or(command.submit_time, |time| time.add_ms(orbital_protocol::DEFAULT_TOLERANCE_MS))
         });
-        let execute_times = self.commands.iter().filter_map(|command| command.execute_time);
-        skews_ms.fold(execute_times.fold(self.duration, MissionTime::max).add_ms(1), MissionTime::add_ms)
+        start_deadlines.fold(self.duration, MissionTime::max).add_ms(1)
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-const OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
+pub(crate) const OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A center that has a quorum for this much wall time must give a receipt.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -61,9 +61,11 @@ impl CenterClient {
         };
         let cancel_command = async {
             let (Subject::Command(index), Some(order)) = (submission.subject, order) else { return };
-            let Some(cancel_time) = self.context.scenario.commands[index].cancel_time else { return };
+            let Some((cancel_time, cancellation)) = self.context.scenario.create_cancellation(index, &order) else {
+                return;
+            };
             self.context.sleep_until(cancel_time).await;
-            let entry = self.sign_command(order.create_cancellation(order.nonce), &OPERATORS);
+            let entry = self.sign_command(cancellation, &OPERATORS);
             self.follow_entry(self.submit_entry(Subject::Probe, entry).await).await;
         };
         let follow_entry = async {
@@ -248,11 +250,12 @@ impl CenterClient {
         let (session, scenario) = (self.get_client().get_session(), &self.context.scenario);
         let incarnation = session.get_head().state.get_incarnation(scenario.commands[index].satellite);
         let (order, image) = scenario.create_order(index, incarnation);
+        self.context.operators.lock().record_order(index, order.clone());
         let signer_count = if scenario.commands[index].kind == CommandKind::Routine { 1 } else { 2 };
         (self.sign_command(order, &OPERATORS[..signer_count]), image)
     }
 
-    fn sign_command(&self, order: CommandOrder, operators: &[PrincipalId]) -> Entry {
+    pub fn sign_command(&self, order: CommandOrder, operators: &[PrincipalId]) -> Entry {
         let mut command = SignedCommand::create_unsigned(order);
         for &operator in operators {
             let signer = self.context.fleet.create_signer(KeyOwner::Principal(operator));

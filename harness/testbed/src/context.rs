@@ -4,7 +4,7 @@ use orbital_client::{Client, Session, SessionOptions};
 use orbital_cluster::Cluster;
 use orbital_config::{ClientProfile, GatewayAddress, MissionClock, ValidatorAddress};
 use orbital_protocol::{Fleet, Genesis, KeyOwner, LogId, MissionTime, NodeId, PrincipalId, SecretKeys};
-use orbital_scenario::{Observer, Scenario};
+use orbital_scenario::{Observer, Operators, Scenario};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
@@ -20,6 +20,7 @@ pub(crate) struct Context {
     /// The principals that write to the two branches of a fork.
     pub branch_principals: [PrincipalId; 2],
     pub observer: Mutex<Observer>,
+    pub operators: Mutex<Operators>,
     /// Per log, the followed entries that were read as orphaned.
     pub orphaned_counts: Mutex<BTreeMap<LogId, u64>>,
 }

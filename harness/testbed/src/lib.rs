@@ -8,6 +8,7 @@ mod center;
 mod context;
 mod demo;
 mod fork;
+mod operators;
 mod processes;
 mod records;
 mod run;

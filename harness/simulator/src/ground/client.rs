@@ -7,7 +7,7 @@ use crate::space::SpaceEvent;
 use orbital_fixtures::TestFleet;
 use orbital_ledger::{LedgerLog, Outcome, Rejection, Reply, SharedSubmission};
 use orbital_protocol::*;
-use orbital_scenario::{CommandKind, Promise, ScheduledSubmission, Subject};
+use orbital_scenario::{Promise, Subject};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -87,34 +87,6 @@ pub(crate) struct Session {
 }
 
 impl Ground {
-    pub(super) fn submit_scheduled(
-        &mut self,
-        context: &mut Context,
-        submission: ScheduledSubmission,
-    ) -> anyhow::Result<()> {
-        let ScheduledSubmission { center, subject, .. } = submission;
-        let Subject::Command(index) = subject else {
-            let item = Item::new(submission.create_telemetry_entry(), Origin::Harness(subject));
-            return self.submit_item(context, center, Branch::First, item);
-        };
-        let branch = if index % 2 == 1 { Branch::Second } else { Branch::First };
-        let incarnation = self.client_heads[&center].state.get_incarnation(context.scenario.commands[index].satellite);
-        let (order, image) = context.scenario.create_order(index, incarnation);
-        let operators = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
-        let [request, approval] =
-            [1, 2].map(|count| Entry::Command(Box::new(context.keys.sign_command(order.clone(), &operators[..count]))));
-        if let Some(cancel_time) = context.scenario.commands[index].cancel_time {
-            let cancellation = context.keys.sign_command(order.create_cancellation(order.nonce), &operators);
-            let item = Box::new(Item::new(Entry::Command(Box::new(cancellation)), Origin::Harness(Subject::Probe)));
-            context.schedule_at(cancel_time, GroundEvent::LogRequest { center, item });
-        }
-        if context.scenario.commands[index].kind == CommandKind::Routine {
-            return self.submit_item(context, center, branch, Item::new(request, Origin::Harness(subject)));
-        }
-        self.submit_item(context, center, branch, Item::new(request, Origin::Background))?;
-        self.submit_item(context, center, branch, Item { entry: approval, origin: Origin::Harness(subject), image })
-    }
-
     /// Signs the next governance operation and submits it through `center`.
     pub fn submit_governance(
         &mut self,
@@ -333,6 +305,7 @@ impl Ground {
 
     fn complete_item(&mut self, context: &mut Context, validator: InstanceId, item: Item, index: u64, leaf: &Leaf) {
         let center = validator.log.center;
+        self.operators.record_leaf(&self.client_verifier, center, leaf);
         match item.origin {
             Origin::Background => {}
             Origin::Harness(subject) => {

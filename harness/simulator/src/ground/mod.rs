@@ -3,6 +3,7 @@
 mod client;
 mod fork;
 mod network;
+mod operators;
 mod reader;
 mod validator;
 
@@ -16,7 +17,7 @@ use anyhow::Context as _;
 use client::{Image, Session, SessionId};
 use fork::Fork;
 use orbital_protocol::*;
-use orbital_scenario::ScheduledSubmission;
+use orbital_scenario::{Operators, ScheduledSubmission};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use validator::{Disk, Input, InstanceId, Output, Validator};
@@ -25,6 +26,7 @@ const SYNC_DELAY_MS: u64 = 1;
 
 pub(crate) enum GroundEvent {
     SubmissionDue(ScheduledSubmission),
+    HoldReviewDue,
     /// A gateway asks to log an entry, preferably at `center`.
     LogRequest {
         center: NodeId,
@@ -69,6 +71,7 @@ pub(crate) struct Ground {
     client_heads: BTreeMap<NodeId, Arc<RootSnapshot>>,
     client_verifier: RootVerifier,
     sessions: BTreeMap<SessionId, Session>,
+    pub operators: Operators,
     images: Vec<Image>,
     forks: BTreeMap<LogId, Fork>,
     governance_sequence: u64,
@@ -86,6 +89,7 @@ impl Ground {
             client_heads: context.scenario.fleet.get_centers().map(|center| (center, Arc::clone(&genesis))).collect(),
             client_verifier: context.keys.create_verifier(),
             sessions: BTreeMap::new(),
+            operators: Operators::default(),
             images: Vec::new(),
             forks: BTreeMap::new(),
             governance_sequence: 0,
@@ -97,6 +101,7 @@ impl Ground {
         for submission in context.scenario.list_submissions() {
             context.schedule_at(submission.time, GroundEvent::SubmissionDue(submission));
         }
+        context.schedule_after(0, GroundEvent::HoldReviewDue);
         fork::schedule_forks(context);
         ground
     }
@@ -112,6 +117,7 @@ impl Ground {
     pub fn handle_event(&mut self, context: &mut Context, event: GroundEvent) -> anyhow::Result<()> {
         match event {
             GroundEvent::SubmissionDue(submission) => self.submit_scheduled(context, submission),
+            GroundEvent::HoldReviewDue => self.answer_holds(context),
             GroundEvent::LogRequest { center, item } => self.submit_item(context, center, Branch::First, *item),
             GroundEvent::SessionTimeout { session, attempt_count } => {
                 self.retry_session(context, session, attempt_count)

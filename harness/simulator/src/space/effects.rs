@@ -16,7 +16,10 @@ impl Space {
         while let Some(id) = self.unpolled.pop_first() {
             let Some(host) = self.hosts.get_mut(&id) else { continue };
             let now = context.get_local_time(id.node);
-            if let Some(effects) = host.get_satellite().map(|satellite| satellite.poll_effects(now)) {
+            let uptime_ms = context.now.get_ms_since(host.start_time);
+            if let Some(satellite) = host.get_satellite() {
+                satellite.handle_uptime(uptime_ms);
+                let effects = satellite.poll_effects(now);
                 self.apply_satellite_effects(context, id, effects);
             } else if let Some(effects) = host.get_gateway().map(|gateway| gateway.poll_effects(now)) {
                 self.apply_gateway_effects(context, id, effects);

@@ -4,7 +4,7 @@ use super::disk::RecordDisk;
 use crate::context::{Context, Timer};
 use orbital_byzantine::{CensoringSatellite, ColludingGateway, Collusion, NodeMachine};
 use orbital_gateway::GatewayMachine;
-use orbital_protocol::NodeId;
+use orbital_protocol::{MissionTime, NodeId};
 use orbital_relay::{NodeSetup, RadioNode, Relay};
 use orbital_satellite::SatelliteMachine;
 use orbital_scenario::CenterStrategy;
@@ -38,6 +38,8 @@ pub(crate) struct Host {
     /// The disk at the last restart that kept it.
     pub backup: RecordDisk,
     pub process: Option<(Software, NodeMachine)>,
+    /// The true time at which the process started.
+    pub start_time: MissionTime,
     pub timer: Timer,
     /// A satellite that ran on an old disk counts as faulty from then on.
     pub was_rolled_back: bool,
@@ -56,6 +58,7 @@ impl Host {
             }
             _ => NodeMachine::new(now, setup, records, software == Software::Byzantine),
         };
+        self.start_time = context.now;
         self.process = Some((software, machine));
     }
 

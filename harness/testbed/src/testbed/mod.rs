@@ -95,6 +95,7 @@ impl Testbed {
             let client =
                 CenterClient::new(&context, center, FleetSpec::FIRST_OPERATOR, context.list_validators(center));
             tasks.spawn(client.clone().watch_heads());
+            tasks.spawn(client.clone().answer_holds(context.clone()));
             centers.insert(center, client);
             validator_sets.insert(center, (LogId { center, epoch: 0 }, (*keys.epochs[0]).clone()));
         }
@@ -336,6 +337,7 @@ fn create_context(
         profile: ClientProfile::read_file(&cluster.get_profile_path(&cluster_options.spec.principals[0].0))?,
         branch_principals,
         observer: Mutex::new(create_observer(scenario, &genesis)),
+        operators: Mutex::default(),
         orphaned_counts: Mutex::default(),
         genesis,
         cluster,

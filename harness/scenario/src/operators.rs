@@ -1,0 +1,123 @@
+//! What the operators of a scenario do about held commands, in both modes.
+//!
+//! They follow the procedure of `docs/gate.md`: confirm a held command only if neither the ledger nor telemetry shows a
+//! run, and the outcome chain has no defect that could hide one. Otherwise they cancel it.
+
+use orbital_protocol::{
+    BootId, ChainPoint, CommandClass, CommandId, CommandOrder, Hash, Leaf, MissionTime, NodeId, OutcomeKind,
+    RootVerifier, SignedLink, check_chain,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How long operators wait for absent links before they cancel a held command.
+const GAP_TIMEOUT_MS: u64 = 24 * 3_600_000;
+/// How long operators wait for the effect of an order before they repeat it.
+const REPEAT_INTERVAL_MS: u64 = 12 * 3_600_000;
+
+/// The commands that operators have issued, and the outcome chains that the centers have logged.
+#[derive(Default)]
+pub struct Operators {
+    commands: BTreeMap<usize, IssuedCommand>,
+    chains: BTreeMap<NodeId, BTreeMap<Hash, LoggedLink>>,
+    /// The commands with a logged hold.
+    held_commands: BTreeSet<CommandId>,
+}
+
+struct IssuedCommand {
+    id: CommandId,
+    order: CommandOrder,
+    /// When operators first saw the command held behind a gap.
+    gap_time: Option<MissionTime>,
+    /// The boot whose hold operators last answered, and when.
+    answer: Option<(BootId, MissionTime)>,
+    is_withdrawn: bool,
+}
+
+struct LoggedLink {
+    point: ChainPoint,
+    /// The number of the satellite's links that were logged before this one.
+    arrival_index: usize,
+    outcome: Option<(CommandId, OutcomeKind)>,
+    centers: BTreeSet<NodeId>,
+}
+
+impl Operators {
+    /// Records the order of the scenario's command with `index`.
+    pub fn record_order(&mut self, index: usize, order: CommandOrder) {
+        let command =
+            IssuedCommand { id: order.compute_id(), order, gap_time: None, answer: None, is_withdrawn: false };
+        self.commands.insert(index, command);
+    }
+
+    /// Records a leaf of a log of `center`, if it holds a link that is valid under `verifier`.
+    pub fn record_leaf(&mut self, verifier: &RootVerifier, center: NodeId, leaf: &Leaf) {
+        let Some(SignedLink { link, .. }) = leaf.entry.get_link().filter(|link| link.verify(verifier).is_ok()) else {
+            return;
+        };
+        self.held_commands.extend(
+            link.get_outcome().filter(|outcome| outcome.kind == OutcomeKind::Held).map(|outcome| outcome.command),
+        );
+        let (chain, point) = (self.chains.entry(link.satellite).or_default(), ChainPoint::from_link(link));
+        let outcome = link.get_outcome().map(|outcome| (outcome.command, outcome.kind));
+        let logged = LoggedLink { point, arrival_index: chain.len(), outcome, centers: BTreeSet::new() };
+        chain.entry(point.hash).or_insert(logged).centers.insert(center);
+    }
+
+    /// Lists the outcomes of the command with `index` that any center has logged.
+    pub fn list_outcomes(&self, index: usize) -> BTreeSet<OutcomeKind> {
+        let Some(command) = self.commands.get(&index) else { return BTreeSet::new() };
+        let links = self.chains.get(&command.order.satellite).into_iter().flat_map(BTreeMap::values);
+        links.filter_map(|link| link.outcome).filter(|(id, _)| *id == command.id).map(|(_, kind)| kind).collect()
+    }
+
+    /// Tests whether operators have cancelled the command with `index` instead of confirming it.
+    pub fn is_withdrawn(&self, index: usize) -> bool {
+        self.commands.get(&index).is_some_and(|command| command.is_withdrawn)
+    }
+
+    /// Returns the confirmation or cancellation that is due for the command with `index`, by the logs of
+    /// `readable_centers`. `has_run` answers from telemetry, the only trace of a run whose link was lost with a disk.
+    pub fn answer_hold(
+        &mut self,
+        now: MissionTime,
+        index: usize,
+        readable_centers: &[NodeId],
+        has_run: impl FnOnce(CommandId) -> bool,
+    ) -> Option<CommandOrder> {
+        let command = self.commands.get_mut(&index).filter(|command| self.held_commands.contains(&command.id))?;
+        let (id, incarnation) = (command.id, command.order.incarnation);
+        let links = self.chains.get(&command.order.satellite)?.values().filter(|link| {
+            link.point.incarnation == incarnation && readable_centers.iter().any(|center| link.centers.contains(center))
+        });
+        let outcomes = links
+            .clone()
+            .filter_map(|link| link.outcome.filter(|outcome| outcome.0 == id).map(|(_, kind)| (link, kind)));
+        // An old disk repeats sequence numbers, so only the order of arrival compares the holds of two branches.
+        let holds = outcomes.clone().filter(|(_, kind)| *kind == OutcomeKind::Held).map(|(link, _)| link);
+        let last_logged_hold = holds.clone().max_by_key(|link| link.arrival_index)?;
+        if outcomes.clone().any(|(_, kind)| kind.is_terminal()) {
+            return None;
+        }
+        // The satellite's clock may be wrong, so the times of links exclude no defect.
+        let report = check_chain(links.clone().map(|link| link.point), MissionTime::ZERO..=MissionTime::MAX);
+        let has_branch = !report.branches.is_empty();
+        let hold = if has_branch { last_logged_hold } else { holds.max_by_key(|link| link.point.link_count)? }.point;
+        if command.answer.is_some_and(|(boot, time)| boot == hold.boot && now.get_ms_since(time) < REPEAT_INTERVAL_MS) {
+            return None;
+        }
+        let has_gap = report.gaps.iter().any(|gap| gap.first_sequence < hold.link_count);
+        if has_gap && !has_branch && now.get_ms_since(*command.gap_time.get_or_insert(now)) < GAP_TIMEOUT_MS {
+            return None;
+        }
+        command.answer = Some((hold.boot, now));
+        command.is_withdrawn |= has_gap || has_branch || has_run(id);
+        let nonce = u128::from(now.0).to_be_bytes();
+        let mut order = match command.is_withdrawn {
+            true => command.order.create_cancellation(nonce),
+            // Two operators sign every answer, which satisfies either class.
+            false => command.order.create_confirmation(nonce, hold.boot, CommandClass::Hazardous),
+        };
+        order.extensions.issued_at = Some(now);
+        Some(order)
+    }
+}

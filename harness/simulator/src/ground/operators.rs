@@ -1,0 +1,60 @@
+//! Operators: they issue and cancel the scenario's commands, and answer the holds that the ledgers show.
+
+use super::{Branch, Ground, GroundEvent, Item, Origin};
+use crate::context::Context;
+use orbital_protocol::*;
+use orbital_scenario::{CommandKind, ScheduledSubmission, Subject};
+
+const OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
+/// How often operators read the ledgers for holds.
+const REVIEW_INTERVAL_MS: u64 = 300_000;
+
+fn create_control_item(context: &Context, order: CommandOrder) -> Item {
+    Item::new(Entry::Command(Box::new(context.keys.sign_command(order, &OPERATORS))), Origin::Harness(Subject::Probe))
+}
+
+impl Ground {
+    pub(super) fn submit_scheduled(
+        &mut self,
+        context: &mut Context,
+        submission: ScheduledSubmission,
+    ) -> anyhow::Result<()> {
+        let ScheduledSubmission { center, subject, .. } = submission;
+        let Subject::Command(index) = subject else {
+            let item = Item::new(submission.create_telemetry_entry(), Origin::Harness(subject));
+            return self.submit_item(context, center, Branch::First, item);
+        };
+        let command = context.scenario.commands[index];
+        let branch = if index % 2 == 1 { Branch::Second } else { Branch::First };
+        let incarnation = self.client_heads[&center].state.get_incarnation(command.satellite);
+        let (order, image) = context.scenario.create_order(index, incarnation);
+        let [request, approval] =
+            [1, 2].map(|count| Entry::Command(Box::new(context.keys.sign_command(order.clone(), &OPERATORS[..count]))));
+        if let Some((cancel_time, cancellation)) = context.scenario.create_cancellation(index, &order) {
+            let item = Box::new(create_control_item(context, cancellation));
+            context.schedule_at(cancel_time, GroundEvent::LogRequest { center, item });
+        }
+        self.operators.record_order(index, order);
+        if command.kind == CommandKind::Routine {
+            return self.submit_item(context, center, branch, Item::new(request, Origin::Harness(subject)));
+        }
+        self.submit_item(context, center, branch, Item::new(request, Origin::Background))?;
+        self.submit_item(context, center, branch, Item { entry: approval, origin: Origin::Harness(subject), image })
+    }
+
+    /// Submits each answer through the command's center, or through a reachable one that does not fork if that does.
+    pub(super) fn answer_holds(&mut self, context: &mut Context) -> anyhow::Result<()> {
+        context.schedule_after(REVIEW_INTERVAL_MS, GroundEvent::HoldReviewDue);
+        for index in 0..context.scenario.commands.len() {
+            let own_center = context.scenario.commands[index].center;
+            let centers = context.list_linked_centers(own_center);
+            let has_run = |command| context.observer.was_executed(command);
+            let Some(order) = self.operators.answer_hold(context.now, index, &centers, has_run) else { continue };
+            let get_rank = |&center: &NodeId| (context.scenario.does_center_fork(center), center != own_center);
+            let center = centers.into_iter().min_by_key(get_rank).unwrap_or(own_center);
+            tracing::debug!(now = %context.now, index, %center, action = ?order.action, "operators answer a hold");
+            self.submit_item(context, center, Branch::First, create_control_item(context, order))?;
+        }
+        Ok(())
+    }
+}
