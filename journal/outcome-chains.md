@@ -73,3 +73,5 @@ The last row corrects a mistake: a carrier's 64 links are no longer the newest 6
 - 256 links exceed one submission, which the ledger writer would have retried forever.
 - A permanent contact had one inventory, so its satellite sent one head and never asked for a proof.
 - One-way passes of equal length cut off the same chunks in every cycle. Each pass now repeats the last two.
+- Logging only at each gateway's own center left a center with a Byzantine gateway without the outcomes of its commands,
+  and a test on real processes never ended. The next gateway in the registry now submits them there too.

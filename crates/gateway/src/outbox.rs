@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 const FORMAT_VERSION: u8 = 2;
+/// Identifies a request whose receipt changes nothing.
+const UNTRACKED_ID: u64 = u64::MAX;
 /// Uplinks and reports have separate capacities, so that no satellite can stop an uplink.
 const MAX_DELIVERY_BYTES: usize = 4 << 20;
 const MAX_REPORT_BYTES: usize = 16 << 20;
@@ -175,6 +177,9 @@ impl Outbox {
             let position = registry.centers.range(..queued.center).count() + queued.timeout_count as usize;
             let center = *registry.centers.keys().cycle().nth(position).expect("a registry has a center");
             requests.push(LogRequest { id, center, entry: (*queued.entry).clone() });
+            if let Some(center) = find_backed_up_center(registry, queued) {
+                requests.push(LogRequest { id: UNTRACKED_ID, center, entry: (*queued.entry).clone() });
+            }
         }
         requests
     }
@@ -195,6 +200,15 @@ impl Outbox {
             (self.has_removals, self.exhausted_shares) = (true, None);
         }
     }
+}
+
+/// With a WAN, the gateway that follows a command's center in the registry also submits the outcome there, so that the
+/// center's clients see it even if its own gateway is down or compromised.
+fn find_backed_up_center(registry: &Registry, queued: &QueuedEntry) -> Option<NodeId> {
+    let center = queued.entry.get_outcome()?.center;
+    let mut centers = registry.centers.keys().copied();
+    let predecessor = centers.clone().rfind(|other| *other < queued.center).or(centers.next_back())?;
+    (registry.parameters.has_wan && center == predecessor && center != queued.center).then_some(center)
 }
 
 fn hash_entry(entry: &Entry) -> Hash {
