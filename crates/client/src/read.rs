@@ -202,7 +202,8 @@ impl Client {
         Ok(entries.into_iter().map(|(location, proven)| (location, proven.entry.leaf)).collect())
     }
 
-    pub(crate) async fn collect_control_entries(
+    /// Returns the entries of [`Self::list_control_entries`] with their proofs and statuses.
+    pub async fn collect_control_entries(
         &self,
         start: EntryLocation,
     ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {

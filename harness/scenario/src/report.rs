@@ -1,7 +1,7 @@
 //! The JSON report of a run. Times are mission seconds from the start of the scenario.
 
 use orbital_config::{ConfigError, write_text};
-use orbital_protocol::{NodeId, ValidatorId};
+use orbital_protocol::{NodeId, OutcomeKind, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::Path;
@@ -9,6 +9,9 @@ use std::path::Path;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub commands: Vec<CommandReport>,
+    /// The commands that ran on a private receipt, and that the target's outcome chain brought into a root-final log.
+    #[serde(default)]
+    pub recovered_command_count: usize,
     /// From submission to root proof, for sampled ordinary entries. An entry that never became root-final counts
     /// with its wait until the end of the run, and in `telemetry_never_final_count`.
     pub telemetry_root_wait_s: Distribution,
@@ -41,7 +44,9 @@ pub struct CommandReport {
     /// When the target satellite accepted the command.
     pub accepted_s: Option<f64>,
     pub executed_s: Option<f64>,
-    /// When the target's signed report of the execution was ground-final.
+    /// The target's terminal outcome in a root-final log.
+    pub outcome: Option<OutcomeKind>,
+    /// When a center first held a final head that covers `outcome`.
     pub outcome_logged_s: Option<f64>,
 }
 
@@ -54,6 +59,7 @@ pub enum CommandStatus {
     Contested,
     RootFinal,
     Accepted,
+    Held,
     Executed,
     Orphaned,
     Refused,
@@ -84,7 +90,7 @@ pub enum Promise {
     P4,
     /// Without a root quorum the ground keeps accepting entries, and no hazardous command runs.
     P5,
-    /// A command runs at most once, on its target, and only if it is logged and root-final.
+    /// A command runs at most once, as ordered and with the finality of its class, and root-final logs show its end.
     #[serde(rename = "command")]
     Command,
     /// Fork evidence never names an honest validator.

@@ -27,7 +27,7 @@ pub(crate) struct CenterClient {
     pub center: NodeId,
     pub submitter: Submitter,
     followed_entries: Mutex<Vec<EntryKey>>,
-    /// The indexes of the commands that have a terminal outcome.
+    /// The indexes of the commands that have a root-final terminal outcome.
     finished_commands: Mutex<BTreeSet<usize>>,
 }
 
@@ -84,6 +84,8 @@ impl CenterClient {
             let (answer, ()) = tokio::join!(self.follow_entry(key), send_to_byzantine_gateways);
             if let (Entry::Command(command), EntryStatus::RootFinal) = (&answer.entry.leaf.entry, answer.entry.status) {
                 self.wait_for_outcome(command.order.compute_id()).await;
+                // The outcome is root-final once a later entry of its log is.
+                self.follow_entry(self.submit_entry(Subject::Probe, submission.create_telemetry_entry()).await).await;
                 self.finished_commands.lock().insert(index);
             }
         };
@@ -178,16 +180,17 @@ impl CenterClient {
         }
     }
 
-    /// Shows the observer the outcomes in the center's logs.
+    /// Shows the observer the root-final control entries of the center's logs.
     pub async fn collect_outcomes(&self) -> Result<(), ClientError> {
-        let center = self.center;
+        let (center, head) = (self.center, self.get_client().get_session().get_head());
+        self.context.update_observer(|observer, now| observer.observe_head(now, center, &head));
         for epoch in 0..=self.get_client().get_session().get_current_log(center)?.epoch {
             let mut start = EntryLocation { log: LogId { center, epoch }, index: 0 };
-            while let entries @ [.., (last, _)] = &self.get_client().list_control_entries(start).await?[..] {
+            while let entries @ [.., (last, _)] = &self.get_client().collect_control_entries(start).await?[..] {
                 start.index = last.index + 1;
-                for (_, leaf) in entries {
-                    if let Some(outcome) = leaf.entry.get_outcome() {
-                        self.context.observer.lock().observe_logged_outcome(leaf.time, outcome);
+                for (_, ProvenEntry { entry, .. }) in entries {
+                    if entry.status == EntryStatus::RootFinal {
+                        self.context.observer.lock().observe_control_entry(entry.log, entry.index, &entry.leaf);
                     }
                 }
             }

@@ -4,11 +4,11 @@ use crate::context::Context;
 use orbital_cluster::ProcessId;
 use orbital_config::NodeFiles;
 use orbital_emulator::read_pass_records;
-use orbital_protocol::{MissionTime, NodeId, OutcomeKind};
+use orbital_protocol::{MissionTime, NodeId};
 use orbital_relay::NodeEvent;
 use orbital_relay::driver::read_events;
 use orbital_satellite::read_executions;
-use orbital_scenario::Scenario;
+use orbital_scenario::{FaultKind, Observer, Scenario};
 use orbital_workload::measure_allocated_bytes;
 use std::collections::BTreeMap;
 
@@ -25,6 +25,7 @@ pub(crate) fn observe_passes(context: &Context) -> anyhow::Result<BTreeMap<NodeI
 /// Observes the heads, views, gate decisions and executions of every honest satellite and gateway.
 pub(crate) fn observe_nodes(context: &Context) -> anyhow::Result<()> {
     let (scenario, mut observer) = (&context.scenario, context.observer.lock());
+    observe_faults(scenario, &mut observer);
     let mut views = Vec::new();
     for id in context.cluster.get_process_ids() {
         let (ProcessId::Satellite(node) | ProcessId::Gateway(node)) = id else { continue };
@@ -43,12 +44,10 @@ pub(crate) fn observe_nodes(context: &Context) -> anyhow::Result<()> {
                     observer.observe_head_hash(time, (committee_epoch, height), hash);
                 }
                 NodeEvent::View { time, view } => views.extend(get_honest_time(time).map(|_| (current_epoch, view))),
-                // The gate signs this only for a command that must wait. For the others, execution implies it.
-                NodeEvent::Outcome(outcome) if outcome.kind == OutcomeKind::Accepted => {
+                NodeEvent::Outcome(outcome) => {
                     let Some(time) = get_honest_time(outcome.time) else { continue };
-                    observer.observe_acceptance(time, node, outcome.command);
+                    observer.observe_decision(time, &outcome);
                 }
-                NodeEvent::Outcome(_) => {}
             }
         }
         for execution in read_executions(&log_directory)? {
@@ -62,6 +61,27 @@ pub(crate) fn observe_nodes(context: &Context) -> anyhow::Result<()> {
     views.sort_unstable();
     views.into_iter().for_each(|(committee_epoch, view)| observer.observe_view(committee_epoch, view));
     Ok(())
+}
+
+/// Shows the observer each lost disk, and each start: the testbed restarts a node to change its software or its clock.
+fn observe_faults(scenario: &Scenario, observer: &mut Observer) {
+    for fault in &scenario.faults {
+        for &node in fault.kind.get_nodes() {
+            match fault.kind {
+                FaultKind::SatelliteWipe { .. } => {
+                    observer.observe_disk_loss(fault.get_start(), node, MissionTime::ZERO)
+                }
+                FaultKind::SatelliteRollback { .. } => {
+                    observer.observe_disk_loss(fault.get_start(), node, fault.get_backup_time());
+                }
+                FaultKind::SatelliteBitFlip { .. } | FaultKind::ValidatorDown { .. } | FaultKind::CenterFork { .. } => {
+                    continue;
+                }
+                _ => {}
+            }
+            fault.get_end().into_iter().chain([fault.get_start()]).for_each(|time| observer.observe_start(time, node));
+        }
+    }
 }
 
 /// Returns the true time at which the clock of `node` showed `node_time`. A clock that steps back shows a time twice;

@@ -1,55 +1,55 @@
 //! What satellites do with commands: the command rules, and the satellites' half of P5.
 
+use super::executions::Execution;
 use super::{EntryKey, Observer};
 use crate::{CommandReport, CommandStatus, Promise};
 use orbital_contact_plan::Topology;
-use orbital_protocol::{CommandId, EntryStatus, MissionTime, NodeId, Outcome, OutcomeKind};
-use std::collections::BTreeMap;
+use orbital_protocol::{CommandId, EntryStatus, MissionTime, NodeId, Outcome, OutcomeKind, SignedCommand};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Covers the rounding of times that a harness reads from processes.
 const FLOOR_TOLERANCE_MS: u64 = 1_000;
 
+/// A row of the scenario.
 #[derive(Clone, Default)]
 pub(super) struct CommandRecord {
+    pub id: Option<CommandId>,
     /// More than one if a forked center logged the command on several branches.
     pub entries: Vec<EntryKey>,
-    accepted_time: Option<MissionTime>,
-    executed_time: Option<MissionTime>,
-    outcome_logged_time: Option<MissionTime>,
     is_refused: bool,
 }
 
+/// Any order that was logged, decided or executed, including cancellations and confirmations.
+#[derive(Clone, Default)]
+pub(super) struct OrderRecord {
+    /// The copy with the most signatures.
+    pub command: Option<SignedCommand>,
+    /// When and at which center a client of the harness first held a receipt.
+    pub receipt: Option<(MissionTime, NodeId)>,
+    /// The decisions of the gate in time order, logged or not.
+    pub decisions: Vec<(MissionTime, OutcomeKind)>,
+    pub cancellations: BTreeSet<CommandId>,
+    pub confirmations: BTreeSet<CommandId>,
+    /// The first acceptance by each satellite.
+    acceptances: BTreeMap<NodeId, MissionTime>,
+    executions: Vec<Execution>,
+}
+
 impl Observer {
-    /// Records that the gate of `satellite` accepted a command. Later calls for the command have no effect.
-    pub fn observe_acceptance(&mut self, now: MissionTime, satellite: NodeId, command: CommandId) {
-        if self.other_commands.contains_key(&command) {
-            return;
+    /// Records a decision of an honest satellite's gate.
+    pub fn observe_decision(&mut self, now: MissionTime, outcome: &Outcome) {
+        let record = self.orders.entry(outcome.command).or_default();
+        record.decisions.push((now, outcome.kind));
+        if !outcome.kind.is_terminal() {
+            record.acceptances.entry(outcome.satellite).or_insert(now);
         }
-        let Some(&index) = self.command_indexes.get(&command) else {
-            let description = format!("satellite {satellite} accepted command {command:?}, which was never logged");
-            return self.record_violation(now, Promise::Command, description);
-        };
-        if self.scenario.commands[index].satellite != satellite {
-            let description = format!("satellite {satellite} accepted command {index}, which is for another satellite");
-            return self.record_violation(now, Promise::Command, description);
-        }
-        self.commands[index].accepted_time.get_or_insert(now);
     }
 
     /// Records one execution by the flight software of `satellite`, which implies acceptance.
     pub fn observe_execution(&mut self, now: MissionTime, satellite: NodeId, command: CommandId) {
-        self.observe_acceptance(now, satellite, command);
-        if self.was_executed(command) {
-            self.record_violation(
-                now,
-                Promise::Command,
-                format!("command {command:?} ran again on satellite {satellite}"),
-            );
-        } else if let Some(&index) = self.command_indexes.get(&command) {
-            self.commands[index].executed_time = Some(now);
-        } else if let Some(was_executed) = self.other_commands.get_mut(&command) {
-            *was_executed = true;
-        }
+        let record = self.orders.entry(command).or_default();
+        record.acceptances.entry(satellite).and_modify(|time| *time = now.min(*time)).or_insert(now);
+        record.executions.push(Execution { time: now, satellite, command });
     }
 
     /// Returns the entry with which the command with `index` was first logged.
@@ -58,20 +58,7 @@ impl Observer {
     }
 
     pub fn was_executed(&self, command: CommandId) -> bool {
-        let index = self.command_indexes.get(&command);
-        index.is_some_and(|&index| self.commands[index].executed_time.is_some())
-            || self.other_commands.get(&command) == Some(&true)
-    }
-
-    /// Records that a satellite's signed outcome is ground-final.
-    pub fn observe_logged_outcome(&mut self, now: MissionTime, outcome: &Outcome) {
-        let Some(&index) = self.command_indexes.get(&outcome.command) else { return };
-        match outcome.kind {
-            _ if outcome.satellite != self.scenario.commands[index].satellite => {}
-            OutcomeKind::Accepted => {}
-            OutcomeKind::Executed => drop(self.commands[index].outcome_logged_time.get_or_insert(now)),
-            _ => self.commands[index].is_refused = true,
-        }
+        self.orders.get(&command).is_some_and(|record| !record.executions.is_empty())
     }
 
     /// Records that the center refused the command with `index`, because it has forked.
@@ -79,11 +66,113 @@ impl Observer {
         self.commands[index].is_refused = true;
     }
 
-    /// Checks that no accepted command is orphaned, or arrived before a quorum could have finalized it.
+    pub(super) fn register_command(&mut self, command: &SignedCommand) -> &mut OrderRecord {
+        let id = command.order.compute_id();
+        if let Some(target) = command.order.compute_cancelled_id() {
+            self.orders.entry(target).or_default().cancellations.insert(id);
+        }
+        if let Some(target) = command.order.compute_confirmed_id() {
+            self.orders.entry(target).or_default().confirmations.insert(id);
+        }
+        let record = self.orders.entry(id).or_default();
+        if record.command.as_ref().is_none_or(|known| known.signatures.len() < command.signatures.len()) {
+            record.command = Some(command.clone());
+        }
+        record
+    }
+
+    /// Applies every command rule to the whole record.
     pub(super) fn check_commands(&mut self) {
+        let mut violations = Vec::new();
+        for (&command, record) in &self.orders {
+            let findings = self.list_order_violations(record).into_iter();
+            violations
+                .extend(findings.map(|(time, text)| (time, format!("{} {text}", self.describe_command(command)))));
+        }
+        // A compromised satellite can sign any outcome.
+        let reported = self.final_logs.list_reported_commands();
+        for (satellite, command) in reported.filter(|&(satellite, _)| self.scenario.is_node_honest(satellite)) {
+            for (kind, time) in self.final_logs.list_outcomes(satellite, command) {
+                if let Err(fact) = self.check_outcome(command, kind) {
+                    violations
+                        .push((time, format!("{} is logged as {kind:?}, but {fact}", self.describe_command(command))));
+                }
+            }
+        }
+        for (index, command) in self.scenario.commands.iter().enumerate() {
+            if self.scenario.is_node_honest(command.satellite)
+                && self.find_terminal_outcome(index).is_none()
+                && let Some(deadline) = self.find_terminal_deadline(index)
+            {
+                violations.push((deadline, format!("command {index} has no terminal outcome in a root-final log")));
+            }
+        }
+        violations.sort();
+        violations.into_iter().for_each(|(time, text)| self.record_violation(time, Promise::Command, text));
+        self.check_acceptances();
+    }
+
+    fn list_order_violations(&self, record: &OrderRecord) -> Vec<(MissionTime, String)> {
+        let mut violations = Vec::new();
+        if let Some(order) = record.command.as_ref().map(|command| &command.order) {
+            for (satellite, &time) in record.acceptances.iter().filter(|(id, _)| **id != order.satellite) {
+                violations.push((time, format!("was accepted by satellite {satellite}, but is for another satellite")));
+            }
+            for &(time, kind) in &record.decisions {
+                if matches!(kind, OutcomeKind::Expired | OutcomeKind::Missed) && self.is_refusal_early(order, time) {
+                    violations.push((time, format!("ended as {kind:?} before the end of its window")));
+                }
+            }
+        }
+        for (position, &execution) in record.executions.iter().enumerate() {
+            let Execution { time, satellite, .. } = execution;
+            if position > 0 {
+                violations.push((time, format!("ran again on satellite {satellite}")));
+            }
+            let logging = self.scenario.is_node_honest(satellite).then(|| self.check_logging(execution));
+            for reason in logging.into_iter().chain([self.check_execution(execution)]).filter_map(Result::err) {
+                violations.push((time, format!("ran on satellite {satellite}, but {reason}")));
+            }
+        }
+        // Faulty validators can sign a private receipt. Its command must then reach a log through the target.
+        if record.command.is_none() && !self.scenario.fleet.get_centers().any(|id| self.scenario.does_center_fork(id)) {
+            for (satellite, &time) in &record.acceptances {
+                violations.push((time, format!("was accepted by satellite {satellite}, but was never logged")));
+            }
+        }
+        violations
+    }
+
+    fn describe_command(&self, command: CommandId) -> String {
+        match self.commands.iter().position(|record| record.id == Some(command)) {
+            Some(index) => format!("command {index}"),
+            None => format!("command {command:?}"),
+        }
+    }
+
+    fn get_order_record(&self, index: usize) -> Option<&OrderRecord> {
+        self.orders.get(&self.commands[index].id?)
+    }
+
+    fn get_accepted_time(&self, index: usize) -> Option<MissionTime> {
+        self.get_order_record(index)?.acceptances.get(&self.scenario.commands[index].satellite).copied()
+    }
+
+    pub(super) fn find_root_final_time(&self, index: usize) -> Option<MissionTime> {
+        self.commands[index].entries.iter().filter_map(|key| self.entries[key].root_final_time).min()
+    }
+
+    /// Counts the executed commands that only the copy in a root-final link shows.
+    pub(super) fn count_recovered_commands(&self) -> usize {
+        let copies = self.final_logs.command_copies.difference(&self.final_logs.command_entries);
+        copies.filter(|&&command| self.was_executed(command) && self.orders[&command].receipt.is_none()).count()
+    }
+
+    /// Checks that no accepted command is orphaned, or arrived before a quorum could have finalized it.
+    fn check_acceptances(&mut self) {
         let mut topologies = BTreeMap::new();
         for index in 0..self.commands.len() {
-            let Some(accepted_time) = self.commands[index].accepted_time else { continue };
+            let Some(accepted_time) = self.get_accepted_time(index) else { continue };
             if self.scenario.commands[index].kind == crate::CommandKind::Routine {
                 continue;
             }
@@ -97,7 +186,7 @@ impl Observer {
                 let satellites = satellites.iter().copied();
                 Topology::new(&scenario.actual, satellites, scenario.fleet.get_centers(), scenario.ground.wan)
             });
-            let quorum_size = scenario.fleet.get_root_quorum();
+            let quorum_size = self.root.quorum_sizes.iter().copied().fold(scenario.fleet.get_root_quorum(), usize::min);
             let start = MissionTime(command.submit_time.0.saturating_sub(FLOOR_TOLERANCE_MS));
             let floor = topology.compute_quorum_time(command.center, command.satellite, start, quorum_size, 2);
             if floor.is_none_or(|floor| floor > accepted_time.add_ms(FLOOR_TOLERANCE_MS)) {
@@ -125,26 +214,33 @@ impl Observer {
     }
 
     pub(super) fn create_command_report(&self, index: usize) -> CommandReport {
-        let record = &self.commands[index];
+        let record = self.get_order_record(index);
+        let executed_time = record.and_then(|record| record.executions.first()).map(|execution| execution.time);
+        let decision = record.and_then(|record| record.decisions.last()).map(|(_, kind)| *kind);
+        let (accepted_time, outcome) = (self.get_accepted_time(index), self.find_terminal_outcome(index));
+        let is_refused = decision.or(outcome.map(|(kind, _)| kind)).is_some_and(OutcomeKind::is_terminal);
         let status = match self.get_entry_status(index) {
-            _ if record.executed_time.is_some() => CommandStatus::Executed,
-            _ if record.is_refused => CommandStatus::Refused,
-            _ if record.accepted_time.is_some() => CommandStatus::Accepted,
+            _ if executed_time.is_some() || matches!(outcome, Some((OutcomeKind::Executed, _))) => {
+                CommandStatus::Executed
+            }
+            _ if is_refused || self.commands[index].is_refused => CommandStatus::Refused,
+            _ if decision == Some(OutcomeKind::Held) => CommandStatus::Held,
+            _ if accepted_time.is_some() => CommandStatus::Accepted,
             Some(EntryStatus::RootFinal) => CommandStatus::RootFinal,
             Some(EntryStatus::Contested) => CommandStatus::Contested,
             Some(EntryStatus::Orphaned) => CommandStatus::Orphaned,
             Some(_) => CommandStatus::GroundFinal,
             None => CommandStatus::Pending,
         };
-        let root_final_time = record.entries.iter().filter_map(|key| self.entries[key].root_final_time).min();
         CommandReport {
             index,
             status,
             submit_s: self.scenario.commands[index].submit_time.to_fractional_seconds(),
-            root_final_s: root_final_time.map(MissionTime::to_fractional_seconds),
-            accepted_s: record.accepted_time.map(MissionTime::to_fractional_seconds),
-            executed_s: record.executed_time.map(MissionTime::to_fractional_seconds),
-            outcome_logged_s: record.outcome_logged_time.map(MissionTime::to_fractional_seconds),
+            root_final_s: self.find_root_final_time(index).map(MissionTime::to_fractional_seconds),
+            accepted_s: accepted_time.map(MissionTime::to_fractional_seconds),
+            executed_s: executed_time.map(MissionTime::to_fractional_seconds),
+            outcome: outcome.map(|(kind, _)| kind),
+            outcome_logged_s: outcome.map(|(_, time)| time.to_fractional_seconds()),
         }
     }
 }

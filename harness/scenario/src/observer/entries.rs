@@ -68,13 +68,12 @@ impl Observer {
             TrackedEntry { subject, client, client_order, status: EntryStatus::GroundFinal, root_final_time: None };
         self.entries.insert(key, entry);
         self.unsettled_entries.insert(key);
-        match (subject, &leaf.entry) {
-            (Subject::Command(command_index), Entry::Command(command)) => {
-                self.command_indexes.insert(command.order.compute_id(), command_index);
+        if let Entry::Command(command) = &leaf.entry {
+            self.register_command(command).receipt.get_or_insert((now, log.center));
+            if let Subject::Command(command_index) = subject {
+                self.commands[command_index].id = Some(command.order.compute_id());
                 self.commands[command_index].entries.push(key);
             }
-            (_, Entry::Command(command)) => drop(self.other_commands.entry(command.order.compute_id()).or_default()),
-            _ => {}
         }
         key
     }

@@ -23,6 +23,8 @@ pub(super) struct RootRecords {
     pub views: BTreeSet<(u32, View)>,
     pub forks: BTreeMap<LogId, ForkReport>,
     pub height: u64,
+    /// The quorum sizes of the committees in final heads.
+    pub quorum_sizes: BTreeSet<usize>,
 }
 
 /// The known hashes of one Merkle tree. Nodes skip blocks, so two heads are compared through the subtrees that their
@@ -57,6 +59,9 @@ impl Observer {
             let description = format!("node {node} went back from (epoch, height) {previous:?} to {position:?}");
             self.record_violation(now, Promise::P2, description);
         }
+        if node.is_center() {
+            self.final_logs.insert_head(now, snapshot);
+        }
         if !self.root.checked_heads.insert(header.compute_id().hash) {
             return;
         }
@@ -65,6 +70,7 @@ impl Observer {
             return self.record_violation(now, Promise::P2, description);
         }
         self.check_header(now, header);
+        self.root.quorum_sizes.insert(snapshot.state.registry.committee.get_quorum_size());
         self.check_ancestry(now, snapshot);
         for &log in snapshot.state.chain.logs.keys() {
             self.check_anchor(now, log, snapshot);

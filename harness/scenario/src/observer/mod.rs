@@ -3,16 +3,24 @@
 //! The observer trusts no node: it verifies every proof and head from genesis. Each `observe_*` method takes the true
 //! mission time, not a node's skewed clock. Report only honest nodes, except where a method filters them itself.
 
+mod accounting;
 mod commands;
 mod entries;
+mod executions;
+mod final_logs;
 mod heads;
+mod passes;
 
 use crate::{Promise, Report, Scenario, Violation};
-use commands::CommandRecord;
+use accounting::DiskLoss;
+use commands::{CommandRecord, OrderRecord};
 pub use entries::EntryKey;
 use entries::TrackedEntry;
+use final_logs::FinalLogs;
 use heads::RootRecords;
 use orbital_protocol::{CommandId, MissionTime, NodeId, RootVerifier};
+use passes::UsablePass;
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One defect usually breaks many checks, so the report lists only the first violations.
@@ -26,9 +34,15 @@ pub struct Observer {
     /// The entries that are neither root-final nor orphaned yet.
     unsettled_entries: BTreeSet<EntryKey>,
     commands: Vec<CommandRecord>,
-    command_indexes: BTreeMap<CommandId, usize>,
-    /// The logged commands that are not the scenario's, and whether each has run.
-    other_commands: BTreeMap<CommandId, bool>,
+    orders: BTreeMap<CommandId, OrderRecord>,
+    final_logs: FinalLogs,
+    /// Each start of a satellite or gateway.
+    starts: BTreeSet<(NodeId, MissionTime)>,
+    disk_losses: Vec<DiskLoss>,
+    /// Mission time per wall time. It is 0 on virtual time, where processing takes no time.
+    clock_speed: f64,
+    /// Computed by the checks of the report, for the satellites that need it.
+    usable_passes: BTreeMap<NodeId, OnceCell<Vec<UsablePass>>>,
     root: RootRecords,
     pass_bytes: Vec<f64>,
     satellite_storage_max_bytes: Option<u64>,
@@ -45,14 +59,33 @@ impl Observer {
             entries: BTreeMap::new(),
             unsettled_entries: BTreeSet::new(),
             commands: vec![CommandRecord::default(); scenario.commands.len()],
-            command_indexes: BTreeMap::new(),
-            other_commands: BTreeMap::new(),
+            orders: BTreeMap::new(),
+            final_logs: FinalLogs::default(),
+            starts: BTreeSet::new(),
+            disk_losses: Vec::new(),
+            clock_speed: 0.0,
+            usable_passes: scenario.fleet.get_satellites().map(|satellite| (satellite, OnceCell::new())).collect(),
             root: RootRecords::default(),
             pass_bytes: Vec::new(),
             satellite_storage_max_bytes: None,
             workload: None,
             violations: Vec::new(),
         }
+    }
+
+    /// Declares that mission time runs `clock_speed` times faster than wall time, on real processes.
+    pub fn set_clock_speed(&mut self, clock_speed: f64) {
+        self.clock_speed = clock_speed;
+    }
+
+    /// Records that the process of a satellite or gateway started.
+    pub fn observe_start(&mut self, now: MissionTime, node: NodeId) {
+        self.starts.insert((node, now));
+    }
+
+    /// Records that `satellite` lost all that it had written since `backup_time`, which is 0 for a wipe.
+    pub fn observe_disk_loss(&mut self, now: MissionTime, satellite: NodeId, backup_time: MissionTime) {
+        self.disk_losses.push(DiskLoss { satellite, backup_time, time: now });
     }
 
     /// Records the bytes of one direction of a pass that started at `start`, unless the sender was off or is ever
@@ -100,6 +133,7 @@ impl Observer {
         let (telemetry_root_wait_s, telemetry_never_final_count) = self.compute_sample_waits();
         Report {
             commands: (0..self.commands.len()).map(|index| self.create_command_report(index)).collect(),
+            recovered_command_count: self.count_recovered_commands(),
             telemetry_root_wait_s,
             telemetry_never_final_count,
             violations: self.violations,

@@ -313,9 +313,6 @@ impl Ground {
                 self.read_entry(context, validator, key);
             }
             Origin::Gateway { gateway, request_id } => {
-                if let Some(outcome) = item.entry.get_outcome() {
-                    context.observer.observe_logged_outcome(context.now, outcome);
-                }
                 context.schedule_delivery(center, gateway, SpaceEvent::EntryLogged { gateway, request_id });
             }
         }

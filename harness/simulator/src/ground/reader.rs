@@ -7,6 +7,7 @@ use orbital_finality::ReadError;
 use orbital_fixtures::MemoryLog;
 use orbital_protocol::*;
 use orbital_scenario::EntryKey;
+use std::collections::BTreeSet;
 
 fn holds_entry(validator: &Validator, key: EntryKey) -> bool {
     validator.get_log().read_leaf(key.index).is_ok_and(|leaf| leaf.compute_hash() == key.leaf_hash)
@@ -91,5 +92,22 @@ impl Ground {
             holders.iter().for_each(|validator| self.read_entry(context, validator.id, key));
         }
         self.count_orphaned_entries(context);
+        self.read_control_entries(context);
+    }
+
+    /// Shows the observer the control entries of each log, up to the newest anchor that an honest validator holds.
+    fn read_control_entries(&self, context: &mut Context) {
+        for log in self.validators.keys().map(|id| id.log).collect::<BTreeSet<_>>() {
+            let validators = self.list_validators(log).filter(|validator| !validator.is_faulty);
+            let holder = context.observer.list_anchors(log).find_map(|anchor| {
+                Some((validators.clone().find(|validator| holds_checkpoint(validator, anchor))?, anchor.size))
+            });
+            let Some((validator, anchored_size)) = holder else { continue };
+            for (index, leaf) in validator.get_log().get_tree().list_leaves(0) {
+                if index < anchored_size && leaf.entry.is_control() {
+                    context.observer.observe_control_entry(log, index, leaf);
+                }
+            }
+        }
     }
 }

@@ -5,7 +5,7 @@ use super::{Space, SpaceEvent};
 use crate::context::Context;
 use crate::ground::{GroundEvent, Item, Origin};
 use orbital_gateway::{GatewayEffects, LogRequest, ValidatorMessage};
-use orbital_protocol::{FromGateway, OutcomeKind};
+use orbital_protocol::FromGateway;
 use orbital_relay::{NodeEvent, Transmit, Write};
 use orbital_satellite::{ExecutionRequest, ExecutionResult, SatelliteEffects};
 use std::sync::Arc;
@@ -111,10 +111,7 @@ impl Space {
                 NodeEvent::View { view, .. } => {
                     context.observer.observe_view(relay.get_root_state().registry.committee.epoch, view)
                 }
-                NodeEvent::Outcome(outcome) if outcome.kind == OutcomeKind::Accepted => {
-                    context.observer.observe_acceptance(context.now, id.node, outcome.command);
-                }
-                NodeEvent::Outcome(_) => {}
+                NodeEvent::Outcome(outcome) => context.observer.observe_decision(context.now, &outcome),
             }
         }
     }

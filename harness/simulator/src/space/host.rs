@@ -37,12 +37,11 @@ pub(crate) struct Host {
     pub disk: RecordDisk,
     /// The disk at the last restart that kept it.
     pub backup: RecordDisk,
+    pub backup_time: MissionTime,
     pub process: Option<(Software, NodeMachine)>,
     /// The true time at which the process started.
     pub start_time: MissionTime,
     pub timer: Timer,
-    /// A satellite that ran on an old disk counts as faulty from then on.
-    pub was_rolled_back: bool,
 }
 
 impl Host {
@@ -68,7 +67,7 @@ impl Host {
 
     /// Tests whether the promises apply to what this process does.
     pub fn is_honest(&self) -> bool {
-        self.get_software() == Some(Software::Honest) && !self.was_rolled_back
+        self.get_software() == Some(Software::Honest)
     }
 
     pub fn get_relay(&self) -> Option<&Relay> {

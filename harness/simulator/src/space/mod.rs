@@ -53,7 +53,8 @@ pub(crate) enum SpaceEvent {
         node: NodeId,
         restore_time: MissionTime,
     },
-    DiskRestored(NodeId, RecordDisk),
+    /// The copy of the given time replaces the disk.
+    DiskRestored(NodeId, MissionTime, RecordDisk),
     BitFlipped(NodeId),
     StorageMeasurementDue,
 }
@@ -145,11 +146,14 @@ impl Space {
             }
             SpaceEvent::DiskWiped(node) => self.restart_node(context, node, DiskState::Empty),
             SpaceEvent::DiskCopied { node, restore_time } => {
-                context
-                    .schedule_at(restore_time, SpaceEvent::DiskRestored(node, self.hosts[&node.into()].disk.clone()));
+                context.schedule_at(
+                    restore_time,
+                    SpaceEvent::DiskRestored(node, context.now, self.hosts[&node.into()].disk.clone()),
+                );
             }
-            SpaceEvent::DiskRestored(node, disk) => {
-                self.hosts.entry(node.into()).or_default().backup = disk;
+            SpaceEvent::DiskRestored(node, backup_time, disk) => {
+                let host = self.hosts.entry(node.into()).or_default();
+                (host.backup_time, host.backup) = (backup_time, disk);
                 self.restart_node(context, node, DiskState::Stale);
             }
             SpaceEvent::BitFlipped(node) => {
@@ -208,9 +212,15 @@ impl Space {
     pub fn restart_node(&mut self, context: &mut Context, node: NodeId, disk_state: DiskState) {
         let host = self.hosts.entry(node.into()).or_default();
         match disk_state {
-            DiskState::Intact => host.backup = host.disk.clone(),
-            DiskState::Empty => host.disk = RecordDisk::default(),
-            DiskState::Stale => (host.disk, host.was_rolled_back) = (host.backup.clone(), node.is_satellite()),
+            DiskState::Intact => (host.backup_time, host.backup) = (context.now, host.disk.clone()),
+            DiskState::Empty => {
+                host.disk = RecordDisk::default();
+                context.observer.observe_disk_loss(context.now, node, MissionTime::ZERO);
+            }
+            DiskState::Stale => {
+                host.disk = host.backup.clone();
+                context.observer.observe_disk_loss(context.now, node, host.backup_time);
+            }
         }
         let software = host.get_software();
         self.replace_processes(context, node, software, !matches!(disk_state, DiskState::Intact));
@@ -245,6 +255,7 @@ impl Space {
         host.process = None;
         context.observer.observe_restart(node);
         let Some(software) = software else { return };
+        context.observer.observe_start(context.now, node);
         if software == Software::Twin {
             let twin = Host { disk: host.disk.clone(), ..Host::default() };
             self.hosts.insert(ids[1], twin);

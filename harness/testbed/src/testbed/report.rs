@@ -37,6 +37,7 @@ impl Testbed {
             &mut *self.context.observer.lock(),
             create_observer(&self.context.scenario, &self.context.genesis),
         );
+        observer.set_clock_speed(self.context.clock.get_speed());
         orphaned_counts.into_iter().for_each(|(log, count)| observer.observe_orphaned_count(log, count));
         let cpu_times_s =
             usages.iter().filter_map(|(node, usage)| Some(usage.cpu_s / f64::from(*pass_counts.get(node)?)));

@@ -1,0 +1,133 @@
+//! A command starts at most once, on its target, inside its window, and never after its cancellation.
+
+use super::Observer;
+use crate::{Fault, FaultKind};
+use orbital_protocol::*;
+
+const HOUR_MS: u64 = 3_600_000;
+/// A satellite that was off for longer than this must hear a peer before it runs an older command.
+const MAX_RESTART_MS: u64 = HOUR_MS;
+/// A satellite may forget a gateway's time after this long.
+const CLOCK_REPORT_LIFETIME_MS: u64 = 24 * HOUR_MS;
+/// A clock error is not measurable below the transit time of a report: this much mission time and wall time.
+const TRANSIT_MS: u64 = 5_000;
+const TRANSIT_WALL_MS: f64 = 500.0;
+/// The specified default, repeated here so that a change of the product's constant is noticed.
+const TOLERANCE_MS: u64 = 60_000;
+
+/// One call of the flight software.
+#[derive(Clone, Copy)]
+pub(super) struct Execution {
+    pub time: MissionTime,
+    pub satellite: NodeId,
+    pub command: CommandId,
+}
+
+impl Observer {
+    /// Returns why `execution` was not allowed.
+    pub(super) fn check_execution(&self, execution: Execution) -> Result<(), String> {
+        let record = &self.orders[&execution.command];
+        let Some(command) = &record.command else { return Ok(()) };
+        let has_entry = record.receipt.is_some() || self.final_logs.command_entries.contains(&execution.command);
+        if !has_entry && self.get_registry().is_some_and(|registry| command.order.needs_two_signers(registry)) {
+            return Err("it is hazardous and was never logged".to_owned());
+        }
+        self.check_start_time(execution, &command.order)?;
+        let is_earlier_refusal = |(time, kind): &&(MissionTime, OutcomeKind)| {
+            *time < execution.time && kind.is_terminal() && !matches!(kind, OutcomeKind::Executed | OutcomeKind::Failed)
+        };
+        if let Some((time, kind)) = record.decisions.iter().find(is_earlier_refusal) {
+            return Err(format!("the satellite had signed {kind:?} at {time}"));
+        }
+        record.cancellations.iter().try_for_each(|id| self.check_cancellation(execution, command, id))
+    }
+
+    fn check_start_time(&self, execution: Execution, order: &CommandOrder) -> Result<(), String> {
+        let window = compute_start_window(order);
+        if self.list_plausible_times(execution.satellite, execution.time).any(|time| window.contains(&time)) {
+            return Ok(());
+        }
+        Err(format!("it may start only from {} to {}", window.start(), window.end()))
+    }
+
+    /// Tests whether `order` could still start at `time`.
+    pub(super) fn is_refusal_early(&self, order: &CommandOrder, time: MissionTime) -> bool {
+        self.list_plausible_times(order.satellite, time).all(|time| time < *compute_start_window(order).end())
+    }
+
+    /// Lists `time`, and each wrong reading of its clock that `satellite` had no means to detect.
+    fn list_plausible_times(&self, satellite: NodeId, time: MissionTime) -> impl Iterator<Item = MissionTime> {
+        let conditions = self.list_conditions(self.find_boot_time(satellite, time), time).into_iter();
+        let offsets_ms = conditions.map(move |conditions| conditions.get_clock_offset_ms(satellite));
+        let offsets_ms = offsets_ms.filter(move |&ms| !self.is_clock_error_detectable(satellite, time, ms));
+        [0].into_iter().chain(offsets_ms).map(move |offset_ms| MissionTime(time.0.saturating_add_signed(offset_ms)))
+    }
+
+    /// Tests whether a gateway has told the satellite the time since its start, and none has confirmed its error.
+    fn is_clock_error_detectable(&self, satellite: NodeId, time: MissionTime, offset_ms: i64) -> bool {
+        let boot_time = self.find_boot_time(satellite, time);
+        let oldest_time = boot_time.max(MissionTime(time.0.saturating_sub(CLOCK_REPORT_LIFETIME_MS)));
+        let passes = self.list_usable_passes(satellite).iter();
+        let passes: Vec<_> = passes.filter(|pass| pass.start >= oldest_time && pass.end <= time).collect();
+        let has_confirmed_error = |center| {
+            self.list_skews(center).any(|(fault, center_offset_ms)| {
+                let end = fault.get_end().unwrap_or(MissionTime::MAX);
+                center_offset_ms.signum() == offset_ms.signum()
+                    && fault.get_start() <= time
+                    && end >= oldest_time
+                    && !passes.iter().any(|pass| pass.center == center && pass.start >= end)
+            })
+        };
+        offset_ms.unsigned_abs() > TRANSIT_MS + (TRANSIT_WALL_MS * self.clock_speed) as u64
+            && !passes.is_empty()
+            && !self.scenario.fleet.get_centers().any(has_confirmed_error)
+    }
+
+    fn check_cancellation(&self, execution: Execution, target: &SignedCommand, id: &CommandId) -> Result<(), String> {
+        let (Execution { time, satellite, .. }, record) = (execution, &self.orders[id]);
+        let (Some(cancellation), Some((logged_time, center))) = (&record.command, record.receipt) else {
+            return Ok(());
+        };
+        let lacks_authority = |registry| !cancellation.may_cancel(target, self.verifier.get_context(), registry);
+        if self.get_registry().is_some_and(lacks_authority) {
+            return Ok(());
+        }
+        // A fork voids the receipts of its epoch.
+        let mut passes = self.list_usable_passes(satellite).iter().filter(|_| !self.scenario.does_center_fork(center));
+        let ready_time = logged_time.add_ms(self.get_startup_ms());
+        if let Some(pass) =
+            passes.find(|pass| pass.start >= ready_time && pass.end <= time && pass.connected_centers.contains(&center))
+        {
+            return Err(format!("the pass at {} could have delivered its cancellation of {logged_time}", pass.start));
+        }
+        let boot_time = self.find_boot_time(satellite, time);
+        let follows_outage = boot_time.0.checked_sub(MAX_RESTART_MS + 1).is_some_and(|start_ms| {
+            let conditions = self.list_conditions(MissionTime(start_ms), MissionTime(boot_time.0 - 1));
+            conditions.iter().all(|conditions| !conditions.is_node_online(satellite))
+        });
+        if follows_outage && logged_time < boot_time && !self.has_contact(satellite, boot_time, time) {
+            return Err(format!("it was cancelled at {logged_time}, and no contact followed the satellite's outage"));
+        }
+        Ok(())
+    }
+
+    /// Lists the `clock-skew` faults of `node` with their offsets in milliseconds.
+    pub(super) fn list_skews(&self, node: NodeId) -> impl Iterator<Item = (&Fault, i64)> {
+        self.scenario.faults.iter().filter_map(move |fault| match &fault.kind {
+            FaultKind::ClockSkew { nodes, offset_s } if nodes.contains(&node) => Some((fault, (offset_s * 1e3) as i64)),
+            _ => None,
+        })
+    }
+
+    pub(super) fn get_registry(&self) -> Option<&Registry> {
+        self.final_logs.registry.as_ref().map(|(_, registry)| &**registry)
+    }
+}
+
+fn compute_start_window(order: &CommandOrder) -> std::ops::RangeInclusive<MissionTime> {
+    let tolerance_ms = order.extensions.tolerance_ms.unwrap_or(TOLERANCE_MS);
+    match order.execute_at {
+        Some(start) => start..=start.add_ms(tolerance_ms).min(order.not_after),
+        None => order.not_before..=order.not_after,
+    }
+}

@@ -1,0 +1,98 @@
+//! What the contact plan and the faults allowed a satellite to send and to learn.
+
+use super::Observer;
+use crate::{Conditions, VALIDATOR_COUNT};
+use orbital_contact_plan::Contact;
+use orbital_protocol::{MissionTime, NodeId, ValidatorId, compute_quorum_size};
+
+/// A pass counts if each direction can deliver this much after losses.
+const MIN_PASS_BYTES: f64 = 32.0 * 1024.0;
+/// The time for a handshake with retransmissions, besides [`HANDSHAKE_DELAY_COUNT`] link delays.
+const HANDSHAKE_MS: u64 = 20_000;
+const HANDSHAKE_DELAY_COUNT: u64 = 20;
+const FRAME_BITS: i32 = 8 * 1024;
+/// Processes need this much wall time to start and to connect.
+const STARTUP_WALL_MS: f64 = 5_000.0;
+
+/// A two-way pass of an honest satellite over an honest center that accepts entries.
+#[derive(Clone)]
+pub(super) struct UsablePass {
+    pub center: NodeId,
+    pub start: MissionTime,
+    pub end: MissionTime,
+    /// The centers that accept entries and reach `center` throughout the pass.
+    pub connected_centers: Vec<NodeId>,
+}
+
+impl Observer {
+    /// Lists the usable passes of `satellite` in time order.
+    pub(super) fn list_usable_passes(&self, satellite: NodeId) -> &[UsablePass] {
+        self.usable_passes.get(&satellite).map_or(&[], |cell| cell.get_or_init(|| self.compute_passes(satellite)))
+    }
+
+    /// Tests whether any node could transmit to `satellite` between `start` and `end`.
+    pub(super) fn has_contact(&self, satellite: NodeId, start: MissionTime, end: MissionTime) -> bool {
+        let mut contacts = self.scenario.actual.get_contacts().iter();
+        contacts.any(|contact| contact.receiver == satellite && contact.start < end && contact.end > start)
+    }
+
+    /// Returns the time of the last start of `node` up to `time`.
+    pub(super) fn find_boot_time(&self, node: NodeId, time: MissionTime) -> MissionTime {
+        let mut starts = self.starts.range((node, MissionTime::ZERO)..=(node, time));
+        starts.next_back().map_or(MissionTime::ZERO, |(_, start)| *start)
+    }
+
+    pub(super) fn get_startup_ms(&self) -> u64 {
+        (STARTUP_WALL_MS * self.clock_speed) as u64
+    }
+
+    /// Lists all conditions that hold at some time from `start` to `end`.
+    pub(super) fn list_conditions(&self, start: MissionTime, end: MissionTime) -> Vec<Conditions> {
+        let times = self.scenario.get_fault_times().into_iter().filter(|time| (start..=end).contains(time));
+        times.chain([start]).map(|time| self.scenario.compute_conditions(time)).collect()
+    }
+
+    fn compute_passes(&self, satellite: NodeId) -> Vec<UsablePass> {
+        let contacts = self.scenario.actual.get_contacts();
+        let uplinks: Vec<_> =
+            contacts.iter().filter(|contact| contact.receiver == satellite && contact.sender.is_center()).collect();
+        let mut passes = Vec::new();
+        for downlink in contacts.iter().filter(|contact| contact.sender == satellite) {
+            let uplinks = uplinks.iter().filter(|uplink| uplink.sender == downlink.receiver);
+            passes.extend(uplinks.filter_map(|uplink| self.create_pass(uplink, downlink)));
+        }
+        passes.sort_by_key(|pass| pass.start);
+        passes
+    }
+
+    fn create_pass(&self, uplink: &Contact, downlink: &Contact) -> Option<UsablePass> {
+        let (center, satellite, link) = (uplink.sender, uplink.receiver, self.scenario.link);
+        let (start, end) = (uplink.start.max(downlink.start), uplink.end.min(downlink.end));
+        let transfer_ms = end.get_ms_since(start).checked_sub(HANDSHAKE_MS + HANDSHAKE_DELAY_COUNT * link.delay_ms)?;
+        let delivery_ratio = (1.0 - link.loss) * (1.0 - link.bit_error_rate).powi(FRAME_BITS);
+        let bytes_per_s = uplink.bytes_per_s.min(downlink.bytes_per_s) as f64;
+        // A frame and its acknowledgment must both arrive.
+        if bytes_per_s * transfer_ms as f64 / 1e3 * delivery_ratio.powi(2) < MIN_PASS_BYTES {
+            return None;
+        }
+        let conditions = self.list_conditions(MissionTime(start.0.saturating_sub(self.get_startup_ms())), end);
+        let is_working = |node| {
+            self.find_boot_time(node, end) <= start
+                && conditions.iter().all(|state| state.is_node_online(node) && !state.is_node_byzantine(node))
+        };
+        let is_connected = |&other: &NodeId| {
+            conditions.iter().all(|state| has_quorum(state, other) && state.are_centers_connected(center, other))
+        };
+        let is_usable = is_working(satellite)
+            && is_working(center)
+            && is_connected(&center)
+            && !self.scenario.does_center_fork(center);
+        let connected_centers = self.scenario.fleet.get_centers().filter(is_connected).collect();
+        is_usable.then_some(UsablePass { center, start, end, connected_centers })
+    }
+}
+
+fn has_quorum(conditions: &Conditions, center: NodeId) -> bool {
+    let online = (1..=VALIDATOR_COUNT).filter(|&number| conditions.is_validator_online(center, ValidatorId(number)));
+    online.count() >= compute_quorum_size(VALIDATOR_COUNT.into())
+}
