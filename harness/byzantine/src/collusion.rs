@@ -4,6 +4,7 @@
 //! [`GatewayStrategy`] alters the machine's input and output. The center's validator processes run honest software;
 //! the gateway signs whatever else the strategy needs with their keys.
 
+use crate::hide::Hide;
 use crate::proposer::{Delay, Flood, ProposingCenter};
 use orbital_command::courier::UploadError;
 use orbital_gateway::{GatewayEffects, GatewayMachine, GatewayNode, WanMessage};
@@ -58,10 +59,6 @@ pub(crate) trait GatewayStrategy {
     }
 }
 
-struct HonestStrategy;
-
-impl GatewayStrategy for HonestStrategy {}
-
 pub struct ColludingGateway {
     node: GatewayNode,
     strategy: Box<dyn GatewayStrategy>,
@@ -73,8 +70,7 @@ impl ColludingGateway {
         let strategy: Box<dyn GatewayStrategy> = match collusion.strategy {
             CenterStrategy::Flood => Box::new(ProposingCenter::new(now, &node, collusion.fleet, Flood::default())),
             CenterStrategy::Delay => Box::new(ProposingCenter::new(now, &node, collusion.fleet, Delay::default())),
-
-            CenterStrategy::Hide => Box::new(HonestStrategy),
+            CenterStrategy::Hide => Box::new(Hide::new(now, collusion.fleet)),
         };
         Self { node, strategy }
     }

@@ -16,6 +16,7 @@ mod archive;
 mod collusion;
 mod forgery;
 mod gateway;
+mod hide;
 mod machine;
 mod proposer;
 mod satellite;

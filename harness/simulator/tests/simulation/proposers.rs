@@ -2,12 +2,11 @@
 
 use super::*;
 use orbital_simulator::ByzantineBehavior;
-use std::{path::Path, sync::Arc};
+use std::sync::Arc;
 
 /// Returns the first day and a half of a bundled scenario, with the commands of the first 20 hours.
 fn read_shortened_scenario(name: &str) -> Scenario {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name).join("scenario.toml");
-    let mut scenario = Scenario::read_file(&path).unwrap();
+    let mut scenario = read_bundled_scenario(name);
     let faulty_center = scenario.faults[0].kind.get_nodes()[0];
     scenario.commands.retain(|command| command.center != faulty_center && command.submit_time < convert_hours(20.0));
     scenario.duration = convert_hours(36.0);
@@ -45,6 +44,11 @@ fn keep_waits_and_pass_sizes_beside_flooding_center() {
 #[test]
 fn keep_waits_beside_delaying_center() {
     assert_no_slower_than_outage("center-delay");
+}
+
+#[test]
+fn keep_waits_beside_hiding_center() {
+    assert_no_slower_than_outage("center-hide");
 }
 
 #[test]

@@ -1,0 +1,43 @@
+//! The small bundled scenarios: no violation, and the specified terminal outcome of each command in a root-final log.
+
+use super::*;
+use OutcomeKind::*;
+
+#[track_caller]
+fn assert_outcomes(name: &str, expected: &[OutcomeKind]) -> Report {
+    let report = run_without_violation(&read_bundled_scenario(name));
+    // A satellite that notices its rollback rejoins, and then gives the other of the two equivalent answers.
+    let merge_unknown_effects = |kind| if kind == WrongIncarnation { EffectUnknown } else { kind };
+    let outcomes: Vec<_> = report.commands.iter().map(|command| command.outcome.map(merge_unknown_effects)).collect();
+    assert_eq!(outcomes, expected.iter().copied().map(Some).collect::<Vec<_>>());
+    report
+}
+
+#[test]
+fn start_timed_commands_on_time_or_never() {
+    assert_outcomes(
+        "timed-commands",
+        &[Executed, Missed, Missed, EffectUnknown, Cancelled, Executed, Executed, Executed],
+    );
+}
+
+#[test]
+fn run_nothing_twice_and_end_every_command_after_lost_disks() {
+    let report = assert_outcomes(
+        "lost-disks",
+        &[Executed, EffectUnknown, EffectUnknown, EffectUnknown, EffectUnknown, Executed, Executed],
+    );
+    assert!(report.commands[1..=2].iter().all(|command| command.executed_s.is_some()), "{:?}", report.commands);
+}
+
+#[test]
+fn run_commands_on_time_during_and_after_clock_jumps() {
+    assert_outcomes("clock-jumps", &[Executed; 8]);
+}
+
+#[test]
+fn log_every_command_that_a_center_hides() {
+    let report = assert_outcomes("hidden-commands", &[Executed; 8]);
+    // The center signs one command in each of 20 hours. The last secret ones may find no pass over its antenna.
+    assert!((18..=20).contains(&report.recovered_command_count), "{}", report.recovered_command_count);
+}
