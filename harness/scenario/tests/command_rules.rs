@@ -28,6 +28,8 @@ struct History {
     last_link: Option<ChainLink>,
     boot: BootId,
     last_anchor_hour: u64,
+    /// From this time on, final heads lack the second operator.
+    revocation_time: MissionTime,
 }
 
 impl History {
@@ -53,7 +55,16 @@ impl History {
         let fleet = TestFleet::create_stand_in(&scenario.create_fleet_spec());
         let (observer, order) = (Observer::new(&scenario, fleet.create_verifier()), scenario.create_order(0, 0).0);
         let (leaves, boot) = (Vec::new(), BootId([0; 16]));
-        let mut history = Self { fleet, observer, order, leaves, last_link: None, boot, last_anchor_hour: HOUR_COUNT };
+        let mut history = Self {
+            fleet,
+            observer,
+            order,
+            leaves,
+            last_link: None,
+            boot,
+            last_anchor_hour: HOUR_COUNT,
+            revocation_time: MissionTime::MAX,
+        };
         history.log_order(0.0, history.order.clone());
         history.log_link(0.0, ChainEvent::Start { is_disk_current: true });
         history
@@ -119,6 +130,11 @@ impl History {
                 log.append_leaf(leaf.clone());
             }
             head = fleet.finalize_log(&head, &log, LOG);
+            if time >= self.revocation_time {
+                let mut registry = (*head.state.registry).clone();
+                registry.principals.remove(&OPERATORS[1]);
+                head = fleet.finalize_block(&head, |state| state.registry = Hashed::new(registry));
+            }
             observer.observe_head(time, LOG.center, &head);
         }
         for (leaf, index) in leaves.iter().zip(0..) {
@@ -227,6 +243,16 @@ fn detect_run_of_command_that_was_cancelled_during_an_outage() {
         history.log_order(4.9, history.order.create_cancellation([1; 16]));
         history.observer.observe_start(convert_hours(5.3), TARGET);
         history.execute_and_log(5.5);
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
+fn detect_run_after_revocation_that_a_pass_could_have_delivered() {
+    for (revocation_hours, expected) in [(4.5, &["a registry that refuses it"][..]), (5.5, &[])] {
+        let mut history =
+            History { revocation_time: convert_hours(revocation_hours), ..History::new(Some(5.8), Vec::new()) };
+        history.execute_and_log(5.8);
         history.assert_violations(expected);
     }
 }

@@ -1,4 +1,4 @@
-//! A command starts at most once, on its target, inside its window, and never after its cancellation.
+//! A command starts at most once, on its target, inside its window, and never after a cancellation or revocation.
 
 use super::Observer;
 use crate::{Fault, FaultKind};
@@ -29,7 +29,8 @@ impl Observer {
         let record = &self.orders[&execution.command];
         let Some(command) = &record.command else { return Ok(()) };
         let has_entry = record.receipt.is_some() || self.final_logs.command_entries.contains(&execution.command);
-        if !has_entry && self.get_registry().is_some_and(|registry| command.order.needs_two_signers(registry)) {
+        let mut registries = self.final_logs.registries.iter();
+        if !has_entry && registries.all(|(.., registry)| command.order.needs_two_signers(registry)) {
             return Err("it is hazardous and was never logged".to_owned());
         }
         self.check_start_time(execution, &command.order)?;
@@ -39,6 +40,7 @@ impl Observer {
         if let Some((time, kind)) = record.decisions.iter().find(is_earlier_refusal) {
             return Err(format!("the satellite had signed {kind:?} at {time}"));
         }
+        self.check_authorization(execution, command)?;
         record.cancellations.iter().try_for_each(|id| self.check_cancellation(execution, command, id))
     }
 
@@ -83,6 +85,26 @@ impl Observer {
             && !self.scenario.fleet.get_centers().any(has_confirmed_error)
     }
 
+    /// Checks `command` under the newest registry that a pass could have delivered, and under every later one.
+    fn check_authorization(&self, execution: Execution, command: &SignedCommand) -> Result<(), String> {
+        for (final_time, center, registry) in self.final_logs.registries.iter().rev() {
+            let Err(error) = command.authorize(self.verifier.get_context(), registry) else { break };
+            if let Some(start) = self.find_delivery_pass(execution, *center, *final_time) {
+                return Err(format!("the pass at {start} could have delivered a registry that refuses it: {error}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the start of a pass before `execution` that could have delivered what `center` knew at `known_time`.
+    fn find_delivery_pass(&self, execution: Execution, center: NodeId, known_time: MissionTime) -> Option<MissionTime> {
+        let ready_time = known_time.add_ms(self.get_startup_ms());
+        let pass = self.list_usable_passes(execution.satellite).iter().find(|pass| {
+            pass.start >= ready_time && pass.end <= execution.time && pass.connected_centers.contains(&center)
+        });
+        pass.map(|pass| pass.start)
+    }
+
     fn check_cancellation(&self, execution: Execution, target: &SignedCommand, id: &CommandId) -> Result<(), String> {
         let (Execution { time, satellite, .. }, record) = (execution, &self.orders[id]);
         let (Some(cancellation), Some((logged_time, center))) = (&record.command, record.receipt) else {
@@ -93,12 +115,10 @@ impl Observer {
             return Ok(());
         }
         // A fork voids the receipts of its epoch.
-        let mut passes = self.list_usable_passes(satellite).iter().filter(|_| !self.scenario.does_center_fork(center));
-        let ready_time = logged_time.add_ms(self.get_startup_ms());
-        if let Some(pass) =
-            passes.find(|pass| pass.start >= ready_time && pass.end <= time && pass.connected_centers.contains(&center))
+        if !self.scenario.does_center_fork(center)
+            && let Some(start) = self.find_delivery_pass(execution, center, logged_time)
         {
-            return Err(format!("the pass at {} could have delivered its cancellation of {logged_time}", pass.start));
+            return Err(format!("the pass at {start} could have delivered its cancellation of {logged_time}"));
         }
         let boot_time = self.find_boot_time(satellite, time);
         let follows_outage = boot_time.0.checked_sub(MAX_RESTART_MS + 1).is_some_and(|start_ms| {
@@ -120,7 +140,7 @@ impl Observer {
     }
 
     pub(super) fn get_registry(&self) -> Option<&Registry> {
-        self.final_logs.registry.as_ref().map(|(_, registry)| &**registry)
+        self.final_logs.registries.last().map(|(.., registry)| &**registry)
     }
 }
 

@@ -21,17 +21,21 @@ pub(super) struct FinalLogs {
     /// By signer and command, when each kind of outcome was first root-final.
     outcomes: BTreeMap<(NodeId, CommandId), BTreeMap<OutcomeKind, MissionTime>>,
     pub chain_points: BTreeMap<NodeId, BTreeSet<ChainPoint>>,
-    /// The position and the registry of the newest head at a center.
-    pub registry: Option<((u32, u64), Hashed<Registry>)>,
+    /// Each registry in order, with the time at which a center first held it, and that center.
+    pub registries: Vec<(MissionTime, NodeId, Hashed<Registry>)>,
+    newest_position: Option<(u32, u64)>,
 }
 
 impl FinalLogs {
-    pub fn insert_head(&mut self, now: MissionTime, snapshot: &RootSnapshot) {
-        let position = snapshot.head.header.get_position();
-        if self.registry.as_ref().is_some_and(|(newest, _)| *newest >= position) {
+    pub fn insert_head(&mut self, now: MissionTime, center: NodeId, snapshot: &RootSnapshot) {
+        let position = Some(snapshot.head.header.get_position());
+        if self.newest_position >= position {
             return;
         }
-        self.registry = Some((position, snapshot.state.registry.clone()));
+        self.newest_position = position;
+        if self.registries.last().is_none_or(|(.., registry)| *registry != snapshot.state.registry) {
+            self.registries.push((now, center, snapshot.state.registry.clone()));
+        }
         for record in snapshot.state.chain.logs.keys().filter_map(|&log| snapshot.state.get_record(log)) {
             let checkpoint = record.checkpoint;
             self.anchors.entry(checkpoint.log).or_default().entry(checkpoint.size).or_insert((checkpoint, now));

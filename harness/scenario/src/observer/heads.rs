@@ -60,7 +60,7 @@ impl Observer {
             self.record_violation(now, Promise::P2, description);
         }
         if node.is_center() {
-            self.final_logs.insert_head(now, snapshot);
+            self.final_logs.insert_head(now, node, snapshot);
         }
         if !self.root.checked_heads.insert(header.compute_id().hash) {
             return;

@@ -25,7 +25,7 @@ fn start_timed_commands_on_time_or_never() {
 fn run_nothing_twice_and_end_every_command_after_lost_disks() {
     let report = assert_outcomes(
         "lost-disks",
-        &[Executed, EffectUnknown, EffectUnknown, EffectUnknown, EffectUnknown, Executed, Executed],
+        &[Executed, EffectUnknown, EffectUnknown, Executed, EffectUnknown, Executed, Executed, Executed],
     );
     assert!(report.commands[1..=2].iter().all(|command| command.executed_s.is_some()), "{:?}", report.commands);
 }
