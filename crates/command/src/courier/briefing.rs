@@ -4,9 +4,10 @@ use super::{Courier, Tag};
 use crate::gate::get_command;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-const MAX_CANCELLED_TAG_COUNT: usize = 256;
+/// The number of commands that can wait in a gate.
+const MAX_TAG_COUNT: usize = 512;
 
 /// What a satellite needs to check its clock and to catch up after an outage. It needs no reply, so it also works in a
 /// one-way pass. It is unsigned, and can never make a command start outside its window by the satellite's own clock.
@@ -16,31 +17,80 @@ pub struct Briefing {
     pub time: MissionTime,
     /// [`BlockHeader::get_position`] of the sender's final head.
     pub head_position: (u32, u64),
-    /// The recipient's commands of which the sender knows a cancellation. `None`: there are too many to list.
-    pub cancelled: Option<Vec<Tag>>,
+    pub commands: CommandList,
+}
+
+/// Commands of a briefing's recipient.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CommandList {
+    /// All of which the sender knows a cancellation.
+    Cancelled(Vec<Tag>),
+    /// Some of which it knows none, because the others are too many to list.
+    Uncancelled(Vec<Tag>),
 }
 
 impl Briefing {
     /// Returns whether the sender knows no cancellation of the command with `tag`.
     pub fn excludes_cancellation(&self, tag: Tag) -> bool {
-        self.cancelled.as_ref().is_some_and(|tags| !tags.contains(&tag))
+        match &self.commands {
+            CommandList::Cancelled(tags) => !tags.contains(&tag),
+            CommandList::Uncancelled(tags) => tags.contains(&tag),
+        }
+    }
+
+    /// Returns whether the sender states that it knows a cancellation of the command with `tag`.
+    pub fn lists_cancellation(&self, tag: Tag) -> bool {
+        matches!(&self.commands, CommandList::Cancelled(tags) if tags.contains(&tag))
     }
 
     /// Bounds the memory that a peer can occupy.
     pub fn limit_size(self) -> Self {
-        Self { cancelled: self.cancelled.filter(|tags| tags.len() <= MAX_CANCELLED_TAG_COUNT), ..self }
+        let (CommandList::Cancelled(tags) | CommandList::Uncancelled(tags)) = &self.commands;
+        if tags.len() <= MAX_TAG_COUNT { self } else { Self { commands: CommandList::Uncancelled(Vec::new()), ..self } }
     }
 }
 
 impl Courier {
     pub fn create_briefing(&self, now: MissionTime, peer: NodeId, head_position: (u32, u64)) -> Briefing {
-        let orders = self.bundles.get_bundles().values().map(|held| held.get_order());
-        let requested = orders.filter(|order| order.satellite == peer).filter_map(CommandOrder::compute_cancelled_id);
-        // The peer's disk may be older than a cancellation that it has applied.
-        let applied = self.list_outcomes(peer).filter(|outcome| outcome.kind == OutcomeKind::Cancelled);
-        let commands = requested.chain(applied.map(|outcome| outcome.command));
-        let tags = commands.map(|command| Tag::from_command(peer, command)).collect();
-        Briefing { time: now, head_position, cancelled: Some(tags) }.limit_size()
+        let (cancelled, create_tag) = (self.list_cancelled_commands(peer), |command| Tag::from_command(peer, command));
+        let commands = if cancelled.len() <= MAX_TAG_COUNT {
+            CommandList::Cancelled(cancelled.into_iter().map(create_tag).collect())
+        } else {
+            let uncancelled = self.list_open_commands(peer).filter(|command| !cancelled.contains(command));
+            CommandList::Uncancelled(uncancelled.take(MAX_TAG_COUNT).map(create_tag).collect())
+        };
+        Briefing { time: now, head_position, commands }
+    }
+
+    /// A cancellation counts unless its command is here and shows that its signers have no authority.
+    fn list_cancelled_commands(&self, target: NodeId) -> BTreeSet<CommandId> {
+        let (bundles, context) = (self.bundles.get_bundles(), self.config.verifier.get_context());
+        let requested = bundles.values().filter(|held| held.get_order().satellite == target).filter_map(|held| {
+            let command = held.get_order().compute_cancelled_id()?;
+            let has_authority = bundles.get(&command).is_none_or(|cancelled| {
+                get_command(&held.bundle).may_cancel(get_command(&cancelled.bundle), context, &self.root.registry)
+            });
+            has_authority.then_some(command)
+        });
+        // The target's disk may be older than a cancellation that it has applied.
+        let applied = self.list_outcomes(target).filter(|outcome| outcome.kind == OutcomeKind::Cancelled);
+        requested.chain(applied.map(|outcome| outcome.command)).collect()
+    }
+
+    /// Lists the held commands of `target` round-robin by share, and then those that a carrier knows only as accepted.
+    fn list_open_commands(&self, target: NodeId) -> impl Iterator<Item = CommandId> {
+        let (bundles, mut counts, mut ranked) = (self.bundles.get_bundles(), BTreeMap::new(), BTreeSet::new());
+        for (command, held) in bundles.iter().filter(|(_, held)| held.get_order().satellite == target) {
+            if !held.get_order().action.is_control() {
+                let count: &mut usize = counts.entry(held.get_share()).or_default();
+                *count += 1;
+                ranked.insert((*count, *command));
+            }
+        }
+        let accepted = self.list_outcomes(target).map(|outcome| outcome.command).filter(move |command| {
+            !bundles.contains_key(command) && self.find_kind(target, *command).is_some_and(|kind| !kind.is_terminal())
+        });
+        ranked.into_iter().map(|(_, command)| command).chain(accepted)
     }
 
     /// Lists the commands that must not be sent, because they could overtake a valid cancellation. A command follows its

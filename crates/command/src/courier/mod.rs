@@ -25,7 +25,7 @@ mod shares;
 mod signing;
 mod state;
 
-pub use briefing::Briefing;
+pub use briefing::{Briefing, CommandList};
 pub use bundles::{Priority, Source};
 pub use chain::{ChainConfig, OutcomeChainState};
 pub use message::{ForwardedReport, Message, Tag};

@@ -3,7 +3,7 @@
 use super::clock::MIN_SATELLITE_PEER_COUNT;
 use crate::courier::{Briefing, Tag};
 use orbital_protocol::NodeId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -25,7 +25,20 @@ impl CatchUp {
 
     /// Returns whether a gateway, or enough satellites, know no cancellation of the command with `tag`.
     pub fn is_complete_for(&self, tag: Tag) -> bool {
-        let list_peers = || self.complete.iter().filter(|(_, briefing)| briefing.excludes_cancellation(tag));
-        list_peers().any(|(peer, _)| peer.is_center()) || list_peers().count() >= MIN_SATELLITE_PEER_COUNT
+        is_confirmed(self.complete.iter(), |briefing| briefing.excludes_cancellation(tag))
     }
+
+    /// Returns whether a gateway, or enough satellites, list a cancellation of the command with `tag`.
+    pub fn is_reported_cancelled(&self, tag: Tag) -> bool {
+        is_confirmed(self.complete.iter().chain(&self.incomplete), |briefing| briefing.lists_cancellation(tag))
+    }
+}
+
+/// Returns whether `predicate` holds for a briefing of one gateway or of [`MIN_SATELLITE_PEER_COUNT`] satellites.
+fn is_confirmed<'a>(
+    briefings: impl Iterator<Item = (&'a NodeId, &'a Briefing)>,
+    predicate: impl Fn(&Briefing) -> bool,
+) -> bool {
+    let peers: BTreeSet<_> = briefings.filter(|(_, briefing)| predicate(briefing)).map(|(peer, _)| peer).collect();
+    peers.iter().any(|peer| peer.is_center()) || peers.len() >= MIN_SATELLITE_PEER_COUNT
 }

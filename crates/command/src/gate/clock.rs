@@ -29,6 +29,7 @@ pub struct TimeBounds {
 struct ClockReport {
     boot_time_ms: i128,
     uptime_ms: u64,
+    is_fresh: bool,
 }
 
 pub struct GateClock {
@@ -72,7 +73,7 @@ impl GateClock {
 
     /// A report that is not fresh may be a recording, so it is only a lower bound on the peer's time.
     pub fn handle_report(&mut self, peer: NodeId, time: MissionTime, is_fresh: bool) {
-        let report = ClockReport { boot_time_ms: self.compute_boot_time_ms(time), uptime_ms: self.uptime_ms };
+        let report = ClockReport { boot_time_ms: self.compute_boot_time_ms(time), uptime_ms: self.uptime_ms, is_fresh };
         self.reports.retain(|_, other| report.uptime_ms.saturating_sub(other.uptime_ms) <= MAX_REPORT_AGE_MS);
         if is_fresh || self.reports.get(&peer).is_none_or(|previous| previous.boot_time_ms <= report.boot_time_ms) {
             self.reports.insert(peer, report);
@@ -110,10 +111,12 @@ impl GateClock {
         TimeBounds { earliest: own.min(peer), latest: own.max(peer) }
     }
 
-    /// The satellite's own clock breaks a tie.
+    /// The satellite's own clock breaks a tie. A report that may be a recording counts as at least the earliest fresh one.
     fn compute_median_ms(&self, is_included: fn(NodeId) -> bool, min_count: usize) -> Option<i128> {
         let reports = self.reports.iter().filter(|(peer, _)| is_included(**peer));
-        let mut times_ms: Vec<_> = reports.map(|(_, report)| report.boot_time_ms).collect();
+        let fresh_reports = reports.clone().filter(|(_, report)| report.is_fresh);
+        let floor_ms = fresh_reports.map(|(_, report)| report.boot_time_ms).min().unwrap_or(i128::MIN);
+        let mut times_ms: Vec<_> = reports.map(|(_, report)| report.boot_time_ms.max(floor_ms)).collect();
         times_ms.sort_unstable();
         let count = times_ms.len();
         (count >= min_count).then(|| self.boot_time_ms.clamp(times_ms[(count - 1) / 2], times_ms[count / 2]))

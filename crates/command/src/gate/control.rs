@@ -15,8 +15,14 @@ impl Gate {
     ) -> Option<OutcomeKind> {
         let (signed, bounds, registry) = (get_command(bundle), self.clock.get_bounds(), &inputs.root.registry);
         let order = &signed.order;
+        let has_expired = self.clock.has_peer_time() && bounds.earliest > order.not_after;
         if order.incarnation != inputs.root.get_incarnation(self.config.satellite) {
-            return Some(OutcomeKind::WrongIncarnation);
+            // A recovery command runs in any incarnation, so its cancellation applies in any.
+            match order.compute_cancelled_id().map(|target| self.state.get_stage(&target)) {
+                Some(Some(Stage::Pending { bundle, .. })) if registry.is_recovery_order(get_order(bundle)) => {}
+                Some(None) if !has_expired => return None,
+                _ => return Some(OutcomeKind::WrongIncarnation),
+            }
         }
         let is_due = order.execute_at.is_none_or(|time| time <= bounds.latest);
         let kind = match (self.check_predecessor(order), &order.action) {
@@ -26,7 +32,6 @@ impl Gate {
             (None, CommandAction::Confirm { .. }) if is_due => self.apply_confirmation(registry, signed),
             _ => None,
         };
-        let has_expired = self.clock.has_peer_time() && bounds.earliest > order.not_after;
         kind.or(has_expired.then_some(OutcomeKind::Expired))
     }
 

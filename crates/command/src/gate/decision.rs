@@ -140,25 +140,36 @@ impl Gate {
         (bounds.latest < order.not_before).then_some(Decision::Wait)
     }
 
-    /// During an outage, or while a command was overdue, operators may have cancelled it or revoked its signers.
+    /// During an outage, or while a command was overdue, operators may have cancelled it or revoked its signers. Even a
+    /// recent disk may be older than a cancellation that peers report.
     fn needs_catch_up(&self, command: CommandId, bundle: &CommandBundle) -> bool {
         let boot_time = self.clock.get_boot_bounds().latest;
-        get_issue_time(bundle) < boot_time
-            && (!self.is_restart() || self.state.records[&command].runnable_from <= boot_time)
-            && !self.catch_up.is_complete_for(Tag::from_command(self.config.satellite, command))
+        let tag = Tag::from_command(self.config.satellite, command);
+        let may_lack_cancellation = !self.is_restart()
+            || self.state.records[&command].runnable_from <= boot_time
+            || self.catch_up.is_reported_cancelled(tag);
+        get_issue_time(bundle) < boot_time && may_lack_cancellation && !self.catch_up.is_complete_for(tag)
     }
 
     /// Returns whether peers have reported their time, and know no cancellation of any pending command.
     pub(super) fn has_caught_up(&self) -> bool {
-        let mut pending = self.state.records.iter().filter(|(_, record)| record.get_pending_bundle().is_some());
-        self.clock.has_peer_time()
-            && pending
-                .all(|(command, _)| self.catch_up.is_complete_for(Tag::from_command(self.config.satellite, *command)))
+        self.clock.has_peer_time() && self.list_pending_tags().all(|tag| self.catch_up.is_complete_for(tag))
+    }
+
+    /// Returns whether peers report a cancellation of a pending command, and no others exclude it.
+    pub(super) fn lacks_reported_cancellation(&self) -> bool {
+        self.list_pending_tags()
+            .any(|tag| self.catch_up.is_reported_cancelled(tag) && !self.catch_up.is_complete_for(tag))
+    }
+
+    fn list_pending_tags(&self) -> impl Iterator<Item = Tag> {
+        let pending = self.state.records.iter().filter(|(_, record)| record.get_pending_bundle().is_some());
+        pending.map(|(command, _)| Tag::from_command(self.config.satellite, *command))
     }
 
     /// Returns whether the disk was written shortly before this boot, which also shows that the clock has not jumped.
     pub(super) fn is_restart(&self) -> bool {
         let bounds = self.clock.get_boot_bounds();
-        self.disk_time <= bounds.latest && bounds.latest <= self.disk_time.add_ms(MAX_RESTART_GAP_MS)
+        !self.is_disk_stale && (self.disk_time..=self.disk_time.add_ms(MAX_RESTART_GAP_MS)).contains(&bounds.latest)
     }
 }

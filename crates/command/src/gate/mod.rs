@@ -87,6 +87,8 @@ pub struct Gate {
     disk_time: MissionTime,
     /// [`GateState::complete_after`] of that state, if the monotonic counter has proven it current.
     proven_complete_after: Option<MissionTime>,
+    /// The monotonic counter has advanced since that state was written.
+    is_disk_stale: bool,
     /// In such a pass no peer can return outcomes, so the gate does not wait for them.
     has_had_one_way_pass: bool,
     /// The pending commands that this boot has reported as held, with the time of the report.
@@ -109,13 +111,17 @@ impl Gate {
     /// `now` is the clock's reading at an uptime of zero. `state` may be of any age.
     pub fn new(now: MissionTime, config: GateConfig, state: GateState, counter: Option<u64>) -> Self {
         let is_disk_current = counter.is_some() && counter == state.counter;
+        let is_disk_stale = counter.zip(state.counter).is_some_and(|(counter, written)| counter != written);
+        // The next start finds the counter equal to the disk's, and must still catch up.
+        let written_at = if is_disk_stale { MissionTime::ZERO } else { state.written_at };
         Self {
             clock: GateClock::new(now, config.clock_speed),
             config,
             catch_up: CatchUp::default(),
             disk_time: state.written_at,
             proven_complete_after: is_disk_current.then_some(state.complete_after),
-            state: GateState { counter, ..state },
+            is_disk_stale,
+            state: GateState { counter, written_at, ..state },
             has_had_one_way_pass: false,
             holds: BTreeMap::new(),
             confirmed_commands: BTreeSet::new(),
@@ -157,6 +163,9 @@ impl Gate {
         if is_fresh || briefing.time >= self.clock.get_boot_bounds().latest {
             self.catch_up.insert_briefing(peer, briefing);
         }
+        if self.lacks_reported_cancellation() {
+            self.write_time = MissionTime::ZERO;
+        }
         self.poll_time = MissionTime::ZERO;
     }
 
@@ -172,7 +181,7 @@ impl Gate {
         }
         if !root.registry.is_recovery_order(order) {
             let current_incarnation = root.get_incarnation(self.config.satellite);
-            if order.incarnation > current_incarnation {
+            if order.incarnation > current_incarnation && order.compute_cancelled_id().is_none() {
                 return Err(GateError::FutureIncarnation { incarnation: order.incarnation, current_incarnation });
             }
             // This bounds the life of a record.
@@ -311,8 +320,10 @@ impl Gate {
         }
         self.state.counter = self.state.counter.map(|counter| counter + u64::from(has_changed_records));
         self.state.complete_after = self.get_completeness_time();
-        // Otherwise a second start would take an outage for a restart, and a wrong clock for a checked one.
-        if self.is_restart() || self.has_caught_up() {
+        // A second start must not take an outage for a restart or a wrong clock for a checked one, nor forget a briefing.
+        if self.lacks_reported_cancellation() {
+            self.state.written_at = MissionTime::ZERO;
+        } else if self.is_restart() || self.has_caught_up() {
             self.state.written_at = now;
         }
         let has_pending_command = self.list_pending_bundles().next().is_some();

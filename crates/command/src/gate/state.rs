@@ -13,7 +13,7 @@ const MAX_RECORD_COUNT: usize = 4096;
 /// What the gate must find again after a restart. Cloning copies no records.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GateState {
-    /// The gate's time at the write.
+    /// The gate's time at the write, or zero if the next start must catch up.
     pub(super) written_at: MissionTime,
     /// The greatest `not_after` of a pruned record.
     pub(super) pruned_until: MissionTime,

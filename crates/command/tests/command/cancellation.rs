@@ -3,13 +3,9 @@
 use crate::{ledger::*, satellite::*};
 use orbital_protocol::{OutcomeKind::*, *};
 
-const THIRD_OPERATOR: PrincipalId = PrincipalId(900);
-
 fn create_satellite() -> TestSatellite {
     let mut satellite = TestSatellite::new();
-    let key = satellite.ledger.keys.create_signer(KeyOwner::Principal(THIRD_OPERATOR)).get_ed25519_key();
-    let principal = Principal { name: "operator-3".into(), key, roles: [Role::Operator].into() };
-    satellite.ledger.apply_governance(GovernanceAction::SetPrincipal { id: THIRD_OPERATOR, principal });
+    satellite.ledger.add_third_operator();
     satellite
 }
 

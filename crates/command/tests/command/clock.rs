@@ -73,6 +73,22 @@ fn hold_command_after_rollback_of_both_disk_and_clock() {
 }
 
 #[test]
+fn let_no_recording_outvote_time_of_live_gateway() {
+    let mut satellite = TestSatellite::new();
+    let (old_disk, recording) = (satellite.disk.clone(), satellite.create_briefing());
+    satellite.now = from_hours(2);
+    let order = satellite.issue_order(create_burn(1));
+    let burn = satellite.uplink_order(&order);
+    (satellite.disk, satellite.clock_offset_ms) = (old_disk, -3 * HOUR_MS);
+    satellite.restart_gate_at(from_hours(3));
+    satellite.receive_briefing(NodeId(1002), recording, false);
+    satellite.now = from_hours(6);
+    satellite.open_ground_pass();
+    satellite.uplink_order(&order);
+    assert_eq!(satellite.list_outcomes(burn), [Executed, Held]);
+}
+
+#[test]
 fn let_no_gateway_start_or_refuse_command_by_its_clock() {
     for time in [from_hours(10), MissionTime::MAX, MissionTime::ZERO] {
         let mut satellite = TestSatellite::new();
@@ -147,4 +163,23 @@ fn refuse_recovery_command_that_has_expired_by_both_clocks() {
     satellite.open_ground_pass();
     let command = satellite.uplink_order(&create_routine(1));
     assert_eq!(satellite.list_outcomes(command), [Expired]);
+}
+
+#[test]
+fn cancel_recovery_command_of_earlier_incarnation() {
+    for is_cancellation_first in [false, true] {
+        let mut satellite = TestSatellite::new();
+        declare_recovery_commands(&mut satellite);
+        let request = RejoinRequest { satellite: TARGET, previous_incarnation: 0, nonce: [0; 16] };
+        satellite.ledger.change_state(|state| state.chain.rejoins.extend([(TARGET, request)]));
+        satellite.open_ground_pass();
+        let order = CommandOrder { not_before: from_hours(2), ..create_routine(1) };
+        if !is_cancellation_first {
+            satellite.uplink_order(&order);
+        }
+        satellite.uplink_order(&order.create_cancellation([0; 16]));
+        satellite.uplink_order(&order);
+        satellite.run_gate_until(from_hours(3));
+        assert_eq!(satellite.executed, [], "is_cancellation_first {is_cancellation_first}");
+    }
 }

@@ -323,3 +323,35 @@ fn repeat_the_chunks_that_the_end_of_a_one_way_pass_may_have_cut_off() {
     }
     assert!(target.read_blob(image) == Some(bytes));
 }
+
+#[test]
+fn exclude_cancellation_of_burn_while_other_operator_floods_commands_and_cancellations() {
+    let (mut ledger, flooder) = (Ledger::new(), &BOTH_OPERATORS[1..]);
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    for nonce in 0..700 {
+        for order in [create_routine(nonce), create_routine(nonce + 1000).create_cancellation([0; 16])] {
+            gateway.insert_bundle(START, Source::Local, ledger.log_order(&order, flooder)).unwrap();
+        }
+    }
+    let burns: Vec<_> = (0..20).map(create_burn).collect();
+    for order in burns.iter().chain([&burns[0].create_cancellation([0; 16])]) {
+        gateway.insert_bundle(START, Source::Local, ledger.finalize_order(order)).unwrap();
+    }
+    let briefing = gateway.create_briefing(START, TARGET, (0, 1)).limit_size();
+    for (index, burn) in burns.iter().enumerate() {
+        assert_eq!(briefing.excludes_cancellation(Tag::from_order(burn)), index > 0, "burn {index}");
+    }
+    assert!(codec::get_encoded_size(&briefing) < 4200);
+}
+
+#[test]
+fn brief_no_cancellation_without_authority_over_its_burn() {
+    let mut ledger = Ledger::new();
+    ledger.add_third_operator();
+    let bundle = ledger.finalize_order(&create_burn(1));
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    for bundle in [bundle, ledger.log_order(&create_burn(1).create_cancellation([0; 16]), &[THIRD_OPERATOR])] {
+        gateway.insert_bundle(START, Source::Local, bundle).unwrap();
+    }
+    assert!(gateway.create_briefing(START, TARGET, (0, 1)).excludes_cancellation(Tag::from_order(&create_burn(1))));
+}

@@ -5,6 +5,7 @@ use orbital_protocol::*;
 use std::sync::Arc;
 
 pub const TARGET: NodeId = NodeId(3);
+pub const THIRD_OPERATOR: PrincipalId = PrincipalId(900);
 pub const BOTH_OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
 
 pub const fn from_hours(hour_count: u64) -> MissionTime {
@@ -23,6 +24,12 @@ impl Ledger {
     pub fn new() -> Self {
         let keys = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
         Self { head: keys.genesis.create_snapshot(), keys, log: FillerLog::default(), time: MissionTime::ZERO }
+    }
+
+    pub fn add_third_operator(&mut self) {
+        let key = self.keys.create_signer(KeyOwner::Principal(THIRD_OPERATOR)).get_ed25519_key();
+        let principal = Principal { name: "operator-3".into(), key, roles: [Role::Operator].into() };
+        self.apply_governance(GovernanceAction::SetPrincipal { id: THIRD_OPERATOR, principal });
     }
 
     /// Returns the bundle with a receipt.

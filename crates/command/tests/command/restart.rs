@@ -1,7 +1,7 @@
 //! The gate after a start, with a disk of any age.
 
 use crate::{ledger::*, satellite::*};
-use orbital_command::courier::{Briefing, Tag};
+use orbital_command::courier::{Briefing, CommandList, Tag};
 use orbital_protocol::{OutcomeKind::*, *};
 
 const DAY_MS: u64 = from_hours(24).0;
@@ -148,15 +148,16 @@ fn execute_new_command_after_outage_without_any_reply() {
 fn execute_burn_after_outage_only_once_peers_exclude_its_cancellation() {
     let order = create_timed_burn(1, from_hours(10), None);
     let tag = Tag::from_order(&order);
-    let current = Briefing { time: from_hours(9), head_position: (0, 1), cancelled: Some(Vec::new()) };
-    let cases: [(&[NodeId], Briefing, bool, usize); 9] = [
+    let current = Briefing { time: from_hours(9), head_position: (0, 1), commands: CommandList::Cancelled(Vec::new()) };
+    let cases: [(&[NodeId], Briefing, bool, usize); 10] = [
+        (&[GATEWAY], Briefing { commands: CommandList::Uncancelled(vec![tag]), ..current }, true, 1),
         (&[GATEWAY], current.clone(), true, 1),
         (&[GATEWAY], current.clone(), false, 1),
         (&[NodeId(1), NodeId(2)], current.clone(), true, 1),
         (&[], current.clone(), true, 0),
         (&[NodeId(1)], current.clone(), true, 0),
-        (&[GATEWAY], Briefing { cancelled: Some(vec![tag]), ..current }, true, 0),
-        (&[GATEWAY], Briefing { cancelled: None, ..current }, true, 0),
+        (&[GATEWAY], Briefing { commands: CommandList::Cancelled(vec![tag]), ..current }, true, 0),
+        (&[GATEWAY], Briefing { commands: CommandList::Uncancelled(Vec::new()), ..current }, true, 0),
         (&[GATEWAY], Briefing { head_position: (0, 2), ..current.clone() }, true, 0),
         (&[GATEWAY], Briefing { time: MissionTime(from_hours(9).0 - 1), ..current.clone() }, false, 0),
     ];
@@ -182,6 +183,49 @@ fn never_execute_overdue_burn_that_was_cancelled_during_outage() {
         satellite.restart_gate_at(from_minutes(40));
         satellite.uplink_order(&order.create_cancellation([0; 16]));
         assert_eq!((satellite.list_outcomes(burn), satellite.executed), (vec![Accepted, expected], vec![]));
+    }
+}
+
+/// Returns a satellite that has cancelled `order`, and has restarted 5 minutes later from the disk before that.
+fn roll_back_cancellation(order: &CommandOrder, counter: Option<u64>) -> TestSatellite {
+    let mut satellite = TestSatellite::with_counter(counter);
+    satellite.uplink_order(order);
+    satellite.run_gate_until(from_hours(9));
+    let old_disk = satellite.disk.clone();
+    satellite.uplink_order(&order.create_cancellation([0; 16]));
+    satellite.disk = old_disk;
+    satellite.restart_gate_at(from_minutes(545));
+    satellite
+}
+
+#[test]
+fn never_execute_cancelled_burn_from_recent_disk_that_counter_proves_old() {
+    for has_second_restart in [false, true] {
+        let mut satellite = roll_back_cancellation(&create_timed_burn(1, from_hours(10), None), Some(0));
+        if has_second_restart {
+            satellite.restart_gate_at(from_minutes(550));
+        }
+        satellite.run_gate_until(from_hours(11));
+        assert_eq!(satellite.executed, [], "has_second_restart {has_second_restart}");
+    }
+}
+
+#[test]
+fn never_execute_burn_from_recent_disk_if_briefing_lists_its_cancellation() {
+    let order = create_timed_burn(1, from_hours(10), None);
+    let cases: [(&[NodeId], usize); 3] = [(&[GATEWAY], 0), (&[NodeId(1), NodeId(2)], 0), (&[NodeId(1)], 1)];
+    for ((peers, expected_count), has_second_restart) in
+        cases.into_iter().flat_map(|case| [(case, false), (case, true)])
+    {
+        let mut satellite = roll_back_cancellation(&order, None);
+        let briefing =
+            Briefing { commands: CommandList::Cancelled(vec![Tag::from_order(&order)]), ..satellite.create_briefing() };
+        peers.iter().for_each(|peer| satellite.receive_briefing(*peer, briefing.clone(), false));
+        if has_second_restart {
+            satellite.restart_gate_at(from_minutes(546));
+        }
+        satellite.run_gate_until(from_hours(11));
+        assert_eq!(satellite.executed.len(), expected_count, "{peers:?}, has_second_restart {has_second_restart}");
     }
 }
 

@@ -1,7 +1,7 @@
 //! A gate with a disk and a clock, and flight software that always succeeds.
 
 use crate::ledger::*;
-use orbital_command::courier::Briefing;
+use orbital_command::courier::{Briefing, CommandList};
 use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateError, GateInputs, GateState};
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -105,7 +105,7 @@ impl TestSatellite {
         Briefing {
             time: self.now,
             head_position: self.ledger.head.head.header.get_position(),
-            cancelled: Some(Vec::new()),
+            commands: CommandList::Cancelled(Vec::new()),
         }
     }
 
