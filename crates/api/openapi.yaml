@@ -456,6 +456,10 @@ components:
         status: { $ref: "#/components/schemas/Status" }
         deliveries: { type: array, items: { type: object, required: [command, event, time] } }
         outcomes: { type: array, items: { type: object, required: [command, center, satellite, kind, time] } }
+        replaced_key_outcomes:
+          type: array
+          description: Signed only with a key that had been replaced when they were logged. They set no stage.
+          items: { type: object, required: [command, center, satellite, kind, time] }
         forecast:
           description: For a hazardous command that is under way; from the plan and a gateway's unproven vote counts.
           type: [object, "null"]

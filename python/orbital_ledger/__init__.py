@@ -2,7 +2,7 @@
 
 from .client import Client, CommandStatus
 from .entries import Entry, Position, VerifiedEntry, create_command_record, create_operator_action, create_telemetry
-from .errors import ApiError, OrphanedError, ProofError
+from .errors import ApiError, OrphanedError, ProofError, ReplacedKeyError
 from .genesis import Genesis
 from .keys import SecretKey
 from .proof import Verifier
@@ -16,6 +16,7 @@ __all__ = [
     "OrphanedError",
     "Position",
     "ProofError",
+    "ReplacedKeyError",
     "SecretKey",
     "VerifiedEntry",
     "Verifier",

@@ -13,7 +13,7 @@ import httpx
 
 from . import _native
 from .entries import Entry, Position, VerifiedEntry, compute_command_id
-from .errors import ApiError, require
+from .errors import ApiError, ReplacedKeyError, require
 from .genesis import Genesis
 from .keys import SecretKey
 from .proof import Verifier
@@ -36,6 +36,8 @@ class CommandStatus:
     # The server's unproven summary and forecast.
     stage: str
     forecast: Json | None
+    # Set instead of `outcome` if only a replaced key of the target has signed it, before or after the replacement.
+    replaced_key_outcome: str | None = None
 
 
 class Client:
@@ -175,7 +177,10 @@ class Client:
         require(compute_command_id(order) == command_id, f"entry is not command {command_id}")
         kind = report["outcomes"][-1]["kind"] if report["outcomes"] else None
         if kind is not None:
-            self._verify_outcome({"command": command_id, "satellite": order["satellite"], "kind": kind})
+            try:
+                self._verify_outcome({"command": command_id, "satellite": order["satellite"], "kind": kind})
+            except ReplacedKeyError:
+                return CommandStatus(command_id, command, None, report["stage"], report.get("forecast"), kind)
         return CommandStatus(command_id, command, kind, report["stage"], report.get("forecast"))
 
     def _get_reader(self, center: int) -> LogReader:
@@ -183,17 +188,22 @@ class Client:
 
     def _verify_outcome(self, expected: Json) -> None:
         """Find the signed outcome that the server reports. Any center may have logged it."""
-        failures = []
+        failures, key_error = [], None
         for center in dict.fromkeys([self.center, *(item["center"] for item in self.get_overview()["centers"])]):
             try:
                 for entry in self._get_reader(center).search_entries(
                     {"kind": "outcome", "satellite": expected["satellite"]}
                 ):
                     if expected.items() <= entry.entry["outcome"].items():
-                        self.verifier.verify_outcome(entry)
-                        return
+                        try:
+                            self.verifier.verify_outcome(entry)
+                            return
+                        except ReplacedKeyError as error:
+                            key_error = error
             except ApiError as error:
                 failures.append(f"; center {center}: {error}")
+        if key_error is not None:
+            raise key_error
         raise ApiError("unavailable", f"the server reports outcome {expected} without its entry{''.join(failures)}")
 
     def _issue_action(

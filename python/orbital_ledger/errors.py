@@ -7,6 +7,10 @@ class ProofError(Exception):
     """A proof or an answer is malformed, or does not show what it claims."""
 
 
+class ReplacedKeyError(ProofError):
+    """The signature is valid under a key that has been replaced, and that may have leaked."""
+
+
 class ApiError(Exception):
     """The server refused a request. `code` is stable; openapi.yaml lists the values."""
 

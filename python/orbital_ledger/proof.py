@@ -6,7 +6,7 @@ from typing import Any, Self
 
 from . import _native
 from .entries import Position, VerifiedEntry
-from .errors import ProofError
+from .errors import ProofError, ReplacedKeyError
 from .genesis import Genesis
 
 # Decoding a few rows at a time keeps them out of the garbage collector's older generations.
@@ -52,8 +52,14 @@ class Verifier:
         return _list_entries(self._native.verify_batch(batch_base64, json.dumps(filters or {})), is_descending)
 
     def verify_outcome(self, entry: VerifiedEntry) -> dict[str, Any]:
-        """Return the outcome in the entry if its satellite has signed it, with any key that it ever had."""
-        outcome: dict[str, Any] = json.loads(self._native.verify_outcome(bytes.fromhex(entry.proof["entry_hex"])))
+        """Return the outcome in the entry if its satellite has signed it, or raise ProofError.
+
+        The error is a ReplacedKeyError if a verified committee has a newer key for the satellite.
+        """
+        outcome_json, is_key_replaced = self._native.verify_outcome(bytes.fromhex(entry.proof["entry_hex"]))
+        outcome: dict[str, Any] = json.loads(outcome_json)
+        if is_key_replaced:
+            raise ReplacedKeyError(f"outcome is signed with a replaced key of satellite {outcome['satellite']}")
         return outcome
 
 

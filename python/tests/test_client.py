@@ -159,3 +159,14 @@ def test_forecast_finality_and_warn_of_short_window(operator):
     assert status.command.time_ms < times_ms[0] <= times_ms[1] and status.forecast["warning"] is None
     hurried = operator.get_command(operator.issue_command(1, BURN, valid_for_ms=600_000))
     assert hurried.forecast["warning"] == "expected-to-miss-window"
+
+
+def test_report_outcome_under_replaced_key_as_unproven(private_deployment):
+    operator = private_deployment.create_client("operator-1")
+    command_id = operator.issue_command(3, HOUSEKEEPING)
+    assert wait_for_outcome(operator, command_id) == "executed"
+    private_deployment.run_orbital("key", "generate", "next.key")
+    private_deployment.apply_operation("set-satellite", 3, "next.key.pub")
+    operator.wait_until_ruled(operator.submit_entries([create_operator_action("after the replacement")]))
+    status = operator.get_command(command_id)
+    assert (status.outcome, status.replaced_key_outcome, status.stage) == (None, "executed", "executed")

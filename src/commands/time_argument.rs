@@ -43,7 +43,8 @@ impl TimeArgument {
 
 #[derive(clap::Args)]
 pub struct PeriodArguments {
-    /// The start of the period: RFC 3339, a duration ago as in -7d, or mission seconds [default: the mission's start].
+    /// The start of the period: RFC 3339, a duration ago as in -7d, or mission seconds [default: the mission's start;
+    /// for a proof, the first link of the satellite's outcome chain].
     #[arg(long, value_name = "TIME", value_parser = parse_time, allow_hyphen_values = true)]
     from: Option<TimeArgument>,
     /// The end of the period, inclusive [default: none; for a proof, the satellite's newest root-final statement].
@@ -62,7 +63,7 @@ impl PeriodArguments {
 
     pub fn create_query(&self, satellite: NodeId, clock: &MissionClock) -> anyhow::Result<HistoryQuery> {
         let (from, to) = self.resolve_period(clock)?.into_inner();
-        Ok(HistoryQuery { satellite, from, to: self.to.map(|_| to) })
+        Ok(HistoryQuery { satellite, from: self.from.map(|_| from), to: self.to.map(|_| to) })
     }
 }
 

@@ -39,6 +39,8 @@ fn prove_commands_of_two_centers_online_and_from_stores() {
     let [first, second] = summary["commands"].as_array().unwrap().as_slice() else { panic!("{summary}") };
     assert_eq!((&first["id"], &first["record"]["location"]["log"]["center"]), (&routine, &json!(1002)));
     assert_eq!(second["record"]["signers"][1]["name"], "operator-2");
+    let whole = cluster.run_json("command history --satellite 3 --proof whole.json");
+    assert_eq!((&whole["is_complete"], &whole["commands"][2]["id"]), (&json!(true), &burn));
     let future = cluster.run_client(&format!("command history {query} --to +1d --proof future.json"));
     assert!(get_error(future).contains("does not prove that the list is complete"));
     get_stdout(cluster.run_orbital("cluster down"));

@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 /// Of the entries that one owner has about one command in one [`SlotKind`], an answer holds this many of the oldest,
 /// and as many of the newest.
 const MAX_EDGE_COUNT: usize = 4;
+/// Above this size each share shrinks, to at least 1 entry per edge, because a validator truncates a response at 1,024.
+const TARGET_ANSWER_SIZE: usize = 512;
 
 /// The indexes of the entries about one command, each list in log order.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -95,10 +97,11 @@ impl CommandIndex {
         if groups.is_empty() {
             return None;
         }
+        let edge_count = (TARGET_ANSWER_SIZE / (2 * groups.len())).clamp(1, MAX_EDGE_COUNT);
         let mut selected = BTreeSet::new();
         for ((kind, _), mut indexes) in groups {
             indexes.sort_unstable();
-            let edges = indexes.iter().take(MAX_EDGE_COUNT).chain(indexes.iter().rev().take(MAX_EDGE_COUNT));
+            let edges = indexes.iter().take(edge_count).chain(indexes.iter().rev().take(edge_count));
             selected.extend(edges.map(|index| (*index, kind)));
         }
         let mut history = CommandHistory::default();
@@ -155,7 +158,8 @@ impl CommandIndex {
             command: compute_fingerprint(&outcome.command),
             kind: SlotKind::Outcome(outcome.kind, key_status),
             owner: if key_status.is_some() { outcome.satellite.0.into() } else { leaf.client.0 },
-            variant: compute_variant(&(outcome, leaf.entry.get_link().map(|signed| &signed.link))),
+            // It covers the signature, because a satellite signs a link again after a change of its key.
+            variant: compute_variant(&leaf.entry),
         };
         self.fill_slot(slot, index);
     }

@@ -9,6 +9,7 @@ mod catalog;
 mod proof;
 mod report;
 mod stage;
+mod statement;
 
 pub use authorization::CommandSigner;
 pub use catalog::CommandCatalog;

@@ -2,6 +2,7 @@
 
 use crate::authorization::{Authorization, LoggedCopy, RegistryScope};
 use crate::stage::get_precedence;
+use crate::statement::{KeyValidity, verify_statement};
 use crate::{CommandSigner, CommandStage, FleetKeys, LoggedEntry};
 use orbital_protocol::*;
 use serde::Serialize;
@@ -43,6 +44,8 @@ pub struct CommandReport {
     pub deliveries: Vec<Delivery>,
     /// Verified against the target's key. The last one determines the stage.
     pub outcomes: Vec<Outcome>,
+    /// Signed only with a key that had been replaced when they were logged. They may be forged, and set no stage.
+    pub replaced_key_outcomes: Vec<Outcome>,
     /// While the command is held: the boot that a confirmation must name.
     pub held_boot: Option<BootId>,
     /// The centers that were not read to the end. They may have logged more about the command.
@@ -125,13 +128,18 @@ impl CommandReport {
     /// Derives the report of command `id` from the `entries` that name it. Returns `None` if none holds its order.
     pub(crate) fn from_entries(keys: FleetKeys<'_>, id: CommandId, mut entries: Vec<&LoggedEntry>) -> Option<Self> {
         entries.sort_by_key(|entry| (entry.leaf.time, entry.location));
-        let statements = list_satellite_statements(keys, &entries);
+        let (statements, replaced_key_statements) = list_satellite_statements(keys, &entries);
         let ledger_entries = entries.iter().filter(|entry| matches!(entry.leaf.entry, Entry::Command(_)));
         let copies: Vec<_> =
             ledger_entries.chain(&statements).filter_map(|entry| LoggedCopy::from_entry(entry)).collect();
         let order = &copies.first()?.command.order;
         let issued_at = copies.iter().map(|copy| copy.logged_at).min()?;
         let (outcomes, boots): (Vec<_>, Vec<_>) = sort_outcomes(&statements, order.satellite).into_iter().unzip();
+        let replaced_key_outcomes = sort_outcomes(&replaced_key_statements, order.satellite)
+            .into_iter()
+            .map(|(outcome, _)| outcome)
+            .filter(|outcome| !outcomes.contains(outcome))
+            .collect();
         let deliveries = list_deliveries(&entries, order);
         let (copy, authorization, former_authorization) = judge_copies(keys, copies, !outcomes.is_empty())?;
 
@@ -172,6 +180,7 @@ impl CommandReport {
             confirmations: Vec::new(),
             deliveries,
             outcomes,
+            replaced_key_outcomes,
             held_boot: boots.last().copied().flatten().filter(|_| last_kind == Some(OutcomeKind::Held)),
             unread_centers: Vec::new(),
             was_deliverable: was_released || last_kind.is_some(),
@@ -201,16 +210,29 @@ impl CommandReport {
     }
 }
 
-/// Returns the first entry of each distinct outcome statement whose signature verifies.
-fn list_satellite_statements<'a>(keys: FleetKeys<'_>, entries: &[&'a LoggedEntry]) -> Vec<&'a LoggedEntry> {
-    let (mut encodings, mut statements) = (BTreeSet::new(), Vec::new());
-    for entry in entries.iter().filter(|entry| entry.leaf.entry.get_outcome().is_some()) {
+/// Returns the first entry of each distinct outcome statement whose signature verifies. The second list has those that
+/// were logged after their key was replaced.
+fn list_satellite_statements<'a>(
+    keys: FleetKeys<'_>,
+    entries: &[&'a LoggedEntry],
+) -> (Vec<&'a LoggedEntry>, Vec<&'a LoggedEntry>) {
+    let (mut encodings, mut statements, mut replaced_key_statements) = (BTreeSet::new(), Vec::new(), Vec::new());
+    for entry in entries {
+        let Some(outcome) = entry.leaf.entry.get_outcome() else { continue };
         let is_new = encodings.insert(codec::encode(&entry.leaf.entry));
-        if is_new && entry.leaf.entry.verify_satellite_signature(keys.verifier).is_ok() {
+        if !is_new {
+            continue;
+        }
+        let Ok(status) = entry.leaf.entry.verify_satellite_signature(keys.verifier) else { continue };
+        if status != KeyStatus::Replaced
+            || verify_statement(keys, outcome.satellite, &entry.leaf) == Some(KeyValidity::Valid)
+        {
             statements.push(*entry);
+        } else {
+            replaced_key_statements.push(*entry);
         }
     }
-    statements
+    (statements, replaced_key_statements)
 }
 
 /// Returns the distinct outcomes that `target` signed, each with its boot, and the decisive one last.

@@ -1,7 +1,7 @@
 //! Verifies proofs from genesis.
 
 use crate::{batch::Batch, create_value_error, format_json, parse_json};
-use orbital_protocol::{CryptoContext, EntryProof, Leaf, RootVerifier, StandardScheme, codec};
+use orbital_protocol::{CryptoContext, EntryProof, KeyStatus, Leaf, RootVerifier, StandardScheme, codec};
 use pyo3::prelude::*;
 use std::sync::Arc;
 
@@ -56,11 +56,11 @@ impl Verifier {
         python.detach(|| Batch::verify(&self.0, batch_base64, &filter))
     }
 
-    /// Returns the outcome that the entry holds. Accepts any key that the satellite has in a verified committee.
-    fn verify_outcome(&self, leaf_bytes: &[u8]) -> PyResult<String> {
+    /// Returns the outcome that the entry holds. Also returns whether the key that signed it has been replaced.
+    fn verify_outcome(&self, leaf_bytes: &[u8]) -> PyResult<(String, bool)> {
         let Leaf { entry, .. } = codec::decode(leaf_bytes).map_err(create_proof_error)?;
         let outcome = entry.get_outcome().ok_or_else(|| create_proof_error("entry is not an outcome"))?;
-        entry.verify_satellite_signature(&self.0).map_err(create_proof_error)?;
-        Ok(format_json(outcome))
+        let key_status = entry.verify_satellite_signature(&self.0).map_err(create_proof_error)?;
+        Ok((format_json(outcome), key_status == KeyStatus::Replaced))
     }
 }

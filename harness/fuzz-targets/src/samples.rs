@@ -97,8 +97,7 @@ impl Samples {
             (fleet.finalize_log(&fleet.genesis.create_snapshot(), &log, LOG), fleet.create_verifier());
         let basis = HistoryBasis { genesis: &fleet.genesis, verifier: &verifier, head: &head };
         let entries = [LoggedEntry { location, status: EntryStatus::RootFinal, leaf }];
-        let draft =
-            HistoryDraft::from_entries(basis, HistoryQuery { satellite, from: MissionTime::ZERO, to: None }, &entries);
+        let draft = HistoryDraft::from_entries(basis, HistoryQuery { satellite, from: None, to: None }, &entries);
         let mut history = HistoryProof::new(basis, draft.expect("the satellite exists").summary);
         let record = head.prove_record(LOG).expect("the head knows the log");
         history.add_entry(&record, location.index, codec::encode(&entries[0].leaf), Vec::new());

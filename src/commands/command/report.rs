@@ -80,6 +80,10 @@ pub fn format_report(
     for outcome in &report.outcomes {
         write!(text, "\n  satellite  {} at {}", CommandStage::Reported(outcome.kind), outcome.time)?;
     }
+    for outcome in &report.replaced_key_outcomes {
+        let stage = CommandStage::Reported(outcome.kind);
+        write!(text, "\n  unproven   {stage} at {}, signed with a key that had been replaced", outcome.time)?;
+    }
     if let Some(forecast) = forecast {
         write!(text, "\n{}", format_forecast(&forecast, report.class, report.stage, session.get_time()?))?;
     }

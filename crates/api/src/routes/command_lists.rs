@@ -204,8 +204,7 @@ async fn read_page(state: &ServerState, parameters: ListParameters) -> ApiResult
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct HistoryParameters {
-    #[serde(default)]
-    from_ms: MissionTime,
+    from_ms: Option<MissionTime>,
     to_ms: Option<MissionTime>,
 }
 

@@ -22,7 +22,7 @@ impl Client {
     pub async fn prove_history(&self, query: HistoryQuery) -> Result<(HistoryProof, Vec<UnreadLog>), ClientError> {
         let mut lookback_ms = FIRST_LOOKBACK_MS;
         loop {
-            let start_time = MissionTime(query.from.0.saturating_sub(lookback_ms));
+            let start_time = MissionTime(query.from.map_or(0, |from| from.0.saturating_sub(lookback_ms)));
             let (proof, unread_logs) = self.prove_history_since(query, start_time).await?;
             if start_time == MissionTime::ZERO || !proof.summary.gaps.iter().any(|gap| may_need_older_entry(gap, query))
             {
@@ -110,7 +110,7 @@ impl Client {
 
 fn may_need_older_entry(gap: &HistoryGap, query: HistoryQuery) -> bool {
     match gap {
-        HistoryGap::UnprovenPeriod { from_ms, .. } => *from_ms == query.from,
+        HistoryGap::UnprovenPeriod { from_ms, .. } => Some(*from_ms) == query.from,
         HistoryGap::MissingLinks(_) | HistoryGap::MissingOrder { .. } | HistoryGap::MissingAuthorization { .. } => true,
         HistoryGap::BranchedChain(_) | HistoryGap::MissingGovernance {} => false,
     }

@@ -118,3 +118,34 @@ fn list_governance_of_other_authors_before_flood() {
     log.append_entry(OPERATORS[0], signed);
     assert_eq!(Vec::from_iter(log.index.list_governance_indexes().take(3)), [signed_index, 1, unverified_index]);
 }
+
+#[test]
+fn index_outcome_that_is_signed_again_with_new_key() {
+    let (mut log, new_key_owner) = (IndexedLog::new(), NodeId(99));
+    let outcome = log.create_outcome(TARGET, OutcomeKind::Executed, 5);
+    let old_index = log.append_outcome(outcome.clone(), TARGET);
+    let keys = log.fleet.create_signer(KeyOwner::Satellite(new_key_owner)).get_node_keys();
+    let governance = log.fleet.sign_governance(0, vec![GovernanceAction::SetSatellite { id: TARGET, keys }]);
+    let head = log.fleet.finalize_block(&log.fleet.genesis.create_snapshot(), |state| {
+        state.apply_governance(&log.fleet.context, &governance).unwrap()
+    });
+    log.verifier.verify_snapshot(&head).unwrap();
+    let new_index = log.append_outcome(outcome, new_key_owner);
+    assert_eq!(log.get_burn_history().outcome_indexes, [old_index, new_index]);
+}
+
+#[test]
+fn keep_answer_within_half_of_a_response_when_many_clients_forge_outcomes() {
+    let mut log = IndexedLog::new();
+    let kinds: Vec<OutcomeKind> = (0..).map_while(|tag: u8| codec::decode(&[tag]).ok()).collect();
+    let signer = log.fleet.create_signer(KeyOwner::Satellite(NodeId(2)));
+    for (client, time_ms) in (100..112).flat_map(|client| (0..8).map(move |time_ms| (client, time_ms))) {
+        for kind in &kinds {
+            let signed = log.create_outcome(TARGET, *kind, time_ms).sign(&log.fleet.context, &*signer);
+            log.append_entry(PrincipalId(client), Entry::Outcome(Box::new(signed)));
+        }
+    }
+    let executed_index = log.append_outcome(log.create_outcome(TARGET, OutcomeKind::Executed, 5), TARGET);
+    let indexes = log.index.get_history(&log.burn.compute_id()).unwrap().list_indexes();
+    assert!(indexes.len() <= 512 && indexes.contains(&executed_index), "index_count {}", indexes.len());
+}

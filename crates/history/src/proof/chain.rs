@@ -1,5 +1,6 @@
 //! Selects the statements of a satellite's outcome chain that account for a period.
 
+use crate::statement::{KeyValidity, verify_statement};
 use crate::{FleetKeys, LoggedEntry};
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -13,37 +14,39 @@ pub(super) struct LoggedPoint<'a> {
 }
 
 impl LoggedPoint<'_> {
-    /// Returns when the event happened. A satellite adds an outcome to its chain a moment after deciding it.
+    /// Returns when the event happened, by the satellite's clock, capped at the time of logging.
     pub fn get_event_time(&self) -> MissionTime {
-        self.entry.leaf.entry.get_outcome().map_or(self.point.time, |outcome| outcome.time.min(self.point.time))
+        self.get_signed_event_time().min(self.entry.leaf.time)
+    }
+
+    /// The cap corrects a clock that is ahead, and must not let a center move an event out of `period`.
+    pub fn is_event_in(&self, period: &RangeInclusive<MissionTime>) -> bool {
+        self.get_event_time() <= *period.end() && self.get_signed_event_time() >= *period.start()
+    }
+
+    /// Returns whether this is the first link of the satellite's first incarnation.
+    pub fn is_origin(&self) -> bool {
+        (self.point.incarnation, self.point.get_predecessor().0) == (0, 0)
+    }
+
+    /// Either the satellite's clock or the center's may be behind, so both must agree. No link precedes the origin.
+    fn is_before(&self, time: MissionTime) -> bool {
+        get_signed_time(&self.entry.leaf) < time && (self.entry.leaf.time <= time || self.is_origin())
+    }
+
+    /// A satellite adds an outcome to its chain a moment after deciding it.
+    fn get_signed_event_time(&self) -> MissionTime {
+        let time = get_signed_time(&self.entry.leaf);
+        self.entry.leaf.entry.get_outcome().map_or(time, |outcome| outcome.time.min(time))
     }
 }
 
-/// The standing of the key that signed a statement, at the time when the statement was logged.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum KeyValidity {
-    Valid,
-    Removed,
-}
-
-/// Verifies an outcome, link or head of `satellite`. Returns `None` if no key of the satellite signed it.
-pub(super) fn verify_statement(keys: FleetKeys<'_>, satellite: NodeId, leaf: &Leaf) -> Option<KeyValidity> {
-    let context = keys.verifier.get_context();
-    let is_signer = |registry: &Hashed<Registry>| {
-        registry.committee.get_keys(satellite).is_some_and(|NodeKeys { ed25519: key, .. }| match &leaf.entry {
-            Entry::Outcome(signed) => context.verify_ed25519(key, &signed.outcome, &signed.signature),
-            Entry::ChainHead(head) => context.verify_ed25519(key, &head.signed.head, &head.signed.signature),
-            entry => {
-                entry.get_link().is_some_and(|signed| context.verify_ed25519(key, &signed.link, &signed.signature))
-            }
-        })
-    };
-    if is_signer(keys.registries.get_registry_at(leaf.time)) || is_signer(keys.registries.get_head_registry()) {
-        return Some(KeyValidity::Valid);
+/// Returns the satellite's time in a link or head, and the time of any other leaf.
+fn get_signed_time(leaf: &Leaf) -> MissionTime {
+    match &leaf.entry {
+        Entry::ChainHead(received) => received.signed.head.time,
+        entry => entry.get_link().map_or(leaf.time, |signed| signed.link.time),
     }
-    let mut registries: Vec<_> = keys.registries.list_registries_around(leaf.time).collect();
-    registries.dedup_by_key(|registry| registry.committee.get_keys(satellite).map(|keys| keys.ed25519));
-    registries.into_iter().any(is_signer).then_some(KeyValidity::Removed)
 }
 
 /// Returns the distinct authentic points of `satellite` in chain order. `entries` must be in order of time.
@@ -57,6 +60,9 @@ pub(super) fn collect_points<'a>(
 ) -> Vec<LoggedPoint<'a>> {
     let (mut candidates, mut verified_statements, mut authentic_hashes) =
         (Vec::new(), BTreeSet::new(), BTreeSet::new());
+    // A center whose clock is behind must not set the time of a statement that others have logged too.
+    let mut entries = entries.to_vec();
+    entries.sort_by_key(|entry| get_signed_time(&entry.leaf).get_ms_since(entry.leaf.time));
     for entry in entries {
         let Some((_, point)) = ChainPoint::from_leaf(&entry.leaf).filter(|(signer, _)| *signer == satellite) else {
             continue;
@@ -94,7 +100,7 @@ pub(super) fn collect_points<'a>(
 }
 
 /// Returns the points from the last one before `period` to the first one after it that is under a valid key, without
-/// the heads that add nothing.
+/// the heads that add nothing. A point that is not proven to precede `period` gets at least the time of its start.
 pub(super) fn select_points<'a>(
     keys: FleetKeys<'_>,
     satellite: NodeId,
@@ -106,7 +112,11 @@ pub(super) fn select_points<'a>(
     let has_valid_key =
         |index: &usize| verify_statement(keys, satellite, &points[*index].entry.leaf) == Some(KeyValidity::Valid);
     let last_index = (points.len() - later_count..points.len()).find(has_valid_key);
-    let window = &points[earlier_count.saturating_sub(1)..last_index.map_or(points.len(), |index| index + 1)];
+    let first_index = points[..earlier_count].iter().rposition(|logged| logged.is_before(*period.start()));
+    let mut window = points[first_index.unwrap_or(0)..last_index.map_or(points.len(), |index| index + 1)].to_vec();
+    for logged in window.iter_mut().skip(first_index.is_some().into()) {
+        logged.point.time = logged.point.time.max(*period.start());
+    }
     let is_redundant = |index: usize| {
         let neighbors = index.checked_sub(1).and_then(|previous_index| window.get(previous_index..=index + 1));
         matches!(neighbors, Some([previous, head, next])

@@ -1,10 +1,11 @@
 //! Derives a summary from entries, and records which of them it rests on. The author and the verifier of a file run
 //! the same code: the author on all that it has read, the verifier on what the author selected.
 
-use super::chain::{collect_points, select_points, verify_statement};
+use super::chain::{collect_points, select_points};
 use super::*;
 use crate::FleetKeys;
 use crate::authorization::{Authorization, LoggedCopy, RegistryScope};
+use crate::statement::verify_statement;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -30,8 +31,8 @@ impl<'a> Selection<'a> {
         if committees.all(|committee| committee.get_keys(query.satellite).is_none()) {
             return Err(HistoryError::UnknownSatellite(query.satellite));
         }
-        if let Some(to) = query.to.filter(|to| *to < query.from) {
-            return Err(HistoryError::EmptyPeriod { from: query.from, to });
+        if let Some((from, to)) = query.from.zip(query.to).filter(|(from, to)| to < from) {
+            return Err(HistoryError::EmptyPeriod { from, to });
         }
         entries.retain(|entry| query.is_relevant(&entry.leaf.entry));
         entries.sort_by_key(|entry| (entry.leaf.time, entry.location));
@@ -73,9 +74,7 @@ impl<'a> Selection<'a> {
         let (mut chained_executions, mut known_outcomes) = (Vec::new(), BTreeSet::new());
         for logged in &points {
             self.add_evidence(logged.entry);
-            if let Some(outcome) =
-                self.get_execution(logged.entry).filter(|_| self.period.contains(&logged.get_event_time()))
-            {
+            if let Some(outcome) = self.get_execution(logged.entry).filter(|_| logged.is_event_in(&self.period)) {
                 let is_new = known_outcomes.insert(outcome);
                 chained_executions.extend(is_new.then_some(outcome));
             }
@@ -142,10 +141,13 @@ fn select_evidence(basis: HistoryBasis<'_>, query: HistoryQuery, entries: &[&Log
     );
     let keys = FleetKeys { verifier: basis.verifier, registries: &registries };
     let mut points = collect_points(keys, satellite, entries);
+    let from =
+        from.or_else(|| find_chain_start(keys, &points, entries).filter(|start| to.is_none_or(|to| *start <= to)));
+    let from = from.unwrap_or(MissionTime::ZERO);
     let last_proven_ms = points.last().map_or(0, |logged| logged.get_event_time().0.saturating_sub(1));
     let to = to.unwrap_or(from.max(MissionTime(last_proven_ms)));
     // The link of an event in the period must not pass for the first point after it.
-    for logged in points.iter_mut().filter(|logged| (from..=to).contains(&logged.get_event_time())) {
+    for logged in points.iter_mut().filter(|logged| logged.is_event_in(&(from..=to))) {
         logged.point.time = logged.point.time.min(to);
     }
 
@@ -168,4 +170,18 @@ fn select_evidence(basis: HistoryBasis<'_>, query: HistoryQuery, entries: &[&Log
     let content_hash = codec::hash_value("orbital/1/command-history", &(satellite, from, to, &evidence));
     let summary = HistorySummary { satellite, from, to, is_complete: gaps.is_empty(), gaps, commands, content_hash };
     HistoryDraft { summary, locations: evidence.into_keys().collect() }
+}
+
+/// Returns the time just after the chain's first link, unless that link is absent or an outcome is as old.
+fn find_chain_start(
+    keys: FleetKeys<'_>,
+    points: &[chain::LoggedPoint<'_>],
+    entries: &[&LoggedEntry],
+) -> Option<MissionTime> {
+    let start = points.first().filter(|first| first.is_origin())?.entry.leaf.entry.get_link()?.link.time.add_ms(1);
+    let is_earlier_outcome = |leaf: &Leaf| {
+        (leaf.entry.get_outcome())
+            .is_some_and(|outcome| outcome.time < start && verify_statement(keys, outcome.satellite, leaf).is_some())
+    };
+    (!entries.iter().any(|entry| is_earlier_outcome(&entry.leaf))).then_some(start)
 }

@@ -9,7 +9,8 @@ use std::fmt;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HistoryQuery {
     pub satellite: NodeId,
-    pub from: MissionTime,
+    /// `None`: from just after the first link of the satellite's chain, or from 0 if anything is known to precede that.
+    pub from: Option<MissionTime>,
     /// `None`: until just before the satellite's newest root-final statement.
     pub to: Option<MissionTime>,
 }
@@ -47,7 +48,7 @@ pub struct HistorySummary {
 
 impl HistorySummary {
     pub fn get_query(&self) -> HistoryQuery {
-        HistoryQuery { satellite: self.satellite, from: self.from, to: Some(self.to) }
+        HistoryQuery { satellite: self.satellite, from: Some(self.from), to: Some(self.to) }
     }
 
     /// Returns the name of the first field that differs from `expected`, which answers the same query.

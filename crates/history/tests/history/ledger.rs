@@ -71,13 +71,17 @@ impl Ledger {
         burn
     }
 
-    /// Logs the next link at both centers.
-    pub fn log_link(&mut self, event: ChainEvent) {
+    pub fn sign_link(&mut self, event: ChainEvent) -> Entry {
         let ChainHead { satellite, incarnation, boot, link_count: sequence, hash: previous, final_count, .. } =
             self.chain;
         let link = ChainLink { satellite, incarnation, boot, sequence, previous, final_count, time: self.now, event };
         (self.chain.link_count, self.chain.hash) = (sequence + 1, link.compute_hash());
-        let entry = Entry::from(link.sign(&self.fleet.context, &*self.fleet.create_signer(self.satellite_key)));
+        Entry::from(link.sign(&self.fleet.context, &*self.fleet.create_signer(self.satellite_key)))
+    }
+
+    /// Logs the next link at both centers.
+    pub fn log_link(&mut self, event: ChainEvent) {
+        let entry = self.sign_link(event);
         self.log_entry(OTHER, entry.clone());
         self.log_entry(HOME, entry);
     }
@@ -185,9 +189,13 @@ impl Ledger {
     }
 
     /// Finalizes the logs, and returns the verified summary from `from` on.
-    pub fn summarize_history(&mut self, from: MissionTime, to: Option<MissionTime>) -> HistorySummary {
+    pub fn summarize_history(
+        &mut self,
+        from: impl Into<Option<MissionTime>>,
+        to: Option<MissionTime>,
+    ) -> HistorySummary {
         self.finalize_logs();
-        let proof = self.prove_history(HistoryQuery { satellite: SATELLITE, from, to }, &self.entries);
+        let proof = self.prove_history(HistoryQuery { satellite: SATELLITE, from: from.into(), to }, &self.entries);
         self.verify_json(&proof.to_json()).unwrap()
     }
 

@@ -14,7 +14,7 @@ fn create_history() -> (Ledger, HistoryProof) {
     execute_burn(&mut ledger, HOME);
     ledger.apply_governance(GovernanceAction::RevokePrincipal { id: FleetSpec::AUDITOR });
     execute_burn(&mut ledger, OTHER);
-    let query = HistoryQuery { satellite: SATELLITE, from, to: Some(ledger.now) };
+    let query = HistoryQuery { satellite: SATELLITE, from: Some(from), to: Some(ledger.now) };
     execute_burn(&mut ledger, HOME);
     ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
     ledger.finalize_logs();

@@ -123,6 +123,7 @@ fn list_unchained_outcome_in_unproven_period() {
     ledger.log_start();
     ledger.log_chain_head();
     let summary = ledger.summarize_history(MissionTime::ZERO, None);
+    assert_eq!(ledger.summarize_history(None, None), summary);
     assert_eq!(
         (list_ids(&summary), list_causes(&summary)),
         (vec![burn.compute_id()], vec![UnprovenCause::BeforeFirstPoint])
@@ -148,4 +149,56 @@ fn accept_replaced_key_only_under_chain_of_current_key() {
     ledger.log_chain_head();
     ledger.log_link(ChainEvent::Heartbeat { oldest_incarnation: 0, oldest_sequence: 0 });
     assert_eq!(list_causes(&ledger.summarize_history(from, Some(to))), [UnprovenCause::AfterLastPoint]);
+}
+
+#[test]
+fn list_execution_that_one_center_logs_with_earlier_time() {
+    let mut ledger = Ledger::new();
+    ledger.log_start();
+    let (stale_time, from) = (ledger.now, ledger.now.add_ms(50_000));
+    ledger.now = from;
+    let burn = ledger.log_burn(HOME);
+    let link = ledger.sign_link(ChainEvent::Outcome { outcome: ledger.create_outcome(&burn, Executed), copy: None });
+    let honest_location = ledger.log_entry(HOME, link.clone());
+    let to = std::mem::replace(&mut ledger.now, stale_time);
+    ledger.log_entry(OTHER, link);
+    ledger.now = to.add_ms(1);
+    ledger.log_chain_head();
+    for has_honest_copy in [true, false] {
+        ledger.entries.retain(|entry| has_honest_copy || entry.location != honest_location);
+        let summary = ledger.summarize_history(from, Some(to));
+        assert_eq!((summary.is_complete, list_ids(&summary)), (true, vec![burn.compute_id()]));
+    }
+}
+
+#[test]
+fn take_no_start_with_clock_set_back_for_statement_before_period() {
+    for has_first_links in [false, true] {
+        let (mut ledger, start_time) = start_ledger();
+        let from = start_time.add_ms(50_000);
+        ledger.now = from;
+        execute_burn(&mut ledger, HOME);
+        let omitted_times = if has_first_links { from } else { MissionTime::ZERO }..=ledger.now;
+        let now = std::mem::take(&mut ledger.now);
+        ledger.chain.boot.0[0] += 1;
+        let start = ledger.sign_link(ChainEvent::Start { is_disk_current: false });
+        ledger.now = now;
+        ledger.log_entry(HOME, start);
+        ledger.log_chain_head();
+        ledger.entries.retain(|entry| !omitted_times.contains(&entry.leaf.time));
+        assert!(!ledger.summarize_history(from, None).is_complete, "has_first_links {has_first_links}");
+    }
+}
+
+#[test]
+fn start_default_period_at_first_link_only_if_that_is_present() {
+    let mut ledger = Ledger::new();
+    ledger.now = MissionTime(5_000);
+    ledger.log_start();
+    let burn = execute_burn(&mut ledger, HOME);
+    let summary = ledger.summarize_history(None, None);
+    assert_eq!((summary.is_complete, summary.from, list_ids(&summary)), (true, MissionTime(5_001), vec![burn]));
+    ledger.entries.drain(..2);
+    let summary = ledger.summarize_history(None, None);
+    assert_eq!((summary.is_complete, summary.from), (false, MissionTime::ZERO));
 }

@@ -154,3 +154,22 @@ fn report_command_that_only_its_target_shows() {
     assert_eq!((report.stage, list_names(&report.signers)), (Reported(Executed), vec!["operator-1"]));
     assert_eq!((report.location.log, report.claimed_location), (OTHER, Some(EntryLocation { log: HOME, index: 900 })));
 }
+
+#[test]
+fn take_no_stage_from_outcome_that_is_logged_after_its_key_was_replaced() {
+    let (mut ledger, new_key) = (Ledger::new(), KeyOwner::Satellite(NodeId(99)));
+    let [early_burn, burn] = [(); 2].map(|()| ledger.log_burn(HOME));
+    ledger.log_outcome(&early_burn, Executed);
+    ledger.log_outcome(&burn, Accepted);
+    let keys = ledger.fleet.create_signer(new_key).get_node_keys();
+    ledger.apply_governance(GovernanceAction::SetSatellite { id: SATELLITE, keys });
+    ledger.log_outcome(&burn, Executed);
+    assert_eq!(ledger.create_report(&early_burn).stage, Reported(Executed));
+    assert_eq!(ledger.create_report(&burn).stage, Reported(Accepted));
+
+    ledger.satellite_key = new_key;
+    ledger.apply_governance(GovernanceAction::RetireSatellite { id: SATELLITE });
+    ledger.log_outcome(&burn, Unauthorized);
+    let report = ledger.create_report(&burn);
+    assert_eq!((report.stage, report.replaced_key_outcomes[0].kind), (Reported(Unauthorized), Executed));
+}
