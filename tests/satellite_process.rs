@@ -219,23 +219,26 @@ fn stop_at_failed_fsync_and_execute_at_most_once() {
 
 #[test]
 fn execute_nothing_while_disk_is_full_and_resume_afterwards() {
-    let fixture = Fixture::new(0);
-    let (mut full_since, mut is_full) = (None, true);
-    let run = fixture.run_pass(|run| {
-        // The satellite writes the start of its outcome chain before its first datagram.
-        if run.datagram_count > 0 && full_since.is_none() {
-            fixture.disk.set_free_bytes(Some(0));
-            full_since = Some(Instant::now());
-        }
-        if is_full && full_since.is_some_and(|start| start.elapsed() > Duration::from_secs(2)) {
-            assert_eq!(fixture.count_executions(), 0);
-            fixture.disk.set_free_bytes(None);
-            is_full = false;
-        }
-        false
-    });
-    assert_eq!((is_full, run.error, run.outcome), (false, None, Some(OutcomeKind::Executed)));
-    assert_eq!(fixture.count_executions(), 1);
+    for is_full_at_start in [true, false] {
+        let fixture = Fixture::new(0);
+        fixture.disk.set_free_bytes(is_full_at_start.then_some(0));
+        let (mut full_since, mut is_full) = (is_full_at_start.then(Instant::now), true);
+        let run = fixture.run_pass(|run| {
+            // The satellite writes the start of its outcome chain before its first datagram.
+            if run.datagram_count > 0 && full_since.is_none() {
+                fixture.disk.set_free_bytes(Some(0));
+                full_since = Some(Instant::now());
+            }
+            if is_full && full_since.is_some_and(|start| start.elapsed() > Duration::from_secs(2)) {
+                assert_eq!(fixture.count_executions(), 0);
+                fixture.disk.set_free_bytes(None);
+                is_full = false;
+            }
+            false
+        });
+        assert_eq!((is_full, run.error, run.outcome), (false, None, Some(OutcomeKind::Executed)));
+        assert_eq!(fixture.count_executions(), 1);
+    }
 }
 
 #[test]

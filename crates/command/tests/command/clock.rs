@@ -104,26 +104,28 @@ fn let_no_gateway_start_or_refuse_command_by_its_clock() {
 
 #[test]
 fn reject_pruned_command_when_clock_steps_back() {
-    let mut satellite = TestSatellite::with_counter(Some(0));
-    let executed = satellite.ledger.finalize_order(&create_burn(1));
-    satellite.uplink_bundle(&executed).unwrap();
-    satellite.run_gate_at(from_hours(25));
-    satellite.clock_offset_ms = -24 * HOUR_MS;
-    let unseen = satellite.uplink_order(&create_burn(2));
-    assert_eq!(satellite.list_outcomes(unseen), [Expired]);
-    satellite.restart_gate();
-    let unseen = satellite.uplink_order(&create_burn(3));
-    satellite.open_ground_pass();
-    satellite.clock_offset_ms = 0;
-    satellite.run_gate_at(from_hours(100));
-    assert_eq!(satellite.list_outcomes(unseen), [Accepted, Expired]);
+    for (counter, expected) in [(Some(0), [Accepted, Expired]), (None, [Accepted, EffectUnknown])] {
+        let mut satellite = TestSatellite::with_counter(counter);
+        let executed = satellite.ledger.finalize_order(&create_burn(1));
+        satellite.uplink_bundle(&executed).unwrap();
+        satellite.run_gate_at(from_hours(25));
+        satellite.clock_offset_ms = -24 * HOUR_MS;
+        let unseen = satellite.uplink_order(&create_burn(2));
+        assert_eq!(satellite.list_outcomes(unseen), [Expired]);
+        satellite.restart_gate();
+        let unseen = satellite.uplink_order(&create_burn(3));
+        satellite.open_ground_pass();
+        satellite.clock_offset_ms = 0;
+        satellite.run_gate_at(from_hours(100));
+        assert_eq!(satellite.list_outcomes(unseen), expected);
 
-    satellite.ledger.time = satellite.now;
-    satellite.uplink_order(&satellite.issue_order(create_burn(4)));
-    assert_eq!(satellite.gate.list_outcomes().count(), 1);
-    satellite.clock_offset_ms = -99 * HOUR_MS;
-    satellite.restart_gate();
-    satellite.assert_ignored(&executed, GateError::Forgotten(from_hours(24)));
+        satellite.ledger.time = satellite.now;
+        satellite.uplink_order(&satellite.issue_order(create_burn(4)));
+        assert_eq!(satellite.gate.list_outcomes().count(), 1);
+        satellite.clock_offset_ms = -99 * HOUR_MS;
+        satellite.restart_gate();
+        satellite.assert_ignored(&executed, GateError::Forgotten(from_hours(24)));
+    }
 }
 
 #[test]

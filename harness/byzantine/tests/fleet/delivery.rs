@@ -64,10 +64,15 @@ fn deliver_command_and_image_in_one_way_passes() {
 }
 
 pub fn submit_load(fleet: &mut VirtualFleet, image: &[u8]) -> CommandId {
+    let order = upload_image(fleet, image);
+    fleet.submit_order(&order)
+}
+
+/// Uploads `image`, and returns the order that loads it.
+pub fn upload_image(fleet: &mut VirtualFleet, image: &[u8]) -> CommandOrder {
     let now = fleet.now;
     let image = fleet.get_gateway(CENTERS[0]).upload_blob(now, FleetSpec::FIRST_OPERATOR, image).unwrap();
-    let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..fleet.create_order(TARGET, BURN_APID) };
-    fleet.submit_order(&order)
+    CommandOrder { action: CommandAction::SoftwareLoad { image }, ..fleet.create_order(TARGET, BURN_APID) }
 }
 
 #[test]
@@ -117,16 +122,19 @@ fn cancel_in_time_and_report_late_cancellation() {
 
 #[test]
 fn send_cancellation_before_its_command() {
-    let mut fleet = VirtualFleet::start_with_counter(TARGET);
-    fleet.stop_node(TARGET);
-    let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
-    let command = fleet.submit_order(&order);
-    fleet.run_for(2 * HOUR_MS);
-    fleet.submit_order(&order.create_cancellation([1; 16]));
-    fleet.run_for(2 * HOUR_MS);
-    fleet.start_node(TARGET);
-    fleet.wait_for_outcome(TARGET, command, Cancelled);
-    assert_eq!(fleet.flight.executions, []);
+    for (mut fleet, expected) in
+        [(VirtualFleet::start_with_counter(TARGET), Cancelled), (VirtualFleet::start(), EffectUnknown)]
+    {
+        fleet.stop_node(TARGET);
+        let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+        let command = fleet.submit_order(&order);
+        fleet.run_for(2 * HOUR_MS);
+        fleet.submit_order(&order.create_cancellation([1; 16]));
+        fleet.run_for(2 * HOUR_MS);
+        fleet.start_node(TARGET);
+        fleet.wait_for_outcome(TARGET, command, expected);
+        assert_eq!(fleet.flight.executions, []);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Crashes and lost, old or damaged disks.
 
-use crate::delivery::submit_load;
+use crate::delivery::{submit_load, upload_image};
 use crate::fleet::*;
 use orbital_protocol::{OutcomeKind::*, *};
 use orbital_relay::{RecordName, RecordValue};
@@ -103,18 +103,25 @@ fn log_outcome_after_days_without_ground_contact() {
 
 #[test]
 fn repair_flipped_bit_in_stored_image() {
-    let mut fleet = VirtualFleet::start_with_counter(TARGET);
-    let image = vec![9; 900_000];
-    let load = submit_load(&mut fleet, &image);
-    let name = RecordName::Blob(Hash::compute(&image));
-    fleet.run_until(12, |fleet| fleet.disks[&TARGET].contains_key(&name));
-    let disk = fleet.disks.get_mut(&TARGET).unwrap();
-    let mut bytes = disk[&name].encode_value();
-    bytes[100_000] ^= 4;
-    disk.insert(name, RecordValue::from_bytes(bytes));
-    fleet.start_node(TARGET);
-    fleet.wait_for_outcome(TARGET, load, Executed);
-    assert!(fleet.flight.executions[0].image == Some(image));
+    for has_counter in [true, false] {
+        let mut fleet = if has_counter { VirtualFleet::start_with_counter(TARGET) } else { VirtualFleet::start() };
+        let image = vec![9; 900_000];
+        let order = upload_image(&mut fleet, &image);
+        let load = fleet.submit_order(&order);
+        let name = RecordName::Blob(Hash::compute(&image));
+        fleet.run_until(12, |fleet| fleet.disks[&TARGET].contains_key(&name));
+        let disk = fleet.disks.get_mut(&TARGET).unwrap();
+        let mut bytes = disk[&name].encode_value();
+        bytes[100_000] ^= 4;
+        disk.insert(name, RecordValue::from_bytes(bytes));
+        fleet.start_node(TARGET);
+        if !has_counter {
+            fleet.wait_for_outcome(TARGET, load, Held);
+            fleet.submit_order(&order.create_confirmation([1; 16], fleet.get_last_boot(), CommandClass::Hazardous));
+        }
+        fleet.wait_for_outcome(TARGET, load, Executed);
+        assert!(fleet.flight.executions[0].image == Some(image));
+    }
 }
 
 #[test]
