@@ -59,6 +59,17 @@ Two things that the first design missed:
 - A link is timed a few milliseconds after its outcome. Selecting by the link's time passed every in-memory test, and on real
   processes listed a command from before the period; at the other end it would have omitted one from a "complete" list.
 
+A second reading found two files that omitted a burn and verified as complete. The subset test had missed both, because all
+its clocks were right. A statement's time was the lesser of the satellite's and the entry's, which is safe at the end of a
+period and unsafe at its start: one center that logs a link with an old time, or one start with the clock behind, supplied a
+false "last statement before the period". The start now needs both times. The chain's first link is exempt, or no period could
+include the commands of the first pass, which run before that link is logged.
+
+Reports accepted any key that a satellite ever had, so a leaked and replaced key could set any stage. Ignoring replaced keys
+would turn all earlier outcomes into `outcome-unknown`, so reports now use the key at the time of logging, as proofs do. The
+index had treated a link that was signed again as a repetition; its slot now covers the signature. Separately, 12 owners of
+forged outcomes made an answer of 1,250 entries, which a validator truncates at 1,024.
+
 ## Speed
 
 A list of 10,000 commands at six centers reads 70,000 entries, each with its own proof, and took 8.8 to 11.3 s in a test

@@ -90,3 +90,28 @@ One center, 4 to 10 satellites, 1,200 times wall time, a test build on a busy ma
 | A7, retirement | `cancel` refused; ran unlogged | `cancel` accepted; not run; `unauthorized` logged |
 
 Each of the 16 mutants `gate-*` and `satellite-executes-*` fails the test that is meant for it.
+
+## What a second reading found
+
+The limits above claimed that the satellite had no way to know. In three cases it had one, and ignored it. Each row failed a
+test first.
+
+| Case | Result | Fix |
+|---|---|---|
+| A disk from before a cancellation is restored within the hour, and the counter differs from it | The burn ran | Such a start is an outage |
+| The same without a counter, and a one-way briefing lists the cancellation | The burn ran: only an outage consulted briefings | It waits unless another briefing excludes the cancellation |
+| Disk and clock set back; one gateway is a recording and one is live | The satellite's clock broke the tie, and the burn ran twice | A one-way report counts as at least the earliest two-way one |
+| A recovery command of an earlier incarnation is cancelled | The cancellation was `wrong-incarnation`, and the command ran | The cancellation applies, or waits for its command |
+| 700 cancellations by one operator, or one without authority | No catch-up, so the burn misses | See below |
+
+In the first two cases the disk's time is written as zero, or a second start would forget the evidence.
+
+| Option for a briefing under a flood | Result |
+|---|---|
+| List every cancellation | On paper: over 100 kB from a full gateway, repeated each minute of a one-way pass |
+| A Bloom filter | On paper: the flooding operator chooses nonces that set a burn's bits |
+| Name the operators that have too many | On paper: an applied cancellation is remembered without its signer |
+| List uncancelled commands instead, round-robin by share | Chosen: at most 4.1 kB, and a command that is left out only waits |
+
+Rejected: requiring a two-way pass whenever the counter differs. A power loss between the increment and the write has the same
+symptom, and with the transmitter off it would leave only recovery commands.
