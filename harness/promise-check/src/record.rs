@@ -126,6 +126,8 @@ pub struct Head {
     pub hash: Hash,
     pub parent_hash: Hash,
     pub anchors: Vec<(Checkpoint, EpochStatus)>,
+    /// The hash of the validator set of each log after epoch 0.
+    pub validator_hashes: Vec<(LogId, Hash)>,
 }
 
 impl Head {

@@ -4,7 +4,7 @@ use super::report::LoadSummary;
 use super::signatures::verify_statement;
 use super::{Checker, Rule, find_known_head};
 use crate::record::{Acknowledged, Event, Head, Location, Record, Request};
-use orbital_protocol::{Entry, GovernanceAction, LogId, NodeId, Receipt, ValidatorSet, codec};
+use orbital_protocol::{Entry, GovernanceAction, Hash, Hashed, LogId, NodeId, Receipt, ValidatorSet, codec};
 use std::collections::{BTreeSet, HashMap};
 
 const QUORUM_SIZE: usize = 5;
@@ -104,19 +104,8 @@ impl Checker<'_> {
         if log.epoch == 0 {
             return self.run.genesis.registry.get_validators(log).map(|validators| &**validators);
         }
-        let mut replacements = std::collections::BTreeMap::new();
-        for (entry_log, index, entry) in self.list_control_entries() {
-            let Entry::Governance(governance) = entry else { continue };
-            for action in &governance.operation.actions {
-                if let GovernanceAction::ReplaceValidators { center, validators } = action
-                    && *center == log.center
-                    && self.is_anchored(Location { log: entry_log, index })
-                {
-                    replacements.insert(governance.operation.sequence, validators);
-                }
-            }
-        }
-        replacements.into_values().nth(log.epoch as usize - 1)
+        let entries = self.list_control_entries().filter(|&(log, index, _)| self.is_anchored(Location { log, index }));
+        find_replacement(&self.final_head.validator_hashes, log, entries.map(|(_, _, entry)| entry))
     }
 
     /// Summarizes throughput and latency, and checks each period without an acknowledgement.
@@ -163,5 +152,46 @@ impl Checker<'_> {
             stalls_ms,
         };
         self.report.lock().load.insert(record.name.clone(), summary);
+    }
+}
+
+/// Returns the logged validator set that the root has given to `log`. The operations alone do not tell which: they can
+/// share a sequence number, apply in any order, or be refused.
+fn find_replacement<'a>(
+    validator_hashes: &[(LogId, Hash)],
+    log: LogId,
+    entries: impl Iterator<Item = &'a Entry>,
+) -> Option<&'a ValidatorSet> {
+    let mut actions = entries.flat_map(|entry| match entry {
+        Entry::Governance(governance) => &governance.operation.actions[..],
+        _ => &[],
+    });
+    actions.find_map(|action| {
+        let GovernanceAction::ReplaceValidators { center, validators } = action else { return None };
+        (*center == log.center && validator_hashes.contains(&(log, Hashed::new(validators.clone()).get_hash())))
+            .then_some(validators)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_protocol::{GovernanceOperation, SecretKeys, SignedGovernance, Signer};
+
+    #[test]
+    fn find_validators_among_operations_with_one_sequence_number() {
+        let center = NodeId(1001);
+        let sets =
+            [1, 2, 3, 4].map(|seed| ValidatorSet { members: vec![SecretKeys::from_seed([seed; 32]).get_node_keys()] });
+        // The root has refused set 2, and set 3 is in no log.
+        let entries = [0, 1, 2].map(|index| {
+            let action = GovernanceAction::ReplaceValidators { center, validators: sets[index].clone() };
+            let operation = GovernanceOperation::create_queued(0, index as u64, vec![action]);
+            Entry::Governance(SignedGovernance::create_unsigned(operation).into())
+        });
+        let hashes = [(1, 0), (2, 1), (3, 3)]
+            .map(|(epoch, index)| (LogId { center, epoch }, Hashed::new(sets[index].clone()).get_hash()));
+        let found = hashes.map(|(log, _)| find_replacement(&hashes, log, entries.iter()));
+        assert_eq!(found, [Some(&sets[0]), Some(&sets[1]), None]);
     }
 }

@@ -158,11 +158,13 @@ impl Recorder {
     fn get_head(&self) -> Head {
         let snapshot = self.session.get_head();
         let (header, logs) = (&snapshot.head.header, &snapshot.state.chain.logs);
+        let find_hash = |&log| Some((log, snapshot.state.registry.get_validators(log)?.get_hash()));
         Head {
             position: header.get_position(),
             hash: header.compute_id().hash,
             parent_hash: header.parent_hash,
             anchors: logs.iter().map(|(log, state)| (state.get_checkpoint(*log), state.status.clone())).collect(),
+            validator_hashes: logs.keys().filter(|log| log.epoch > 0).filter_map(find_hash).collect(),
         }
     }
 
