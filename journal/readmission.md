@@ -28,6 +28,8 @@ Certificates, proofs and intact satellites are untouched. The readmission is an 
 - **A readmission could be replayed** after a second wipe. It names each request's nonce.
 - **The new nonce never reached the ground.** Pools kept one request per satellite, the first. The nonce now starts with a counter,
   a satellite that sees its own older request outbids it, and pools keep the greatest, at a bounded rate.
+- **One faulty gateway could void the readmission** by reporting the greater nonce of an earlier start, which it had shown to
+  nobody. The draft now names the request of every report.
 - **Voting opened the gate.** A readmitted satellite still has its old incarnation and could repeat commands. It has its own standing.
 - **Under the `reports` lock rule** a certified base may already hold the rejoin, so the report must name that incarnation.
 

@@ -3,7 +3,7 @@
 use crate::{Parent, ViewCertificate, get_first_view};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Every part verifies on its own, so a faulty reporter can only omit.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,11 +37,15 @@ pub fn plan_readmission(
         .filter(|certificate| certificate.verify(context, committee).is_ok())
         .map(|certificate| certificate.complaint.target)
         .fold(base.view.max(get_first_view(&head.state.registry)), View::max);
-    let mut nonces = BTreeMap::new();
-    for signed in reports.iter().flat_map(|report| &report.rejoins) {
-        let RejoinRequest { satellite, nonce, .. } = signed.request;
-        if nonces.get(&satellite) < Some(&nonce) && head.state.clone().apply_rejoin(context, signed).is_ok() {
-            nonces.insert(satellite, nonce);
+    // A report can hold the request of an earlier start, with any counter, so each report adds one per satellite.
+    let mut nonces = BTreeSet::new();
+    for report in reports {
+        let rejoins: BTreeMap<_, _> = report.rejoins.iter().map(|signed| (signed.request.satellite, signed)).collect();
+        for (satellite, signed) in rejoins {
+            let entry = (satellite, signed.request.nonce);
+            if !nonces.contains(&entry) && head.state.clone().apply_rejoin(context, signed).is_ok() {
+                nonces.insert(entry);
+            }
         }
     }
     if nonces.is_empty() {

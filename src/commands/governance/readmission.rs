@@ -25,7 +25,8 @@ pub async fn draft_readmission(session: &ClientSession, skipped_centers: &[NodeI
         readmission.base.committee_epoch == registry.committee.epoch,
         "the committee has just changed; draft again"
     );
-    let satellites: Vec<_> = readmission.requests.iter().map(|request| request.satellite.to_string()).collect();
+    let mut satellites: Vec<_> = readmission.requests.iter().map(|request| request.satellite.to_string()).collect();
+    satellites.dedup();
     eprintln!(
         "Readmits {} satellites ({}) from certified block {} after view {}. The final head is at height {}.",
         satellites.len(),

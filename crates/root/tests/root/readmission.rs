@@ -184,3 +184,15 @@ fn plan_from_the_highest_valid_report() {
     );
     assert_eq!(plan_readmission(&forge.fleet.context, &head, &[]), Err(NoRejoinError { report_count: 0 }));
 }
+
+#[test]
+fn readmit_despite_a_report_with_the_request_of_an_earlier_start() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let reports = [1, 2].map(|seed| {
+        let config = ReplicaConfig { entropy: [seed; 32], ..forge.create_config(NodeId(1)) };
+        Replica::new(config, StoredState::Lost, MissionTime::ZERO).create_recovery_report()
+    });
+    let readmission = plan_readmission(&forge.fleet.context, &forge.genesis.create_snapshot(), &reports).unwrap();
+    // A satellite outbids only the requests that it is shown, so either nonce can be the current one.
+    assert_eq!(reports.map(|report| readmission.has_request(NodeId(1), &report.rejoins[0].request.nonce)), [true; 2]);
+}
