@@ -38,9 +38,22 @@ Cases that the first sketch missed:
   must still apply, so a refused operation keeps its revocations.
 - A later draft that only changes a principal's roles carries the leaked key again. So the CLI also revokes the key itself.
 - A pending `set-governance-keys` voids the revocation's signatures. Letting the old keys revoke forever would let discarded
-  keys remove every operator. They keep that one power for 512 blocks.
+  keys remove every operator. See [Replaced keys](#replaced-keys).
 - An operation that does not apply could wait in the pools and apply months later. The root now takes it and records it as refused.
 - Validators kept 16 pending operations and dropped the last, which would have been the revocation.
+
+## Replaced keys
+
+The first version let replaced keys revoke for 512 blocks. Review showed that this was worse than the fault: only operators can
+log an operation, so a discarded quorum that revoked them all would leave the new keys no way to undo it. It could also fill
+the 64 pool entries of revocations and readmissions.
+
+| Option | Drawback |
+|---|---|
+| 512 blocks for revocations (built, then removed) | The above |
+| The same, but nodes admit no new operation of the old keys | One faulty proposer admits it, and restarted validators disagree with the others |
+| Optional extra signatures by the new keys | Anyone can remove them, and the weaker copy has the same identifier in every pool |
+| **The operation names both key sets and needs both thresholds** | The drafter must know of the replacement; otherwise `submit` reports the risk or the loss |
 
 ## Refusal on the ground
 
@@ -51,6 +64,10 @@ pass a new revocation to each other.
 
 The signatures are checked on the finality thread, moments after the commit. Checking them on the consensus thread would close
 that gap, but would let the leaked key stall consensus with forged operations.
+
+Gateways and the HTTP API at first followed only the root head, which left a leaked key hours of reads and uploads. Gateways now
+subtract the revocations in their pool. The API fetches them with its poll of each second and before its first answer; asking at
+every request would have doubled its queries.
 
 ## Result
 

@@ -1,10 +1,12 @@
 //! `orbital governance` against real validators, gateways and satellites, which are always in contact.
 
+use orbital_api::{Server, ServerOptions};
 use orbital_client::Client;
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster};
 use orbital_config::{ClientProfile, ConfigFile};
 use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_protocol::*;
+use std::io::{BufRead, BufReader, Write};
 use std::process::Command;
 use std::time::Duration;
 
@@ -127,6 +129,79 @@ fn refuse_revoked_key_at_every_center_before_root_finality_and_apply_every_opera
     let registry = fixture.wait_for_sequence(3);
     assert_eq!([1, 20, 21].map(|id| registry.principals.contains_key(&PrincipalId(id))), [false, true, false]);
     assert!(fixture.submit_operation("bob", "--as operator-2").unwrap_err().contains("already taken"));
+}
+
+#[test]
+fn refuse_revoked_token_and_upload_before_root_finality() {
+    let mut fixture = Fixture::new();
+    fixture.start_processes(|id| !is_satellite(id));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let read_profile = |name| ClientProfile::read_file(&fixture.cluster.get_profile_path(name)).unwrap();
+    let start_server = || {
+        let options =
+            ServerOptions { profile: read_profile("relay"), listen: "127.0.0.1:0".parse().unwrap(), tls: None };
+        let server = runtime.block_on(Server::bind(options)).unwrap();
+        let address = server.get_url().replace("http://", "");
+        runtime.spawn(server.serve_requests());
+        address
+    };
+    let token = fixture.run_orbital("token --as operator-1 --timeout 120s").unwrap();
+    // Returns the first HTTP status other than 503.
+    let read_status = |address: &str| {
+        let mut line = String::new();
+        wait_until("the server has a current head", || {
+            let mut stream = std::net::TcpStream::connect(address).unwrap();
+            write!(stream, "GET /v1/registry HTTP/1.1\r\nHost: {address}\r\n").unwrap();
+            write!(stream, "Authorization: Bearer {}\r\n\r\n", token.trim()).unwrap();
+            line = BufReader::new(stream).lines().next().unwrap().unwrap();
+            !line.contains("503")
+        });
+        line.split(' ').nth(1).unwrap().to_owned()
+    };
+    let (address, client) = (start_server(), Client::from_profile(&read_profile("operator-1")).unwrap());
+    let upload_blob = || runtime.block_on(client.upload_blob(vec![1]));
+    assert_eq!(read_status(&address), "200");
+    upload_blob().unwrap();
+
+    fixture.draft_action("revocation", "revoke-principal 1").unwrap();
+    fixture.submit_operation("revocation", "--as operator-2").unwrap();
+    wait_until("the server refuses the token", || read_status(&address) == "401");
+    assert_eq!(read_status(&start_server()), "401");
+    wait_until("both gateways refuse the key", || {
+        upload_blob().is_err_and(|error| error.to_string().matches("does not allow key").count() == 2)
+    });
+}
+
+#[test]
+fn keep_revocations_that_are_pending_during_a_replacement_of_the_governance_keys() {
+    let mut fixture = Fixture::new();
+    fixture.start_processes(|id| !is_satellite(id));
+    let draft_until = |file: &str, action, expected| {
+        wait_until("a gateway holds the previous operation", || {
+            let _missing_file = std::fs::remove_file(fixture.cluster.get_directory().join(file));
+            fixture.draft_action(file, action).unwrap().contains(expected)
+        });
+    };
+    fixture.draft_action("earlier", "revoke-principal 2").unwrap();
+    fixture.draft_action("outdated", "revoke-principal 4").unwrap();
+    fixture.submit_operation("earlier", "--as operator-1").unwrap();
+    fixture.run_orbital("key generate new.key").unwrap();
+    draft_until("replacement", "set-governance-keys --threshold 1 new.key.pub", "revoke-key");
+    fixture.submit_operation("replacement", "--as operator-1").unwrap();
+    draft_until("later", "revoke-principal 4", "require-signers");
+    assert!(fixture.submit_operation("outdated", "--as operator-1").unwrap_err().contains("draft it again"));
+    assert!(fixture.submit_operation("later", "--as operator-1").unwrap_err().contains("signer_count 0"));
+    fixture.run_orbital("governance sign later --key new.key --genesis genesis.json").unwrap();
+    fixture.submit_operation("later", "--as operator-1").unwrap();
+
+    fixture.start_processes(is_satellite);
+    wait_until("the new keys and both revocations are final", || {
+        let text = fixture.run_orbital("governance registry --timeout 120s").unwrap();
+        let registry: Registry = serde_json::from_str(&text).unwrap();
+        registry.governance_keys.threshold == 1
+            && [2, 4].iter().all(|&id| registry.get_client(PrincipalId(id)).is_none())
+    });
 }
 
 #[test]

@@ -3,8 +3,9 @@
 use crate::error::{ApiError, ApiResult};
 use futures::future::{join_all, select_ok};
 use orbital_client::{Client, ClientError};
-use orbital_protocol::NodeId;
-use parking_lot::Mutex;
+use orbital_finality::PendingOperations;
+use orbital_protocol::{Hashed, NodeId, Registry};
+use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::BTreeMap,
     path::PathBuf,
@@ -30,6 +31,7 @@ pub(crate) struct HeadTracker {
     /// The start of the last refresh or poll that succeeded.
     confirmation_time: Mutex<Option<Instant>>,
     ticks: Mutex<Ticks>,
+    revocations: Mutex<PendingOperations>,
 }
 
 struct Refresh {
@@ -46,7 +48,9 @@ struct Ticks {
 impl HeadTracker {
     pub fn new(client: Client, centers: &[NodeId], data_directory: PathBuf) -> Self {
         let now = Instant::now();
+        let session = client.get_session();
         Self {
+            revocations: Mutex::new(PendingOperations::new(session.get_context().clone(), session.get_head())),
             client,
             data_directory,
             refreshes: centers.iter().map(|center| (*center, Default::default())).collect(),
@@ -70,6 +74,11 @@ impl HeadTracker {
     /// Returns the time since validators last confirmed the head, or `None` if they never have in this process.
     pub fn get_head_age(&self) -> Option<Duration> {
         self.confirmation_time.lock().map(|time| time.elapsed())
+    }
+
+    /// Returns the head's registry without the principals whose revocation is ground-final.
+    pub fn get_client_registry(&self) -> Hashed<Registry> {
+        self.lock_revocations().get_client_registry().clone()
     }
 
     /// Takes the head that the validators of `center` have now; if they do not answer, that of another center.
@@ -115,10 +124,26 @@ impl HeadTracker {
 
     async fn poll_centers(&self) -> ApiResult<()> {
         let start_time = Instant::now();
-        let results = join_all(self.refreshes.keys().map(|center| self.refresh_head(*center))).await;
+        let results = join_all(self.refreshes.keys().map(|center| self.poll_center(*center))).await;
         results.into_iter().reduce(Result::or).unwrap_or(Ok(()))?;
         advance_time(&self.poll_time, start_time);
         Ok(())
+    }
+
+    async fn poll_center(&self, center: NodeId) -> ApiResult<()> {
+        self.refresh_head(center).await?;
+        for signed in limit_refresh(self.client.fetch_revocations(center)).await? {
+            if let Err(error) = self.lock_revocations().insert_operation(&signed) {
+                tracing::debug!(%center, %error, "ignored a pending revocation");
+            }
+        }
+        Ok(())
+    }
+
+    fn lock_revocations(&self) -> MutexGuard<'_, PendingOperations> {
+        let mut revocations = self.revocations.lock();
+        revocations.set_head(self.client.get_session().get_head());
+        revocations
     }
 
     async fn refresh_with_failover(&self, first_center: NodeId) -> ApiResult<()> {
@@ -135,13 +160,16 @@ impl HeadTracker {
 
     async fn refresh_head(&self, center: NodeId) -> ApiResult<()> {
         let start_time = Instant::now();
-        let create_error = |_| {
-            ApiError::from_temporary_failure("no center confirms the root head, so the server cannot check the token")
-        };
-        timeout(REFRESH_TIMEOUT, self.client.refresh_head_from(center)).await.map_err(create_error)??;
+        limit_refresh(self.client.refresh_head_from(center)).await?;
         advance_time(&self.confirmation_time, start_time);
         Ok(())
     }
+}
+
+async fn limit_refresh<T>(query: impl Future<Output = Result<T, ClientError>>) -> ApiResult<T> {
+    let create_error =
+        |_| ApiError::from_temporary_failure("no center confirms the root head, so the server cannot check the token");
+    Ok(timeout(REFRESH_TIMEOUT, query).await.map_err(create_error)??)
 }
 
 fn advance_time(time: &Mutex<Option<Instant>>, new_time: Instant) {

@@ -1,19 +1,29 @@
 //! What the gateways know about governance before it is root-final.
 
 use crate::{Client, ClientError};
+use futures::future::join_all;
 use orbital_net::gateway::{GatewayRequest, GatewayResponse};
 use orbital_protocol::{GovernanceOperation, NodeId, RootState};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// Bounds how long a silent gateway delays a revocation.
+const PENDING_STATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Client {
-    /// Returns the state that the session's head would have after the operations that any gateway holds,
+    /// Returns the state that the session's head would have after the operations that any responding gateway holds,
     /// other than `excluded`.
-    pub async fn get_pending_state(&self, excluded: Option<&GovernanceOperation>) -> Result<RootState, ClientError> {
-        let accept_response = |response| match response {
-            GatewayResponse::PendingOperations(operations) => Some(operations),
-            _ => None,
+    pub async fn get_pending_state(&self, excluded: Option<&GovernanceOperation>) -> RootState {
+        let fetch_operations = |center| async move {
+            match timeout(PENDING_STATE_TIMEOUT, self.query_gateway(center, &GatewayRequest::GetPendingOperations))
+                .await
+            {
+                Ok(Ok(GatewayResponse::PendingOperations(operations))) => operations,
+                _ => Vec::new(),
+            }
         };
-        let answers = self.query_gateways(GatewayRequest::GetPendingOperations, usize::MAX, accept_response).await?;
-        let mut operations: Vec<_> = answers.into_iter().flat_map(|(_, operations)| operations).collect();
+        let answers = join_all(self.get_session().0.gateways.iter().map(|gateway| fetch_operations(gateway.center)));
+        let mut operations = answers.await.concat();
         operations.sort_by_cached_key(|signed| signed.operation.compute_id());
         operations.dedup();
         let mut state = self.get_session().get_head().state.clone();
@@ -21,7 +31,7 @@ impl Client {
             // A gateway may be behind or faulty, and a failure leaves the state unchanged.
             let _obsolete_or_invalid = state.apply_governance(self.get_session().get_context(), signed);
         }
-        Ok(state)
+        state
     }
 
     /// Returns the encoded `orbital_root::RecoveryReport` of the gateway of `center`, and adopts its head if newer.

@@ -1,6 +1,6 @@
 //! Keeps the root head fresh, compares certificates and spreads fork evidence.
 
-use crate::channel::Channel;
+use crate::channel::{Channel, expect_response};
 use crate::client::ClientState;
 use crate::query::{Agreement, Query};
 use crate::session::ValidatorSlot;
@@ -8,7 +8,7 @@ use crate::trust::LogAudit;
 use crate::{Client, ClientError};
 use futures::future::{join_all, ready};
 use orbital_net::ledger::Request;
-use orbital_protocol::{CheckpointCertificate, LogId, NodeId};
+use orbital_protocol::{CheckpointCertificate, LogId, NodeId, SignedGovernance};
 use rand::seq::IteratorRandom;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -63,6 +63,19 @@ impl Client {
     pub async fn refresh_head_from(&self, center: NodeId) -> Result<(), ClientError> {
         let query = create_head_query(center);
         self.query_validators(query, |channel| async move { self.fetch_head(&channel).await }).await.map(drop)
+    }
+
+    /// Returns the verified revocations that an honest validator of `center` holds and that are not root-final yet.
+    pub async fn fetch_revocations(&self, center: NodeId) -> Result<Vec<SignedGovernance>, ClientError> {
+        let fetch_verified = |channel: Arc<Channel>| async move {
+            let operations = expect_response!(channel, Request::GetRevocations, Revocations);
+            let (context, head) = (self.get_session().get_context(), self.get_session().get_head());
+            // A failure means that the validator is faulty, or that its head has other governance keys.
+            let is_valid =
+                |signed: &SignedGovernance| signed.verify(context, &head.state.registry.governance_keys).is_ok();
+            Ok(operations.into_iter().take_while(is_valid).collect::<Vec<_>>())
+        };
+        Ok(self.query_validators(create_head_query(center), fetch_verified).await?.concat())
     }
 
     /// Takes a validator's head, and shows it the certificate of its center that the session compares others with.

@@ -37,7 +37,7 @@ impl PendingOperations {
         if self.operations.contains_key(&id) || id.is_superseded(&self.head.state.registry) {
             return Ok(false);
         }
-        signed.authorize(&self.context, &self.head.state)?;
+        signed.verify(&self.context, &self.head.state.registry.governance_keys)?;
         if self.operations.len() >= MAX_PENDING_OPERATION_COUNT && !signed.operation.is_urgent() {
             return Err(GovernanceError::QueueFull(MAX_PENDING_OPERATION_COUNT));
         }
@@ -46,13 +46,14 @@ impl PendingOperations {
         Ok(true)
     }
 
-    /// `head` is verified, and newer than the previous one.
+    /// `head` is verified, and not older than the previous one.
     pub fn set_head(&mut self, head: Arc<RootSnapshot>) {
         let previous = std::mem::replace(&mut self.head, head);
         let state = &self.head.state;
         if state.registry != previous.state.registry {
             self.operations.retain(|id, signed| {
-                !id.is_superseded(&state.registry) && signed.authorize(&self.context, state).is_ok()
+                !id.is_superseded(&state.registry)
+                    && signed.verify(&self.context, &state.registry.governance_keys).is_ok()
             });
             self.update_client_registry();
         }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{PrefixProof, RangeProof};
 use orbital_protocol::{
     CheckpointCertificate, CommandId, Ed25519Signature, EntryProof, ForkEvidence, Hash, LogId, MissionTime, NodeId,
-    PrincipalId, RecordProof, Registry, RootUpdate, SignedSubmission, ValidatorId,
+    PrincipalId, RecordProof, Registry, RootUpdate, SignedGovernance, SignedSubmission, ValidatorId,
 };
 use serde::Serialize;
 use std::sync::Arc;
@@ -110,6 +110,8 @@ pub enum Request {
     ReadNonFinalEntries { log: LogId, start_index: u64, max_count: u32 },
     /// Answered by [`Response::SubmissionSignature`]: that of the submission that holds the entry.
     GetSubmissionSignature(EntryLocation),
+    /// Answered by [`Response::Revocations`]: the operations that revoke a principal and are not root-final yet.
+    GetRevocations,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -126,6 +128,7 @@ pub enum Response {
     Done,
     NoteSignature(Ed25519Signature),
     SubmissionSignature(Ed25519Signature),
+    Revocations(Vec<SignedGovernance>),
 }
 
 /// Consecutive leaves of one log.

@@ -1,6 +1,6 @@
 //! Governance operations: m-of-n signed changes to the registry.
 
-use crate::{codec::Statement, derive::*, *};
+use crate::{codec::Statement, derive::*, governance_queue::ActionFilter, *};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(tag = "action", rename_all = "kebab-case", deny_unknown_fields)]
@@ -65,6 +65,11 @@ pub enum GovernanceAction {
     },
     /// Satellites act on it while it is pending. In a block it is only recorded.
     ReadmitSatellites(Readmission),
+    /// The operation needs the threshold of each of `key_sets`, and is valid while any of them governs. It thus
+    /// survives a pending `SetGovernanceKeys`, and nobody can remove the signatures of one set.
+    RequireSigners {
+        key_sets: Vec<GovernanceKeys>,
+    },
 }
 
 /// Actions that take effect together or not at all, with the exceptions that [`OperationResult`] names.
@@ -128,30 +133,48 @@ impl SignedGovernance {
         if size >= MAX_ENTRY_BYTES {
             return Err(GovernanceError::TooLarge(size));
         }
-        if !self.signatures.is_sorted_by(|left, right| left.0 < right.0)
-            || !self.signatures.iter().all(|signature| keys.keys.contains(&signature.0))
+        let key_sets = self.operation.get_required_signers(keys);
+        if !key_sets.contains(keys)
+            || !self.signatures.is_sorted_by(|left, right| left.0 < right.0)
+            || !self.signatures.iter().all(|(key, _)| key_sets.iter().any(|set| set.keys.contains(key)))
         {
             return Err(CertificateError::InvalidSigner.into());
         }
-        let (signer_count, quorum_size) = (self.signatures.len(), keys.threshold.into());
-        if signer_count < quorum_size {
-            return Err(CertificateError::InsufficientSigners { signer_count, quorum_size }.into());
-        }
+        // Anyone can name further sets, so they cost no verification until `keys` have signed.
         let message = context.compute_message(&self.operation);
-        let claims: Vec<_> =
-            self.signatures.iter().map(|&(key, signature)| SignatureClaim { key, message, signature }).collect();
-        context.scheme.verify_ed25519(&claims).then_some(()).ok_or(CertificateError::InvalidSignature.into())
+        for set in [keys].into_iter().chain(key_sets.iter().filter(|set| *set != keys)) {
+            let signatures = self.signatures.iter().filter(|(key, _)| set.keys.contains(key));
+            let claims: Vec<_> =
+                signatures.map(|&(key, signature)| SignatureClaim { key, message, signature }).collect();
+            let (signer_count, quorum_size) = (claims.len(), set.threshold.into());
+            if signer_count < quorum_size {
+                return Err(CertificateError::InsufficientSigners { signer_count, quorum_size }.into());
+            }
+            if !context.scheme.verify_ed25519(&claims) {
+                return Err(CertificateError::InvalidSignature.into());
+            }
+        }
+        Ok(())
     }
 }
 
 impl GovernanceOperation {
+    /// Returns the key sets that must sign: those of its `RequireSigners` action, or else `current_keys`.
+    pub fn get_required_signers<'a>(&'a self, current_keys: &'a GovernanceKeys) -> &'a [GovernanceKeys] {
+        let key_sets = self.actions.iter().find_map(|action| match action {
+            GovernanceAction::RequireSigners { key_sets } => Some(&key_sets[..]),
+            _ => None,
+        });
+        key_sets.unwrap_or(std::slice::from_ref(current_keys))
+    }
+
     /// Returns the state after this operation, or the reason why the root would refuse it. Ignores signatures.
     pub fn compute_next_state(
         &self,
         scheme: &dyn SignatureScheme,
         state: &RootState,
     ) -> Result<RootState, GovernanceError> {
-        self.apply_actions(scheme, state, Authority::Full, state.get_height())
+        self.apply_actions(scheme, state, ActionFilter::All, state.get_height())
     }
 }
 
@@ -235,7 +258,9 @@ impl Draft {
             GovernanceAction::SetParameters { parameters } => self.registry.parameters = parameters,
             GovernanceAction::SetRecoveryRules { rules } => self.registry.extensions.recovery_rules = rules,
             GovernanceAction::RevokeKey { key } => self.registry.principals.retain(|_, principal| principal.key != key),
-            GovernanceAction::Queue { .. } | GovernanceAction::ReadmitSatellites(_) => {}
+            GovernanceAction::Queue { .. }
+            | GovernanceAction::ReadmitSatellites(_)
+            | GovernanceAction::RequireSigners { .. } => {}
         }
         Ok(())
     }

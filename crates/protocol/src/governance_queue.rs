@@ -6,10 +6,6 @@
 use crate::{codec::Statement, derive::*, governance::Draft, *};
 use std::collections::BTreeMap;
 
-/// Replaced governance keys can still revoke for this many blocks, the largest block window, so that a revocation that
-/// was pending during the replacement is not lost.
-pub const REVOCATION_GRACE_BLOCK_COUNT: u64 = 512;
-
 /// Identifies an operation. Identifiers ascend in order of drafting.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct OperationId {
@@ -34,7 +30,7 @@ pub enum OperationResult {
     Applied,
     /// A later draft or a revocation overrides at least one action. The other actions took effect.
     Overridden,
-    /// Only the revocations took effect: another action was invalid, or the signers had been replaced.
+    /// Only the revocations took effect: another action was invalid.
     Refused,
 }
 
@@ -58,8 +54,6 @@ pub struct GovernanceHistory {
     versions: Vec<(Subject, DraftOrder)>,
     /// The `governance_sequence` after each key's revocation. Only a draft from then on can register the key again.
     revoked_keys: BTreeMap<Ed25519PublicKey, u64>,
-    /// The last replaced governance keys, and the height of their replacement.
-    previous_keys: Option<(GovernanceKeys, u64)>,
 }
 
 /// A part of the registry that actions replace as a whole.
@@ -75,10 +69,10 @@ enum Subject {
     Setting(u8),
 }
 
-/// What the signatures of an operation allow.
+/// Which actions of an operation are applied.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Authority {
-    Full,
+pub(crate) enum ActionFilter {
+    All,
     RevocationsOnly,
 }
 
@@ -159,24 +153,9 @@ impl GovernanceAction {
             | Self::CloseEpoch { .. }
             | Self::Queue { .. }
             | Self::RevokeKey { .. }
-            | Self::ReadmitSatellites(_) => None,
+            | Self::ReadmitSatellites(_)
+            | Self::RequireSigners { .. } => None,
         }
-    }
-}
-
-impl SignedGovernance {
-    /// Checks the size and the signatures against the governance keys of `state`.
-    pub fn authorize(&self, context: &CryptoContext, state: &RootState) -> Result<Authority, GovernanceError> {
-        let Err(error) = self.verify(context, &state.registry.governance_keys) else { return Ok(Authority::Full) };
-        if let Some((keys, replacement_height)) = &state.registry.extensions.governance.previous_keys
-            && state.get_height() <= replacement_height + REVOCATION_GRACE_BLOCK_COUNT
-            && self.operation.is_queued()
-            && self.operation.has_revocation()
-            && self.verify(context, keys).is_ok()
-        {
-            return Ok(Authority::RevocationsOnly);
-        }
-        Err(error)
     }
 }
 
@@ -208,6 +187,10 @@ impl GovernanceOperation {
         self.actions.iter().any(GovernanceAction::is_revocation)
     }
 
+    pub fn replaces_governance_keys(&self) -> bool {
+        self.actions.iter().any(|action| matches!(action, GovernanceAction::SetGovernanceKeys { .. }))
+    }
+
     /// Returns whether nodes act on the operation before it is root-final.
     pub fn is_urgent(&self) -> bool {
         self.has_revocation() || self.list_readmissions().next().is_some()
@@ -221,8 +204,8 @@ impl GovernanceOperation {
         record: Option<&OperationRecord>,
     ) -> Result<RootState, GovernanceError> {
         let is_refused = record.is_some_and(|record| record.result == OperationResult::Refused);
-        let authority = if is_refused { Authority::RevocationsOnly } else { Authority::Full };
-        self.consume(scheme, state, authority, record.map_or(0, |record| record.height))
+        let filter = if is_refused { ActionFilter::RevocationsOnly } else { ActionFilter::All };
+        self.apply_actions(scheme, state, filter, record.map_or(0, |record| record.height))
     }
 
     /// Returns the state after the block at `height` has taken this operation. A queued operation that does not apply
@@ -231,11 +214,10 @@ impl GovernanceOperation {
         &self,
         scheme: &dyn SignatureScheme,
         state: &RootState,
-        authority: Authority,
         height: u64,
     ) -> Result<RootState, GovernanceError> {
-        match self.apply_actions(scheme, state, authority, height) {
-            Err(_) if self.is_queued() => self.apply_actions(scheme, state, Authority::RevocationsOnly, height),
+        match self.apply_actions(scheme, state, ActionFilter::All, height) {
+            Err(_) if self.is_queued() => self.apply_actions(scheme, state, ActionFilter::RevocationsOnly, height),
             result => result,
         }
     }
@@ -244,7 +226,7 @@ impl GovernanceOperation {
         &self,
         scheme: &dyn SignatureScheme,
         state: &RootState,
-        authority: Authority,
+        filter: ActionFilter,
         height: u64,
     ) -> Result<RootState, GovernanceError> {
         let OperationId { order, hash } = self.compute_id();
@@ -261,21 +243,17 @@ impl GovernanceOperation {
             return draft.finish_operation(scheme, state);
         }
         let mut result = OperationResult::Applied;
-        for action in self.actions.iter().filter(|action| authority == Authority::Full || action.is_revocation()) {
+        for action in self.actions.iter().filter(|action| filter == ActionFilter::All || action.is_revocation()) {
             if draft.registry.extensions.governance.is_overridden(action, order) {
                 result = OperationResult::Overridden;
             } else {
                 draft.apply_recorded_action(action.clone(), order)?;
             }
         }
-        if authority == Authority::RevocationsOnly {
+        if filter == ActionFilter::RevocationsOnly {
             result = OperationResult::Refused;
         }
-        let history = &mut draft.registry.extensions.governance;
-        if draft.registry.governance_keys != state.registry.governance_keys {
-            history.previous_keys = Some((state.registry.governance_keys.clone(), height));
-        }
-        history.operations.push(OperationRecord { hash, height, result });
+        draft.registry.extensions.governance.operations.push(OperationRecord { hash, height, result });
         draft.finish_operation(scheme, state)
     }
 }

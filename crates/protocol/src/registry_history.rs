@@ -182,7 +182,7 @@ impl Replay<'_> {
             }
             // The sequence number rejects most operations, and costs less to check than their signatures.
             let Ok(state) = operation.replay(&*self.context.scheme, &parent.state, record) else { continue };
-            if governance.authorize(self.context, &parent.state).is_ok() {
+            if governance.verify(self.context, &parent.state.registry.governance_keys).is_ok() {
                 children.push(ReplayStep {
                     state,
                     earliest_time: parent.earliest_time.max(*logged_at),

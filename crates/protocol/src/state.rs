@@ -219,8 +219,8 @@ impl RootState {
         context: &CryptoContext,
         governance: &SignedGovernance,
     ) -> Result<(), StateError> {
-        let authority = governance.authorize(context, self)?;
-        *self = governance.operation.consume(&*context.scheme, self, authority, self.get_height())?;
+        governance.verify(context, &self.registry.governance_keys)?;
+        *self = governance.operation.consume(&*context.scheme, self, self.get_height())?;
         Ok(())
     }
 

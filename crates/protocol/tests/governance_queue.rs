@@ -30,8 +30,20 @@ fn revoke_operator(fleet: &TestFleet) -> Vec<GovernanceAction> {
     vec![RevokePrincipal { id: OPERATOR }, RevokeKey { key: get_operator_key(fleet) }]
 }
 
+fn create_new_governance_keys() -> GovernanceKeys {
+    GovernanceKeys { threshold: 1, keys: vec![create_key(99)] }
+}
+
 fn replace_governance_keys() -> GovernanceAction {
-    SetGovernanceKeys { keys: GovernanceKeys { threshold: 1, keys: vec![create_key(99)] } }
+    SetGovernanceKeys { keys: create_new_governance_keys() }
+}
+
+fn sign_joint_revocation(fleet: &TestFleet) -> SignedGovernance {
+    let key_sets = vec![fleet.genesis.registry.governance_keys.clone(), create_new_governance_keys()];
+    let actions = [vec![RequireSigners { key_sets }], revoke_operator(fleet)].concat();
+    let mut signed = fleet.sign_queued_governance(0, 9, actions);
+    signed.add_signature(&fleet.context, &*create_stand_in_signer([99; 32]));
+    signed
 }
 
 /// Drafts all operations against genesis, one after another.
@@ -125,20 +137,39 @@ fn apply_only_the_revocations_of_a_refused_operation() {
 }
 
 #[test]
-fn let_replaced_governance_keys_only_revoke_and_only_briefly() {
+fn refuse_revocation_by_replaced_governance_keys() {
     let fleet = create_fleet();
-    let mixed_actions = [vec![set_block_window(10)], revoke_operator(&fleet)].concat();
-    let operations =
-        sign_drafts(&fleet, vec![vec![replace_governance_keys()], mixed_actions, vec![set_block_window(10)]]);
-    let state = apply_operations(&fleet, &operations[..2]);
-    assert_eq!(state.registry.get_client(OPERATOR), None);
-    assert_eq!(state.registry.parameters, fleet.genesis.registry.parameters);
-
+    let operations = sign_drafts(&fleet, vec![vec![replace_governance_keys()], revoke_operator(&fleet)]);
     let mut state = apply_operations(&fleet, &operations[..1]);
     let expected = Err(GovernanceError::from(CertificateError::InvalidSigner).into());
-    assert_eq!(state.apply_governance(&fleet.context, &operations[2]), expected);
-    (0..=REVOCATION_GRACE_BLOCK_COUNT).for_each(|_| state.begin_block(Hash::default()));
     assert_eq!(state.apply_governance(&fleet.context, &operations[1]), expected);
+}
+
+#[test]
+fn apply_jointly_signed_revocation_before_or_after_the_replacement() {
+    let fleet = create_fleet();
+    let replacement = fleet.sign_queued_governance(0, 0, vec![replace_governance_keys()]);
+    for operations in list_permutations(&[replacement, sign_joint_revocation(&fleet)]) {
+        assert_eq!(apply_operations(&fleet, &operations).registry.get_client(OPERATOR), None);
+    }
+}
+
+#[test]
+fn require_the_threshold_of_every_key_set() {
+    let fleet = create_fleet();
+    let (signed, old_keys) = (sign_joint_revocation(&fleet), &fleet.genesis.registry.governance_keys);
+    for keys in [old_keys, &create_new_governance_keys()] {
+        for index in 0..signed.signatures.len() {
+            let mut altered = signed.clone();
+            altered.signatures[index].1.0[0] ^= 1;
+            assert_eq!(altered.verify(&fleet.context, keys), Err(CertificateError::InvalidSignature.into()));
+            altered.signatures.remove(index);
+            assert!(altered.verify(&fleet.context, keys).is_err(), "signature {index} is not required");
+        }
+    }
+    let old_only = fleet.sign_queued_governance(0, 0, vec![RequireSigners { key_sets: vec![old_keys.clone()] }]);
+    let result = old_only.verify(&fleet.context, &create_new_governance_keys());
+    assert_eq!(result, Err(CertificateError::InvalidSigner.into()));
 }
 
 #[test]
@@ -157,7 +188,7 @@ fn reconstruct_the_registry_history_in_the_order_of_the_root() {
     for mut operations in list_permutations(&sign_drafts(&fleet, drafts)) {
         operations.insert(0, fleet.sign_governance(0, vec![set_principal(PrincipalId(20), create_key(1))]));
         operations.push(fleet.sign_governance(4, vec![replace_governance_keys()]));
-        operations.push(fleet.sign_queued_governance(0, 9, revoke_operator(&fleet)));
+        operations.push(sign_joint_revocation(&fleet));
         let registry = apply_operations(&fleet, &operations).registry;
         let logged =
             operations.into_iter().map(|governance| LoggedOperation { logged_at: MissionTime::ZERO, governance });
@@ -185,11 +216,14 @@ fn match_known_encoding() {
     );
     assert_eq!(hex::encode(codec::encode(&signed.operation)), expected.replace(' ', ""));
 
+    let requirement = RequireSigners { key_sets: vec![GovernanceKeys { threshold: 1, keys: vec![key] }] };
+    assert_eq!(hex::encode(codec::encode(&requirement)), format!("10010000000101000000{key_hex}"));
+
     let operation_hash = signed.operation.compute_id().hash;
     let registry = apply_operations(&fleet, &[signed]).registry;
     let expected = format!(
         "01000000 01 01000000 {operation_hash} 0100000000000000 00 01000000 00 50000000 0000000000000000 \
-         01 0900000000000000 01000000 {key_hex} 0100000000000000 00"
+         01 0900000000000000 01000000 {key_hex} 0100000000000000"
     );
     assert_eq!(hex::encode(codec::encode(&registry.extensions)), expected.replace(' ', ""));
     assert_eq!(serde_json::from_str::<Hashed<Registry>>(&serde_json::to_string(&registry).unwrap()).unwrap(), registry);

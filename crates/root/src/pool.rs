@@ -64,7 +64,13 @@ impl Pool {
         }
         self.applicable_keys.clear();
         let mut state = None;
-        for (key, (item, _)) in self.items.iter().filter(|(key, _)| !key.is_superseded(tip.state)) {
+        let mut items: Vec<_> = self.items.iter().filter(|(key, _)| !key.is_superseded(tip.state)).collect();
+        // New governance keys invalidate the signatures of the other operations.
+        items.sort_by_key(|(_, (item, _))| {
+            matches!(item, Item::Governance(signed)
+                if signed.operation.is_queued() && signed.operation.replaces_governance_keys())
+        });
+        for (key, (item, _)) in items {
             if item.apply(context, state.get_or_insert_with(|| tip.state.clone()), |_| true).is_ok() {
                 self.applicable_keys.push(*key);
             }

@@ -182,6 +182,10 @@ impl Node {
         Ok(())
     }
 
+    pub fn list_revocations(&self) -> Vec<SignedGovernance> {
+        self.revocations.lock().list_revocations().cloned().collect()
+    }
+
     fn update_revocations<T>(&self, update: impl FnOnce(&mut PendingOperations) -> T) -> T {
         let mut revocations = self.revocations.lock();
         let result = update(&mut revocations);

@@ -104,13 +104,12 @@ async fn draft_action(session: &ClientSession, path: &Path, action: &actions::Ac
         predict_state(context, &operation, state).context("the action does not apply")?;
         anyhow::Ok(operation)
     };
+    let pending_state = session.client.get_pending_state(None).await;
     let operation = match extend_operation(&head.state).await {
-        Ok(operation) => operation,
-        Err(error) => match fetch_pending_state(session, None).await {
-            pending_state if pending_state.registry == head.state.registry => return Err(error),
-            pending_state => extend_operation(&pending_state).await?,
-        },
+        Err(_) if pending_state.registry != head.state.registry => extend_operation(&pending_state).await?,
+        result => result?,
     };
+    let operation = cover_key_replacement(operation, &head.state.registry, &pending_state.registry);
     let file = OperationFile {
         format_version: FILE_FORMAT_VERSION,
         genesis_hash: context.genesis_hash,
@@ -119,7 +118,12 @@ async fn draft_action(session: &ClientSession, path: &Path, action: &actions::Ac
     };
     write_operation(path, &file)?;
     let is_implied = |action: &GovernanceAction| {
-        matches!(action, GovernanceAction::Queue { .. } | GovernanceAction::RevokeKey { .. })
+        matches!(
+            action,
+            GovernanceAction::Queue { .. }
+                | GovernanceAction::RevokeKey { .. }
+                | GovernanceAction::RequireSigners { .. }
+        )
     };
     let action_count = file.governance.operation.actions.iter().filter(|action| !is_implied(action)).count();
     let threshold = file.governance_keys.threshold;
@@ -144,32 +148,57 @@ fn predict_state(
     Ok(state)
 }
 
-/// Returns the state after the pending operations, on which a new one may depend; without a gateway, that of the head.
-async fn fetch_pending_state(session: &ClientSession, excluded: Option<&GovernanceOperation>) -> RootState {
-    let result = session.client.get_pending_state(excluded).await;
-    result.unwrap_or_else(|_| session.client.get_session().get_head().state.clone())
+/// Keeps a replacement of the governance keys from invalidating `operation`, and `operation` from invalidating a pending
+/// revocation. `pending` is the registry after the pending operations.
+fn cover_key_replacement(
+    operation: GovernanceOperation,
+    current: &Registry,
+    pending: &Registry,
+) -> GovernanceOperation {
+    let mut implied_actions = Vec::new();
+    if pending.governance_keys != current.governance_keys {
+        eprintln!("New governance keys are pending, so both the current and the new keys must sign.");
+        let key_sets = vec![current.governance_keys.clone(), pending.governance_keys.clone()];
+        implied_actions.push(GovernanceAction::RequireSigners { key_sets });
+    }
+    if operation.replaces_governance_keys() {
+        for (id, &Principal { key, .. }) in &current.principals {
+            let is_revoked =
+                !pending.principals.contains_key(id) && pending.principals.values().all(|other| other.key != key);
+            let action = GovernanceAction::RevokeKey { key };
+            if is_revoked && !operation.actions.contains(&action) {
+                eprintln!("The operation repeats the pending revocation of principal {id}.");
+                implied_actions.push(action);
+            }
+        }
+    }
+    let actions =
+        operation.actions.into_iter().filter(|action| !matches!(action, GovernanceAction::RequireSigners { .. }));
+    GovernanceOperation { sequence: operation.sequence, actions: implied_actions.into_iter().chain(actions).collect() }
 }
 
 fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path) -> anyhow::Result<()> {
     let context = orbital_config::read_genesis(genesis_path)?.create_context(Arc::new(StandardScheme::default()));
     let (mut file, keys) = (read_operation(path, &context)?, orbital_config::read_secret_keys(key_path)?);
+    let key_sets = file.governance.operation.get_required_signers(&file.governance_keys).to_vec();
+    let signer_keys: std::collections::BTreeSet<_> = key_sets.iter().flat_map(|set| &set.keys).collect();
     ensure!(
-        file.governance_keys.keys.contains(&keys.get_ed25519_key()),
+        signer_keys.contains(&keys.get_ed25519_key()),
         "{} is not one of the {} governance keys; {} is unchanged",
         key_path.display(),
-        file.governance_keys.keys.len(),
+        signer_keys.len(),
         path.display()
     );
     file.governance.add_signature(&context, &keys);
     write_operation(path, &file)?;
     let governance = &file.governance;
     println!("{}", serde_json::to_string_pretty(&governance.operation)?);
-    println!(
-        "Signed operation {}; it has {} of {} required signatures.",
-        governance.operation.compute_hash(),
-        governance.signatures.len(),
-        file.governance_keys.threshold
-    );
+    let describe_progress = |set: &GovernanceKeys| {
+        let signature_count = file.governance.signatures.iter().filter(|(key, _)| set.keys.contains(key)).count();
+        format!("{signature_count} of {} required signatures", set.threshold)
+    };
+    let progress = Vec::from_iter(key_sets.iter().map(describe_progress)).join(", and from the new keys ");
+    println!("Signed operation {}; it has {progress}.", file.governance.operation.compute_hash());
     Ok(())
 }
 

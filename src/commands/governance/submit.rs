@@ -1,6 +1,6 @@
 //! `orbital governance submit`.
 
-use super::{fetch_pending_state, predict_state, read_operation};
+use super::{predict_state, read_operation};
 use crate::commands::{client_session::ClientSession, progress::start_spinner};
 use anyhow::{Context, bail, ensure};
 use orbital_protocol::*;
@@ -13,11 +13,11 @@ pub async fn submit_operation(session: &ClientSession, path: &Path, should_wait:
     let (context, head) = (client.get_session().get_context(), client.get_session().get_head());
     let governance = read_operation(path, context)?.governance;
     let mut expected_state = head.state.clone();
-    governance.verify(context, &head.state.registry.governance_keys).context("the root would refuse this operation")?;
     expected_state.apply_governance(context, &governance).context("the root would refuse this operation")?;
     let operation = &governance.operation;
+    let pending_state = client.get_pending_state(Some(operation)).await;
     if let Err(error) = predict_state(context, operation, &head.state)
-        && predict_state(context, operation, &fetch_pending_state(session, Some(operation)).await).is_err()
+        && predict_state(context, operation, &pending_state).is_err()
     {
         if !operation.has_revocation() {
             return Err(error.context("the root would refuse this operation"));
@@ -31,6 +31,11 @@ pub async fn submit_operation(session: &ClientSession, path: &Path, should_wait:
     let submitter = client.open_submitter(session.center);
     let entry = Entry::Governance(Box::new(governance.clone()));
     let location = session.await_receipt(&submitter, submitter.submit_entries(vec![entry])).await?.get_location(0);
+    // The revocation is logged first, because validators follow it until the new keys are in effect.
+    ensure!(
+        !operation.has_revocation() || governance.verify(context, &pending_state.registry.governance_keys).is_ok(),
+        "the revocation is logged, but it may end when the pending governance keys take effect; draft it again now, and sign with the current and the new keys"
+    );
     if should_wait {
         let _spinner = start_spinner("waiting for the root to finalize the operation".into());
         wait_for_effect(session, &governance, &expected_state.registry).await?;
@@ -70,7 +75,7 @@ async fn wait_for_effect(
             None => {}
         }
         governance
-            .authorize(client.get_session().get_context(), state)
+            .verify(client.get_session().get_context(), &state.registry.governance_keys)
             .context("the governance keys were replaced first; draft the operation again, for the new keys")?;
         tokio::time::sleep(HEAD_POLL_INTERVAL).await;
         if let Err(error) = client.refresh_head(session.center).await

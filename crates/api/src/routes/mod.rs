@@ -157,7 +157,7 @@ fn parse_token(request: &Request) -> Result<AccessToken, TokenError> {
 fn verify_token(state: &ServerState, token: &AccessToken) -> ApiResult<Caller> {
     let session = state.client.get_session();
     token
-        .verify(session.get_context(), &session.get_head().state.registry, get_unix_time().as_secs())
+        .verify(session.get_context(), &state.heads.get_client_registry(), get_unix_time().as_secs())
         .map(Caller)
         .map_err(convert_token_error)
 }

@@ -324,6 +324,7 @@ impl World {
                 Response::Locations(list_control_entries(*log, *start_index).collect())
             }
             Request::FindGovernance { log, .. } => Response::Locations(list_control_entries(*log, 0).collect()),
+            Request::GetRevocations => Response::Revocations(Vec::new()),
             Request::GetSubmissionSignature(location) => Response::SubmissionSignature(
                 *self.signatures.get(&(*location, validator.branch)).ok_or(Refusal::Pending)?,
             ),

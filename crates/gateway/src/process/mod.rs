@@ -1,11 +1,13 @@
 //! The gateway's process driver. One thread owns the node and its disk; a tokio runtime owns the TCP connections.
 
+mod client_registry;
 mod connections;
 mod ledger_writer;
 mod network;
 
 use crate::{GatewayEffects, GatewayMachine, GatewayNode, ValidatorMessage, WanMessage};
 use anyhow::{Context, ensure};
+use client_registry::ClientRegistryPublisher;
 use connections::{Link, WanFrame};
 use ledger_writer::LedgerWriter;
 use network::Network;
@@ -78,6 +80,7 @@ pub struct GatewayProcess<Node> {
     host: Host<Input>,
     node: Node,
     head: watch::Sender<Arc<RootSnapshot>>,
+    client_registry: ClientRegistryPublisher,
     gateways: BTreeMap<NodeId, Link>,
     connected_gateways: watch::Sender<Vec<NodeId>>,
     validators: BTreeMap<(LogId, ValidatorId), Link>,
@@ -113,6 +116,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             host,
             node,
             head,
+            client_registry: ClientRegistryPublisher::new(network.client_registry.clone()),
             gateways: BTreeMap::new(),
             connected_gateways: network.connected_gateways.clone(),
             validators: BTreeMap::new(),
@@ -130,6 +134,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
         if events.iter().any(|event| matches!(event, NodeEvent::Head { .. })) {
             self.head.send_replace(self.node.get_snapshot());
         }
+        self.client_registry.update_registry(&self.node.get_snapshot(), self.node.get_replica_mut().as_deref());
         self.send_wan_messages(wan_messages);
         self.send_validator_messages(validator_messages);
         self.ledger_writer.submit_requests(log_requests);

@@ -37,6 +37,8 @@ pub struct Network {
     pub head: watch::Receiver<Arc<RootSnapshot>>,
     /// Written by the node's thread.
     pub connected_gateways: watch::Sender<Vec<NodeId>>,
+    /// The head's registry without the principals that pending operations revoke. Written by the node's thread.
+    pub client_registry: watch::Sender<Hashed<Registry>>,
     keys: Vec<(Ed25519PublicKey, KeySeed)>,
     inputs: Sender<Input>,
     client_permits: Semaphore,
@@ -54,7 +56,9 @@ impl Network {
         let seeds: Vec<_> = paths.map(|path| orbital_config::read_key_file(path)).collect::<Result<_, _>>()?;
         let keys = seeds.into_iter().map(|seed| (SecretKeys::from_seed(seed).get_ed25519_key(), seed)).collect();
         let client_permits = Semaphore::new(MAX_CLIENT_COUNT);
+        let client_registry = watch::Sender::new(head.borrow().state.registry.clone());
         Ok(Self {
+            client_registry,
             config: config.clone(),
             genesis,
             head,
@@ -171,12 +175,13 @@ impl Network {
         self.principal_permits.lock().entry(principal).or_insert_with(create_permits).clone()
     }
 
-    /// Evaluates `condition` at each new head.
+    /// Evaluates `condition` at each new head and each new revocation.
     async fn wait_until(&self, condition: impl Fn() -> bool) {
-        let mut head = self.head.clone();
+        let (mut head, mut client_registry) = (self.head.clone(), self.client_registry.subscribe());
         while !condition() {
-            if head.changed().await.is_err() {
-                std::future::pending::<()>().await;
+            tokio::select! {
+                Ok(()) = head.changed() => {}
+                _ = client_registry.changed() => {}
             }
         }
     }
@@ -196,7 +201,9 @@ impl Network {
                     Some(Peer::Validator(LogId { center, epoch: epoch as u32 }, validators.find_validator(key)?))
                 })
             }),
-            Service::GatewayClient => registry
+            Service::GatewayClient => self
+                .client_registry
+                .borrow()
                 .principals
                 .iter()
                 .find(|(_, principal)| principal.key == *key)

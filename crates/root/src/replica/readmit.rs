@@ -66,12 +66,8 @@ impl Replica {
     }
 
     fn find_readmission(&self, is_selected: impl Fn(&Readmission) -> bool) -> Option<&Readmission> {
-        let keys = &self.get_final_state().registry.governance_keys;
-        self.pool.list_operations().find_map(|(_, signed)| {
-            let readmission = (signed.operation.list_readmissions())
-                .find(|readmission| readmission.base.committee_epoch == self.get_epoch() && is_selected(readmission))?;
-            // The pool also holds operations of replaced governance keys, for their revocations.
-            signed.verify(&self.context, keys).is_ok().then_some(readmission)
-        })
+        let mut readmissions = self.pool.list_operations().flat_map(|(_, signed)| signed.operation.list_readmissions());
+        readmissions
+            .find(|readmission| readmission.base.committee_epoch == self.get_epoch() && is_selected(readmission))
     }
 }

@@ -239,7 +239,8 @@ impl Replica {
             return Err(CertificateError::Malformed("summary is too large").into());
         }
         self.check_own_signatures(&summary.receiver_votes, summary.receiver_report.as_slice())?;
-        self.has_exchanged_state = true;
+        // A retired satellite keeps its links, but its key may have leaked.
+        self.has_exchanged_state |= self.get_final_state().registry.get_node_keys(peer).is_some();
         self.sessions.entry(peer).or_default().apply_summary(self.now, Knowledge::from(summary), summary.needs_reply);
         if self.is_path_to_proposer(peer)
             && self.pool.find_oldest_arrival().is_some()

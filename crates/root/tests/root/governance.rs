@@ -172,3 +172,30 @@ fn take_only_verified_heads_from_an_unauthenticated_peer() {
         assert_eq!(satellite.get_status(), initial_status);
     }
 }
+
+#[test]
+fn propose_a_revocation_before_an_earlier_draft_that_replaces_its_signers() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut gateway = Replica::new(forge.create_config(PEER), StoredState::Lost, MissionTime::ZERO);
+    let keys = GovernanceKeys { threshold: 1, keys: vec![forge.create_signer(NodeId(99)).get_ed25519_key()] };
+    let actions = [
+        (1, GovernanceAction::RevokePrincipal { id: FleetSpec::FIRST_OPERATOR }),
+        (0, GovernanceAction::SetGovernanceKeys { keys }),
+    ];
+    let expected = actions
+        .map(|(time, action)| Item::Governance(forge.fleet.sign_queued_governance(0, time, vec![action]).into()));
+    for item in &expected {
+        assert!(gateway.submit_item(MissionTime::ZERO, item.clone()));
+    }
+    assert_eq!(gateway.list_pending_items(), expected);
+}
+
+#[test]
+fn start_voting_only_after_a_summary_from_a_registered_node() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut satellite = Replica::new(forge.create_config(NodeId(1)), StoredState::Provisioned, MissionTime::ZERO);
+    for (peer, expected) in [(NodeId(99), Standing::Starting), (PEER, Standing::Voting)] {
+        satellite.handle_message(MissionTime::ZERO, peer, Message::Summary(Default::default()));
+        assert_eq!(satellite.get_standing(), expected);
+    }
+}

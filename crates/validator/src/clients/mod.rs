@@ -186,8 +186,7 @@ impl Session {
 
     /// A relayed submission is verified before admission, so that a forged one cannot take its client's share of the queue.
     fn check_relayed(&self, signed: &SignedSubmission) -> Result<(), String> {
-        let (snapshot, context) = (self.node.get_snapshot(), self.node.get_context());
-        let registry = &snapshot.state.registry;
+        let (registry, context) = (&self.node.client_registry.borrow().clone(), self.node.get_context());
         if !registry.get_client(self.client).is_some_and(|(_, roles)| roles.contains(&Role::Relay)) {
             return Err(format!("client {} may not submit as client {}", self.client, signed.submission.client));
         }

@@ -38,6 +38,7 @@ pub(super) async fn answer_request(node: Arc<Node>, request: Request) -> Result<
     };
     match request {
         Request::GetStatus => Ok(Response::Status(get_status(&node))),
+        Request::GetRevocations => Ok(Response::Revocations(node.list_revocations())),
         Request::GetHead { known_position, known_registry_hash } => {
             let snapshot =
                 Some(node.get_snapshot()).filter(|snapshot| snapshot.head.header.get_position() > known_position);
