@@ -9,6 +9,7 @@ were not measured with it.
 |---|---|---|
 | Foundations | [rejected-foundations](rejected-foundations.md) | Why the root has two voting phases, and the ground its own consensus core |
 | | [baseline](baseline.md) | The first end-to-end version, against which later ones are measured |
+| | [released-formats](released-formats.md) | Data and known-answer bytes from the release, and why a round trip pins nothing |
 | Ground | [ground-protocol](ground-protocol.md) | The choice of BFT protocol, by the disk syncs on the path of a receipt |
 | | [ground-timeouts](ground-timeouts.md) | Fast failover without heartbeats or needless view changes |
 | | [ground-recovery](ground-recovery.md) | Every start assumes an old disk |
@@ -20,19 +21,31 @@ were not measured with it.
 | | [disk-writes](disk-writes.md) | Direct I/O, frequent writes of the entry log, and recovery after a failed `fsync` |
 | | [tree-hashing](tree-hashing.md) | Batched SHA-256 near the limit of the compression function |
 | | [retention](retention.md) | One format for archive, backup and audit |
+| | [mirrors](mirrors.md) | Every validator of the next center pulls the log, with one transfer protocol |
+| | [backup-and-audit](backup-and-audit.md) | A backup ends with its own audit, and no signature stays unchecked |
 | Root | [cumulative-votes](cumulative-votes.md) | A vote counts for its ancestors |
 | | [root-proposer](root-proposer.md) | Who proposes blocks, how often, and how many may be in flight |
 | | [sequencer](sequencer.md) | The gateways as one proposer, and how little that gains without a fault |
 | | [root-lock-rule](root-lock-rule.md) | Two lock rules, compared and model-checked |
 | | [root-deadlines](root-deadlines.md) | Deadlines derived from the contact plan |
+| | [root-quotas](root-quotas.md) | A share of the block window for each center |
+| | [governance-queue](governance-queue.md) | Operations apply in any order, once each, and a revocation never loses |
+| | [readmission](readmission.md) | Restarting a root that has lost more than a third of its disks |
 | Commands | [pass-protocol](pass-protocol.md) | Delivery within a lossy, one-way or interrupted pass |
 | | [command-gate](command-gate.md) | At most one execution, despite old disks and wrong clocks |
 | | [command-delivery](command-delivery.md) | Which satellites carry commands, images and outcomes |
 | | [forecast](forecast.md) | Predicting the time of finality and of the uplink |
+| | [gate-after-start](gate-after-start.md) | What the gate may trust after a start: holds, catch-up, clocks, and who may cancel |
+| | [outcome-chains](outcome-chains.md) | Chained outcomes, kept until they are root-final at two centers |
+| | [command-history](command-history.md) | An index that evicts nothing, and proof that a list is complete |
+| | [link-encryption](link-encryption.md) | Nonces that survive a rollback, and peers with unknown keys |
 | Clients | [client-trust](client-trust.md) | What a client verifies, and how many unproven answers it needs |
 | | [client-speed](client-speed.md) | Pacing, the choice of validator, and overload |
 | | [http-api](http-api.md) | A server that holds no author's key, and its search index |
 | | [mission-control-gate](mission-control-gate.md) | Giving bare CCSDS packets an author and a target |
+| | [unaltered-input](unaltered-input.md) | Stated layouts instead of guessed ones, and packet boundaries in a TCP stream |
+| | [python-binding](python-binding.md) | One verifier for Rust and Python |
+| | [server-freshness](server-freshness.md) | The HTTP server confirms its state before it answers |
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
 | | [real-process-runs](real-process-runs.md) | The same scenarios on real processes, and what they found |
 | | [promise-check](promise-check.md) | A separate recorder and checker of the guarantees, and its findings |
