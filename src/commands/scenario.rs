@@ -159,9 +159,9 @@ fn run_random_seeds(arguments: &RandomArguments) -> anyhow::Result<()> {
     if arguments.seed_count == 1 {
         let run = RandomRun::generate(first_seed);
         println!("{run}");
-        let report = run.simulate_run()?;
-        println!("{report}");
-        return run.check_report(&report);
+        let result = run.simulate_run()?;
+        println!("{}", result.report);
+        return result.verdict;
     }
     let job_count = arguments.job_count.map_or_else(std::thread::available_parallelism, Ok)?;
     let seeds = first_seed..first_seed + u64::from(arguments.seed_count);

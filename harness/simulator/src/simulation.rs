@@ -8,7 +8,7 @@ use orbital_finality::ReadError;
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 use orbital_relay::Relay;
-use orbital_scenario::{EntryKey, Observer, Report, Scenario, Subject};
+use orbital_scenario::{EntryKey, Observer, Operators, Report, Scenario, Subject};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
@@ -116,14 +116,23 @@ impl Simulation {
         self.ground.submit_item(&mut self.context, center, branch, Item::new(entry, Origin::Harness(Subject::Probe)))
     }
 
-    /// Signs the next governance operation with the genesis keys, and submits it through `center`.
+    /// Signs a queued governance operation with the genesis keys, and submits it through `center`.
     pub fn submit_governance(&mut self, center: NodeId, actions: Vec<GovernanceAction>) -> anyhow::Result<()> {
         self.ground.submit_governance(&mut self.context, center, actions)
     }
 
     /// Tests whether the clients of every center have seen every submitted governance operation take effect.
     pub fn is_governance_final(&self) -> bool {
-        self.ground.is_governance_final()
+        self.find_unapplied_operation().is_none()
+    }
+
+    /// Returns a submitted operation that is pending or refused by the head of some center.
+    pub fn find_unapplied_operation(&self) -> Option<OperationId> {
+        self.ground.find_unapplied_operation()
+    }
+
+    pub fn get_operators(&self) -> &Operators {
+        &self.ground.operators
     }
 
     pub fn upload_blob(&mut self, gateway: NodeId, bytes: Vec<u8>) {

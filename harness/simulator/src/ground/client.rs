@@ -87,23 +87,6 @@ pub(crate) struct Session {
 }
 
 impl Ground {
-    /// Signs the next governance operation and submits it through `center`.
-    pub fn submit_governance(
-        &mut self,
-        context: &mut Context,
-        center: NodeId,
-        actions: Vec<GovernanceAction>,
-    ) -> anyhow::Result<()> {
-        let governance = context.keys.sign_governance(self.governance_sequence, actions);
-        self.governance_sequence += 1;
-        self.submit_item(
-            context,
-            center,
-            Branch::First,
-            Item::new(Entry::Governance(Box::new(governance)), Origin::Background),
-        )
-    }
-
     pub fn submit_item(
         &mut self,
         context: &mut Context,

@@ -38,9 +38,16 @@ pub(super) struct Fork {
 
 pub(super) fn schedule_forks(context: &mut Context) {
     for fault in context.scenario.faults.clone() {
-        let FaultKind::CenterFork { nodes, validators } = &fault.kind else { continue };
+        let (FaultKind::CenterFork { nodes, .. } | FaultKind::CenterByzantine { nodes, .. }) = &fault.kind else {
+            continue;
+        };
         for &center in nodes {
-            context.schedule_at(fault.get_start(), GroundEvent::ForkStarted { center, validators: validators.clone() });
+            if let FaultKind::CenterFork { validators, .. } = &fault.kind {
+                context.schedule_at(
+                    fault.get_start(),
+                    GroundEvent::ForkStarted { center, validators: validators.clone() },
+                );
+            }
             if let Some(end) = fault.get_end() {
                 context.schedule_at(end, GroundEvent::ForkEnded(center));
             }
@@ -98,8 +105,7 @@ impl Ground {
         if let Some(other) = others.find(|&other| context.conditions.is_node_online(other)).or(first_other) {
             return self.submit_governance(context, other, actions);
         }
-        let governance = context.keys.sign_governance(self.governance_sequence, actions);
-        self.governance_sequence += 1;
+        let governance = self.sign_governance(context, center, actions);
         let message = Arc::new(ToGateway::Governance(governance));
         for gateway in context.list_linked_centers(center) {
             context.schedule_delivery(

@@ -2,6 +2,7 @@
 
 mod client;
 mod fork;
+mod governance;
 mod network;
 mod operators;
 mod reader;
@@ -74,7 +75,7 @@ pub(crate) struct Ground {
     pub operators: Operators,
     images: Vec<Image>,
     forks: BTreeMap<LogId, Fork>,
-    governance_sequence: u64,
+    operations: Vec<OperationId>,
     backups: BTreeMap<InstanceId, Disk>,
 }
 
@@ -92,7 +93,7 @@ impl Ground {
             operators: Operators::default(),
             images: Vec::new(),
             forks: BTreeMap::new(),
-            governance_sequence: 0,
+            operations: Vec::new(),
             backups: BTreeMap::new(),
         };
         for center in context.scenario.fleet.get_centers() {
@@ -108,10 +109,6 @@ impl Ground {
 
     pub fn get_client_head(&self, center: NodeId) -> &Arc<RootSnapshot> {
         &self.client_heads[&center]
-    }
-
-    pub fn is_governance_final(&self) -> bool {
-        self.client_heads.values().all(|head| head.state.registry.governance_sequence == self.governance_sequence)
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: GroundEvent) -> anyhow::Result<()> {

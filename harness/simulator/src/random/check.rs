@@ -1,0 +1,115 @@
+//! What must have completed at the end of a random run.
+
+use super::RandomRun;
+use super::disruption::{Disruption, Operation};
+use crate::{DiskState, Simulation};
+use anyhow::{Context, bail, ensure};
+use orbital_protocol::*;
+use orbital_scenario::{CenterStrategy, CommandReport, CommandStatus, FaultKind, Operators, Report, ScenarioCommand};
+
+impl RandomRun {
+    /// Fails if `report` has a violation, or if a command, a sample or a governance operation has not completed.
+    pub(super) fn check_report(&self, simulation: &Simulation, report: &Report) -> anyhow::Result<()> {
+        if let Some(violation) = report.violations.first() {
+            bail!("{violation}");
+        }
+        let never_final_count = report.telemetry_never_final_count;
+        ensure!(never_final_count == 0, "{never_final_count} telemetry samples never became root-final");
+        if let Some(operation) = simulation.find_unapplied_operation() {
+            bail!("the governance operation with {:?} never took effect", operation.order);
+        }
+        let operators = simulation.get_operators();
+        for result @ CommandReport { index, status, .. } in &report.commands {
+            self.check_command(operators, result).with_context(|| {
+                format!("command {index} is {status:?} with the logged outcomes {:?}", operators.list_outcomes(*index))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn check_command(&self, operators: &Operators, result: &CommandReport) -> anyhow::Result<()> {
+        let (command, outcomes) = (self.scenario.commands[result.index], operators.list_outcomes(result.index));
+        if result.root_final_s.is_none() {
+            ensure!(self.scenario.does_center_fork(command.center), "it never became root-final");
+            if result.executed_s.is_none() {
+                let is_settled = matches!(result.status, CommandStatus::Orphaned | CommandStatus::Refused)
+                    || outcomes.iter().any(|kind| kind.is_terminal());
+                ensure!(is_settled || self.withholds_anchored_branch(command.center), "the root never ruled on it");
+                return Ok(());
+            }
+        }
+        // A Byzantine satellite signs anything, and a retired one gets no commands.
+        if !self.scenario.is_node_honest(command.satellite)
+            || (self.is_retired(command.satellite) && outcomes.is_empty())
+        {
+            return Ok(());
+        }
+        ensure!(outcomes.iter().any(|kind| kind.is_terminal()), "no outcome is terminal");
+        if let Some(executed_s) = result.executed_s {
+            let is_link_lost =
+                self.loses_disk_since(command.satellite, MissionTime::from_fractional_seconds(executed_s));
+            ensure!(outcomes.contains(&OutcomeKind::Executed) || is_link_lost, "its execution is not logged");
+            return Ok(());
+        }
+        let has_lost_disk = self.loses_disk_since(command.satellite, MissionTime::ZERO);
+        let is_cancelled = command.cancel_time.is_some() || (has_lost_disk && operators.is_withdrawn(result.index));
+        let (may_miss, is_retired) = (self.may_miss_time(&command, result), self.is_retired(command.satellite));
+        for kind in outcomes {
+            let is_explained = match kind {
+                OutcomeKind::Accepted | OutcomeKind::Held => true,
+                OutcomeKind::Cancelled => is_cancelled,
+                OutcomeKind::Missed => may_miss,
+                OutcomeKind::Unauthorized => is_retired,
+                OutcomeKind::EffectUnknown => is_cancelled || may_miss || is_retired,
+                OutcomeKind::WrongIncarnation => has_lost_disk,
+                _ => false,
+            };
+            ensure!(is_explained, "it did not run, and no fault explains {kind:?}");
+        }
+        Ok(())
+    }
+
+    /// Tests whether a timed command was not on board at its time, or its target restarted or a clock was wrong by then.
+    fn may_miss_time(&self, command: &ScenarioCommand, result: &CommandReport) -> bool {
+        let Some(execute_time) = command.execute_time else { return false };
+        let is_late = result.accepted_s.is_none_or(|accepted_s| accepted_s > execute_time.to_fractional_seconds());
+        let has_fault = self.scenario.faults.iter().filter(|fault| fault.get_start() <= execute_time).any(|fault| {
+            let is_overlapping = fault.get_end().is_none_or(|end| end >= command.submit_time);
+            // The gate remembers a peer's time after that peer's fault has ended.
+            matches!(fault.kind, FaultKind::ClockSkew { .. })
+                || (is_overlapping && fault.kind.get_nodes().contains(&command.satellite))
+        });
+        let has_restart = self.disruptions.iter().any(|(time, disruption)| {
+            (command.submit_time..=execute_time).contains(time)
+                && matches!(disruption, Disruption::NodeRestart(node, _) | Disruption::Governance(_, Operation::RotateKey(node))
+                    if *node == command.satellite)
+        });
+        is_late || has_fault || has_restart
+    }
+
+    fn loses_disk_since(&self, satellite: NodeId, start: MissionTime) -> bool {
+        let has_fault = self.scenario.faults.iter().any(|fault| {
+            matches!(&fault.kind, FaultKind::SatelliteWipe { nodes } | FaultKind::SatelliteRollback { nodes }
+                if nodes.contains(&satellite) && fault.get_start() >= start)
+        });
+        has_fault
+            || self.disruptions.iter().any(|(time, disruption)| {
+                matches!(*disruption, Disruption::NodeRestart(node, DiskState::Empty | DiskState::Stale)
+                    if node == satellite && *time >= start)
+            })
+    }
+
+    fn is_retired(&self, satellite: NodeId) -> bool {
+        self.disruptions.iter().any(|(_, disruption)| {
+            matches!(disruption, Disruption::Governance(_, Operation::RetireSatellite(id)) if *id == satellite)
+        })
+    }
+
+    /// No status is provable below an anchor whose branch nobody holds.
+    fn withholds_anchored_branch(&self, center: NodeId) -> bool {
+        self.scenario.faults.iter().any(|fault| {
+            matches!(&fault.kind, FaultKind::CenterByzantine { nodes, strategy: CenterStrategy::Flood | CenterStrategy::Delay }
+                if nodes.contains(&center))
+        })
+    }
+}

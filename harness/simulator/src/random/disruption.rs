@@ -1,0 +1,140 @@
+//! The faults and governance operations of a random run that a scenario file cannot express.
+
+use crate::{Branch, DiskState, Simulation};
+use orbital_protocol::*;
+use orbital_scenario::{Scenario, VALIDATOR_COUNT};
+use std::sync::Arc;
+
+const AUDITOR: PrincipalId = PrincipalId(3);
+const NEW_PRINCIPAL: PrincipalId = PrincipalId(100);
+/// No command of a scenario has this APID.
+const UNUSED_APID: u16 = 1_000;
+
+#[derive(Clone, Debug)]
+pub(super) enum Disruption {
+    NodeRestart(NodeId, DiskState),
+    ValidatorRestart(NodeId, Vec<ValidatorId>, DiskState),
+    /// Two validators of the center get twins.
+    ValidatorTwins(NodeId, Vec<ValidatorId>),
+    /// An entry for the twins' side of the center.
+    RivalEntry(NodeId),
+    /// A queued operation, submitted through this center.
+    Governance(NodeId, Operation),
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Operation {
+    /// Of a satellite or a gateway. It adds a satellite that is retired.
+    RotateKey(NodeId),
+    RetireSatellite(NodeId),
+    ReplaceValidators(NodeId),
+    /// The new center never starts.
+    AddCenter,
+    AddPrincipal,
+    RevokeAuditor,
+    /// Adds a routine rule, and declares it a recovery rule.
+    ExtendHazardTable,
+    /// Replaces the plan with the actual contacts, and reverses the order of the proposers.
+    CorrectContactPlan,
+    /// Replaces the key that signs no operation.
+    ReplaceGovernanceKey,
+    SetParameters(Parameters),
+}
+
+impl Disruption {
+    pub fn apply_disruption(&self, scenario: &Scenario, simulation: &mut Simulation) -> anyhow::Result<()> {
+        match self {
+            &Self::NodeRestart(node, disk_state) => {
+                simulation.restart_node(node, disk_state);
+                Ok(())
+            }
+            Self::ValidatorRestart(center, numbers, disk_state) => {
+                simulation.restart_validators(*center, numbers, *disk_state)
+            }
+            Self::ValidatorTwins(center, numbers) => simulation.add_validator_twins(*center, numbers),
+            &Self::RivalEntry(center) => {
+                let entry = Entry::OperatorAction { bytes: codec::encode(&simulation.get_time()) };
+                simulation.submit_entry(center, Branch::Second, entry)
+            }
+            Self::Governance(center, operation) => {
+                let actions = operation.prepare_actions(scenario, simulation, *center);
+                simulation.submit_governance(*center, actions)
+            }
+        }
+    }
+}
+
+impl Operation {
+    /// Installs the key or uploads the plan that the operation needs, and returns its actions.
+    fn prepare_actions(
+        &self,
+        scenario: &Scenario,
+        simulation: &mut Simulation,
+        center: NodeId,
+    ) -> Vec<GovernanceAction> {
+        use GovernanceAction::*;
+        let (head, fleet) = (Arc::clone(simulation.get_client_head(center)), simulation.get_keys().fleet);
+        let registry = &head.state.registry;
+        let seed = codec::hash_value("orbital/1/rotated-key", &(format!("{self:?}"), simulation.get_time()));
+        let signer = orbital_fixtures::create_stand_in_signer(seed.0);
+        let keys = signer.get_node_keys();
+        let create_validators = |center, epoch| fleet.create_validator_set(LogId { center, epoch }, VALIDATOR_COUNT);
+        match *self {
+            Self::RotateKey(node) => {
+                simulation.install_key(node, signer);
+                vec![if node.is_satellite() {
+                    SetSatellite { id: node, keys }
+                } else {
+                    SetGateway { center: node, keys }
+                }]
+            }
+            Self::RetireSatellite(id) => vec![RetireSatellite { id }],
+            Self::ReplaceValidators(center) => {
+                vec![ReplaceValidators { center, validators: create_validators(center, 1) }]
+            }
+            Self::AddCenter => {
+                let center = NodeId(NodeId::FIRST_CENTER.0 + scenario.fleet.center_count);
+                vec![AddCenter { center, gateway: keys, validators: create_validators(center, 0) }]
+            }
+            Self::AddPrincipal => {
+                let principal = Principal { name: "operator-3".into(), key: keys.ed25519, roles: vec![Role::Operator] };
+                vec![SetPrincipal { id: NEW_PRINCIPAL, principal }]
+            }
+            Self::RevokeAuditor => {
+                let key = fleet.create_signer(KeyOwner::Principal(AUDITOR)).get_ed25519_key();
+                vec![RevokePrincipal { id: AUDITOR }, RevokeKey { key }]
+            }
+            Self::ExtendHazardTable => {
+                let rules = vec![RoutineRule { apid: UNUSED_APID, offset: 0, pattern: Vec::new() }];
+                let table = HazardTable { routine: [&registry.hazard_table.routine[..], &rules].concat() };
+                vec![SetHazardTable { table }, SetRecoveryRules { rules }]
+            }
+            Self::CorrectContactPlan => {
+                let bytes = scenario.actual.encode();
+                scenario.fleet.get_centers().for_each(|gateway| simulation.upload_blob(gateway, bytes.clone()));
+                let plan = BlobId::from_bytes(&bytes).expect("the plan is below 4 GiB");
+                vec![SetContactPlan { plan, proposers: registry.proposers.iter().rev().copied().collect() }]
+            }
+            Self::ReplaceGovernanceKey => {
+                let mut governance_keys = registry.governance_keys.clone();
+                let unused_key = fleet.create_signer(KeyOwner::Governance(governance_keys.threshold)).get_ed25519_key();
+                governance_keys.keys.retain(|key| *key != unused_key);
+                governance_keys.keys.push(keys.ed25519);
+                vec![SetGovernanceKeys { keys: governance_keys }]
+            }
+            Self::SetParameters(ref parameters) => vec![SetParameters { parameters: parameters.clone() }],
+        }
+    }
+}
+
+/// Returns the readmission that the gateways' reports call for, if too many satellites wait for a quorum to remain.
+pub(super) fn plan_readmission(scenario: &Scenario, simulation: &Simulation) -> Option<Readmission> {
+    let relays = scenario.fleet.get_centers().filter_map(|center| simulation.get_relay(center));
+    let replicas: Vec<_> = relays.map(|relay| relay.get_replica()).collect();
+    let head =
+        replicas.iter().map(|replica| replica.get_snapshot()).max_by_key(|head| head.head.header.get_position())?;
+    let reports: Vec<_> = replicas.iter().map(|replica| replica.create_recovery_report()).collect();
+    let readmission = orbital_root::plan_readmission(&simulation.get_keys().context, head, &reports).ok()?;
+    let committee = &head.state.registry.committee;
+    (readmission.requests.len() > committee.members.len() - committee.get_quorum_size()).then_some(readmission)
+}

@@ -1,0 +1,199 @@
+//! Small random scenarios with faults on both tiers, each a function of one seed.
+//!
+//! The faults stay within the fault model: at most `f` satellites are Byzantine or lose their disk, unless governance
+//! readmits them, and at most 2 validators of a center that does not fork. Any number of nodes may be off, restart or
+//! have wrong clocks. Every fault but a Byzantine satellite ends early, so every command must also complete.
+
+mod check;
+mod disruption;
+mod faults;
+
+use crate::{ByzantineBehavior, ForkOptions, Simulation, SimulationOptions};
+use disruption::{Disruption, plan_readmission};
+use orbital_contact_plan::{Contact, ContactPlan};
+use orbital_protocol::*;
+use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
+use orbital_scenario::{FleetSize, Report, Scenario};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{fmt, thread};
+
+const HOUR_MS: u64 = 3_600_000;
+/// Commands and faults lie before this time.
+const FAULT_END: MissionTime = MissionTime(24 * HOUR_MS);
+/// The rest leaves time for several view changes.
+const DURATION: MissionTime = MissionTime(120 * HOUR_MS);
+/// Passes come this many times as often as in the reference pattern, and are that much shorter.
+const TIME_COMPRESSION: u64 = 4;
+const CHECK_INTERVAL_MS: u64 = 6 * HOUR_MS;
+const COMMAND_COUNT: usize = 12;
+
+pub struct RunResult {
+    pub report: Report,
+    /// Names the first violation, or the first thing that had to complete and did not.
+    pub verdict: anyhow::Result<()>,
+}
+
+pub struct RandomRun {
+    scenario: Scenario,
+    options: SimulationOptions,
+    shape: PlanShape,
+    parameters: Parameters,
+    /// In time order.
+    disruptions: Vec<(MissionTime, Disruption)>,
+}
+
+impl RandomRun {
+    pub fn generate(seed: u64) -> Self {
+        use PlanShape::{Asymmetric, Drift, FleetWindows, OneWay, Random, Ring, Weather};
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let fleet = FleetSize {
+            satellite_count: choose(random, &[4, 4, 5, 7, 7, 10]),
+            center_count: choose(random, &[1, 2, 2, 3, 4]),
+        };
+        let shape = choose(random, &[Random, Random, Ring, FleetWindows, OneWay, Asymmetric, Drift, Weather]);
+        let duration_s = DURATION.to_fractional_seconds() * TIME_COMPRESSION as f64;
+        let has_wan = random.random_ratio(3, 4);
+        let mut scenario = generate_scenario(&GeneratorOptions {
+            shape,
+            fleet,
+            duration_s,
+            command_count: COMMAND_COUNT,
+            has_wan,
+            seed,
+        });
+        (scenario.plan, scenario.actual, scenario.duration) =
+            (compress_plan(&scenario.plan), compress_plan(&scenario.actual), DURATION);
+        scenario.link.loss = choose(random, &[0.0, 0.02, 0.2]);
+        scenario.link.bit_error_rate = choose(random, &[1e-6, 1e-5]);
+
+        let parameters = choose_parameters(random, has_wan);
+        let genesis_parameters = parameters.clone();
+        let options = SimulationOptions {
+            byzantine_behavior: choose(
+                random,
+                &[
+                    ByzantineBehavior::Hostile,
+                    ByzantineBehavior::Twins,
+                    ByzantineBehavior::Twins,
+                    ByzantineBehavior::Censoring,
+                ],
+            ),
+            fork: ForkOptions { partition_ms: Some(random.random_range(1..3 * HOUR_MS)), ..ForkOptions::default() },
+            validator_message_loss: choose(random, &[0.0, 0.0, 0.05]),
+            validator_jitter_ms: choose(random, &[0, 5]),
+            configure_fleet: Arc::new(move |spec| spec.parameters = genesis_parameters.clone()),
+            ..SimulationOptions::default()
+        };
+        let mut run = Self { scenario, options, shape, parameters, disruptions: Vec::new() };
+        run.draw_commands(random);
+        run.add_satellite_faults(random);
+        run.add_root_faults(random);
+        fleet.get_centers().for_each(|center| run.add_center_faults(random, center));
+        run.add_operations(random);
+        run.disruptions.sort_by_key(|(time, _)| *time);
+        run
+    }
+
+    /// Runs the scenario until everything has completed, a promise is broken or the time is over.
+    pub fn simulate_run(&self) -> anyhow::Result<RunResult> {
+        let mut simulation = Simulation::new(&self.scenario, &self.options);
+        for (time, disruption) in &self.disruptions {
+            simulation.run_until(*time)?;
+            disruption.apply_disruption(&self.scenario, &mut simulation)?;
+        }
+        let fault_end = self.scenario.get_fault_times().last().copied().unwrap_or_default().max(FAULT_END);
+        simulation.run_until(fault_end)?;
+        let mut readmitted_requests = Vec::new();
+        // Most runs are complete long before the end.
+        loop {
+            simulation.run_until(simulation.get_time().add_ms(CHECK_INTERVAL_MS))?;
+            let report = simulation.create_report();
+            let verdict = self.check_report(&simulation, &report);
+            if verdict.is_ok() || !report.violations.is_empty() || simulation.get_time() == DURATION {
+                return Ok(RunResult { report, verdict });
+            }
+            if let Some(readmission) = plan_readmission(&self.scenario, &simulation)
+                && readmission.requests != readmitted_requests
+            {
+                tracing::debug!(now = %simulation.get_time(), ?readmission);
+                readmitted_requests.clone_from(&readmission.requests);
+                simulation
+                    .submit_governance(NodeId::FIRST_CENTER, vec![GovernanceAction::ReadmitSatellites(readmission)])?;
+            }
+        }
+    }
+
+    /// Generates, runs and checks every seed on `job_count` threads, and returns the number of failures.
+    pub fn check_seeds(
+        seeds: Range<u64>,
+        job_count: NonZeroUsize,
+        report_failure: impl Fn(u64, anyhow::Error) + Sync,
+    ) -> u64 {
+        let (next_seed, failure_count) = (AtomicU64::new(seeds.start), AtomicU64::new(0));
+        let check_seed = |seed| {
+            let run = Self::generate(seed);
+            if let Err(error) = run.simulate_run().and_then(|result| result.verdict) {
+                failure_count.fetch_add(1, Ordering::Relaxed);
+                report_failure(seed, error);
+            }
+        };
+        let run_job = || {
+            while let Some(seed) = Some(next_seed.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)) {
+                // A panic message names its thread, and so the seed.
+                let builder = thread::Builder::new().name(format!("seed {seed}"));
+                thread::scope(|scope| drop(builder.spawn_scoped(scope, || check_seed(seed)).expect("a thread starts")));
+            }
+        };
+        thread::scope(|scope| (0..job_count.get()).for_each(|_| drop(scope.spawn(run_job))));
+        failure_count.into_inner()
+    }
+}
+
+impl fmt::Display for RandomRun {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { scenario, options, .. } = self;
+        writeln!(formatter, "{:?}, {:?} passes, {:?}", scenario.fleet, self.shape, scenario.link)?;
+        writeln!(formatter, "{:?}", self.parameters)?;
+        writeln!(formatter, "Byzantine nodes: {:?}, {:?}", options.byzantine_behavior, options.fork)?;
+        let (loss, jitter_ms) = (options.validator_message_loss, options.validator_jitter_ms);
+        writeln!(formatter, "validator_message_loss {loss}, validator_jitter_ms {jitter_ms}")?;
+        scenario
+            .commands
+            .iter()
+            .enumerate()
+            .try_for_each(|(index, command)| writeln!(formatter, "{index}: {command:?}"))?;
+        scenario.faults.iter().try_for_each(|fault| writeln!(formatter, "{fault:?}"))?;
+        self.disruptions.iter().try_for_each(|(time, disruption)| writeln!(formatter, "{time}: {disruption:?}"))
+    }
+}
+
+fn choose<T: Clone>(random: &mut ChaCha8Rng, choices: &[T]) -> T {
+    choices.choose(random).expect("choices is not empty").clone()
+}
+
+fn choose_parameters(random: &mut ChaCha8Rng, has_wan: bool) -> Parameters {
+    Parameters {
+        anchor_interval_ms: choose(random, &[HOUR_MS / 2, 2 * HOUR_MS]),
+        block_window: choose(random, &[8, 256]),
+        lock_rule: choose(random, &[LockRule::Reports, LockRule::Unlock]),
+        has_sequencer: random.random_ratio(2, 3),
+        has_wan,
+        ..Parameters::default()
+    }
+}
+
+fn compress_plan(plan: &ContactPlan) -> ContactPlan {
+    let compress_time = |time: MissionTime| MissionTime(time.0 / TIME_COMPRESSION);
+    let contacts = plan.get_contacts().iter();
+    ContactPlan::new(contacts.map(|contact| Contact {
+        start: compress_time(contact.start),
+        end: compress_time(contact.end),
+        ..*contact
+    }))
+}
