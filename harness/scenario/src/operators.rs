@@ -14,7 +14,8 @@ const GAP_TIMEOUT_MS: u64 = 24 * 3_600_000;
 /// How long operators wait for the effect of an order before they repeat it.
 const REPEAT_INTERVAL_MS: u64 = 12 * 3_600_000;
 
-/// The commands that operators have issued, and the outcome chains that the centers have logged.
+/// The commands that operators have issued, and the outcome chains that the centers have logged. Operators read
+/// the logs of all centers, because without a WAN a link may reach only two of them.
 #[derive(Default)]
 pub struct Operators {
     commands: BTreeMap<usize, IssuedCommand>,
@@ -38,7 +39,6 @@ struct LoggedLink {
     /// The number of the satellite's links that were logged before this one.
     arrival_index: usize,
     outcome: Option<(CommandId, OutcomeKind)>,
-    centers: BTreeSet<NodeId>,
 }
 
 impl Operators {
@@ -49,8 +49,8 @@ impl Operators {
         self.commands.insert(index, command);
     }
 
-    /// Records a leaf of a log of `center`, if it holds a link that is valid under `verifier`.
-    pub fn record_leaf(&mut self, verifier: &RootVerifier, center: NodeId, leaf: &Leaf) {
+    /// Records a logged leaf, if it holds a link that is valid under `verifier`.
+    pub fn record_leaf(&mut self, verifier: &RootVerifier, leaf: &Leaf) {
         let Some(SignedLink { link, .. }) = leaf.entry.get_link().filter(|link| link.verify(verifier).is_ok()) else {
             return;
         };
@@ -59,8 +59,8 @@ impl Operators {
         );
         let (chain, point) = (self.chains.entry(link.satellite).or_default(), ChainPoint::from_link(link));
         let outcome = link.get_outcome().map(|outcome| (outcome.command, outcome.kind));
-        let logged = LoggedLink { point, arrival_index: chain.len(), outcome, centers: BTreeSet::new() };
-        chain.entry(point.hash).or_insert(logged).centers.insert(center);
+        let logged = LoggedLink { point, arrival_index: chain.len(), outcome };
+        chain.entry(point.hash).or_insert(logged);
     }
 
     /// Lists the outcomes of the command with `index` that any center has logged.
@@ -75,20 +75,18 @@ impl Operators {
         self.commands.get(&index).is_some_and(|command| command.is_withdrawn)
     }
 
-    /// Returns the confirmation or cancellation that is due for the command with `index`, by the logs of
-    /// `readable_centers`. `has_run` answers from telemetry, the only trace of a run whose link was lost with a disk.
+    /// Returns the confirmation or cancellation that is due for the command with `index`.
+    /// `has_run` answers from telemetry, the only trace of a run whose link was lost with a disk.
     pub fn answer_hold(
         &mut self,
         now: MissionTime,
         index: usize,
-        readable_centers: &[NodeId],
         has_run: impl FnOnce(CommandId) -> bool,
     ) -> Option<CommandOrder> {
         let command = self.commands.get_mut(&index).filter(|command| self.held_commands.contains(&command.id))?;
         let (id, incarnation) = (command.id, command.order.incarnation);
-        let links = self.chains.get(&command.order.satellite)?.values().filter(|link| {
-            link.point.incarnation == incarnation && readable_centers.iter().any(|center| link.centers.contains(center))
-        });
+        let links =
+            self.chains.get(&command.order.satellite)?.values().filter(|link| link.point.incarnation == incarnation);
         let outcomes = links
             .clone()
             .filter_map(|link| link.outcome.filter(|outcome| outcome.0 == id).map(|(_, kind)| (link, kind)));

@@ -26,14 +26,11 @@ impl CenterClient {
                 continue;
             }
             let now = context.clock.get_time();
-            let conditions = scenario.compute_conditions(now);
-            let is_readable = |&center: &NodeId| conditions.are_centers_connected(self.center, center);
-            let centers: Vec<_> = scenario.fleet.get_centers().filter(is_readable).collect();
             for (index, command) in
                 scenario.commands.iter().enumerate().filter(|(_, other)| other.center == self.center)
             {
                 let has_run = |id| may_have_run(&context, command.satellite, id);
-                let Some(order) = context.operators.lock().answer_hold(now, index, &centers, has_run) else { continue };
+                let Some(order) = context.operators.lock().answer_hold(now, index, has_run) else { continue };
                 let (client, entry) = (self.clone(), self.sign_command(order, &OPERATORS));
                 submissions.spawn(async move {
                     client.follow_entry(client.submit_entry(Subject::Probe, entry).await).await;
@@ -59,7 +56,7 @@ impl CenterClient {
                 verifier.verify_snapshot(&client.get_session().get_head())?;
                 *index = last.index + 1;
                 for (_, leaf) in entries {
-                    context.operators.lock().record_leaf(verifier, center, leaf);
+                    context.operators.lock().record_leaf(verifier, leaf);
                 }
             }
         }

@@ -288,7 +288,7 @@ impl Ground {
 
     fn complete_item(&mut self, context: &mut Context, validator: InstanceId, item: Item, index: u64, leaf: &Leaf) {
         let center = validator.log.center;
-        self.operators.record_leaf(&self.client_verifier, center, leaf);
+        self.operators.record_leaf(&self.client_verifier, leaf);
         match item.origin {
             Origin::Background => {}
             Origin::Harness(subject) => {

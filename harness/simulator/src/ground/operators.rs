@@ -47,11 +47,10 @@ impl Ground {
         context.schedule_after(REVIEW_INTERVAL_MS, GroundEvent::HoldReviewDue);
         for index in 0..context.scenario.commands.len() {
             let own_center = context.scenario.commands[index].center;
-            let centers = context.list_linked_centers(own_center);
             let has_run = |command| context.observer.was_executed(command);
-            let Some(order) = self.operators.answer_hold(context.now, index, &centers, has_run) else { continue };
+            let Some(order) = self.operators.answer_hold(context.now, index, has_run) else { continue };
             let get_rank = |&center: &NodeId| (context.scenario.does_center_fork(center), center != own_center);
-            let center = centers.into_iter().min_by_key(get_rank).unwrap_or(own_center);
+            let center = context.list_linked_centers(own_center).into_iter().min_by_key(get_rank).unwrap_or(own_center);
             tracing::debug!(now = %context.now, index, %center, action = ?order.action, "operators answer a hold");
             self.submit_item(context, center, Branch::First, create_control_item(context, order))?;
         }

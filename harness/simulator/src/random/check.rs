@@ -5,7 +5,9 @@ use super::disruption::{Disruption, Operation};
 use crate::{DiskState, Simulation};
 use anyhow::{Context, bail, ensure};
 use orbital_protocol::*;
-use orbital_scenario::{CenterStrategy, CommandReport, CommandStatus, FaultKind, Operators, Report, ScenarioCommand};
+use orbital_scenario::{
+    CenterStrategy, CommandKind, CommandReport, CommandStatus, FaultKind, Operators, Report, ScenarioCommand,
+};
 
 impl RandomRun {
     /// Fails if `report` has a violation, or if a command, a sample or a governance operation has not completed.
@@ -72,7 +74,9 @@ impl RandomRun {
     /// Tests whether a timed command was not on board at its time, or its target restarted or a clock was wrong by then.
     fn may_miss_time(&self, command: &ScenarioCommand, result: &CommandReport) -> bool {
         let Some(execute_time) = command.execute_time else { return false };
-        let is_late = result.accepted_s.is_none_or(|accepted_s| accepted_s > execute_time.to_fractional_seconds());
+        // The gate also accepts a software load whose image is incomplete.
+        let is_late = command.kind == CommandKind::SoftwareLoad
+            || result.accepted_s.is_none_or(|accepted_s| accepted_s > execute_time.to_fractional_seconds());
         let has_fault = self.scenario.faults.iter().filter(|fault| fault.get_start() <= execute_time).any(|fault| {
             let is_overlapping = fault.get_end().is_none_or(|end| end >= command.submit_time);
             // The gate remembers a peer's time after that peer's fault has ended.
