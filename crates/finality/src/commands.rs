@@ -11,24 +11,30 @@ use std::{
 /// An expired command is still delivered for this long, so that its target signs that it did not run.
 const EXPIRED_DELIVERY_MS: u64 = 2 * 86_400_000;
 
+/// The clock may be ahead, so this many commands without a terminal outcome are kept after their delivery has ended.
+const MAX_EXPIRED_COUNT: usize = 65_536;
+
 /// A command entry that may still need delivery.
 struct OpenCommand {
     satellite: NodeId,
     delivery_end: MissionTime,
-    /// `None` while its signatures do not authorize it.
+    /// `None` while its signatures do not authorize it, or it is expired.
     class: Option<CommandClass>,
+    is_expired: bool,
     released: Option<EntryStatus>,
 }
 
 #[derive(Default)]
 pub(crate) struct CommandTracker {
-    /// By index. Only operators add to it, and each command leaves with its outcome or its validity window.
+    /// By index. Only operators add to it, and each command leaves with its outcome or by [`MAX_EXPIRED_COUNT`].
     open: BTreeMap<u64, OpenCommand>,
     /// Two indexes of `open`, so that an entry costs no scan of it. They may still name commands that have left.
     indexes_by_id: BTreeSet<(CommandId, u64)>,
     hazardous_indexes: BTreeSet<u64>,
     /// The first routine command that waits for a receipt.
     first_awaiting_index: Option<u64>,
+    /// The latest `delivery_end` of an expired command.
+    latest_expiry: Option<MissionTime>,
 }
 
 impl CommandTracker {
@@ -54,15 +60,18 @@ impl CommandTracker {
                 let CommandOrder { satellite, not_after, .. } = command.order;
                 let id = command.order.compute_id();
                 let delivery_end = not_after.add_ms(EXPIRED_DELIVERY_MS);
-                if now <= delivery_end && !command.signatures.is_empty() {
-                    let class = command.authorize(verifier.get_context(), registry).ok();
+                if !command.signatures.is_empty() {
+                    let is_expired = now > delivery_end;
+                    self.latest_expiry = self.latest_expiry.max(is_expired.then_some(delivery_end));
+                    let class =
+                        if is_expired { None } else { command.authorize(verifier.get_context(), registry).ok() };
                     match class {
                         Some(CommandClass::Routine) => _ = self.first_awaiting_index.get_or_insert(index),
                         Some(CommandClass::Hazardous) => _ = self.hazardous_indexes.insert(index),
                         None => {}
                     }
                     self.indexes_by_id.insert((id, index));
-                    self.open.insert(index, OpenCommand { satellite, delivery_end, class, released: None });
+                    self.open.insert(index, OpenCommand { satellite, delivery_end, class, is_expired, released: None });
                 }
             }
             _ if let Some(&Outcome { command: id, satellite, kind, .. }) = entry.get_outcome() => {
@@ -87,7 +96,7 @@ impl CommandTracker {
         context: &CryptoContext,
         registry: &Registry,
     ) -> Result<(), MerkleError> {
-        for (index, open) in &mut self.open {
+        for (index, open) in self.open.iter_mut().filter(|(_, open)| !open.is_expired) {
             if let Entry::Command(command) = view.read_leaf(*index)?.entry {
                 open.class = command.authorize(context, registry).ok();
                 match open.class {
@@ -99,9 +108,28 @@ impl CommandTracker {
         Ok(())
     }
 
-    /// Forgets the commands whose delivery has ended.
-    pub(crate) fn remove_expired(&mut self, now: MissionTime) {
-        self.open.retain(|_, command| now <= command.delivery_end);
+    /// Returns whether the clock has stepped back into the delivery period of an expired command.
+    pub(crate) fn has_premature_expiry(&self, now: MissionTime) -> bool {
+        Some(now) <= self.latest_expiry
+    }
+
+    /// Marks exactly the commands whose delivery has ended at `now` as expired. One that loses the mark needs
+    /// [`Self::reauthorize_commands`].
+    pub(crate) fn update_expiry(&mut self, now: MissionTime) {
+        let mut expired = Vec::new();
+        for (index, command) in &mut self.open {
+            command.is_expired = now > command.delivery_end;
+            if command.is_expired {
+                (command.class, command.released) = (None, None);
+                self.hazardous_indexes.remove(index);
+                expired.push((command.delivery_end, *index));
+            }
+        }
+        expired.sort_unstable();
+        self.latest_expiry = expired.last().map(|(delivery_end, _)| *delivery_end);
+        for (_, index) in expired.iter().rev().skip(MAX_EXPIRED_COUNT) {
+            self.open.remove(index);
+        }
         self.indexes_by_id.retain(|(_, index)| self.open.contains_key(index));
         self.hazardous_indexes.retain(|index| self.open.contains_key(index));
     }

@@ -376,7 +376,12 @@ impl Finality {
     }
 
     fn release_commands(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
-        self.commands.remove_expired(now);
+        let has_premature_expiry = self.commands.has_premature_expiry(now);
+        self.commands.update_expiry(now);
+        if has_premature_expiry {
+            let registry = &self.prover.knowledge.snapshot.state.registry;
+            self.commands.reauthorize_commands(view, self.verifier.get_context(), registry)?;
+        }
         self.release_commands_from(view, now, 0)
     }
 
@@ -386,6 +391,9 @@ impl Finality {
         now: MissionTime,
         first_index: u64,
     ) -> Result<(), FinalityError> {
+        if self.commands.has_premature_expiry(now) {
+            return self.release_commands(view, now);
+        }
         let receipt = self.get_usable_receipt().cloned();
         let source = BundleSource { view, prover: &self.prover, receipt: receipt.as_ref() };
         let bundles = self.commands.release_bundles(&source, now, first_index)?;

@@ -45,6 +45,19 @@ fn release_routine_command_with_receipt_until_it_expires() {
 }
 
 #[test]
+fn resume_delivery_once_clock_that_was_ahead_is_corrected() {
+    let fleet = create_fleet();
+    let genesis = fleet.genesis.create_snapshot();
+    let mut branch = Branch::new(&fleet, &ALL);
+    branch.commit_entry(50, create_command(&fleet, HOUSEKEEPING_APID, 1));
+    branch.commit_action(300_000, "clock ahead");
+    branch.receive_snapshot(&branch.finalize_anchors(&genesis));
+    branch.gateway_messages.clear();
+    branch.commit_action(60, "clock corrected");
+    assert_eq!(list_classes(&branch, &branch.gateway_messages, &genesis), [CommandClass::Routine]);
+}
+
+#[test]
 fn stop_delivery_only_on_terminal_outcome_of_target() {
     let fleet = create_fleet();
     let mut branch = Branch::new(&fleet, &ALL);
