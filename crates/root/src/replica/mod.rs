@@ -387,9 +387,15 @@ impl Replica {
         &self.get_final_state().registry.committee
     }
 
-    /// Governance can change the proposers in the middle of a view, so the tip decides who proposes next.
     fn get_proposer(&self) -> Proposer {
-        Proposer::select(&self.tree.get_tip().state.registry, self.view)
+        Proposer::select(self.get_proposer_registry(), self.view)
+    }
+
+    /// Governance can change the proposers in any block, so the parent of the next block decides who proposes it. That
+    /// is the tip, unless the view must start from the certified block.
+    fn get_proposer_registry(&self) -> &Registry {
+        let parent = if self.needs_reports() { self.get_justified_base() } else { self.tree.get_tip() };
+        &parent.state.registry
     }
 
     fn get_lock_rule(&self) -> LockRule {

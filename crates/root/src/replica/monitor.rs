@@ -157,7 +157,7 @@ impl Replica {
         let mut targets = Vec::new();
         let next_term = View { term: self.view.term.saturating_add(1), rank: 0 };
         if self.has_view_failed(monitor) {
-            let registry = &self.tree.get_tip().state.registry;
+            let registry = self.get_proposer_registry();
             for rank in (self.view.rank..=u16::MAX).skip(1).take(MAX_RANK_STEP.into()) {
                 let target = View { rank, ..self.view };
                 targets.push(target);

@@ -228,7 +228,7 @@ impl Replica {
     }
 
     /// Returns the highest certified block, which is at least as high as every reported lock.
-    fn get_justified_base(&self) -> Parent<'_> {
+    pub(super) fn get_justified_base(&self) -> Parent<'_> {
         self.tree.get_parent(&self.get_certified(Phase::Prepare).hash).expect("the tree keeps the certified block")
     }
 
@@ -261,7 +261,7 @@ impl Replica {
     }
 
     fn send_heartbeat(&mut self, source: Proposer) {
-        let registry = &self.tree.get_tip().state.registry;
+        let registry = self.get_proposer_registry();
         let mut silent_proposers = Vec::new();
         if self.config.node.is_center() {
             silent_proposers =

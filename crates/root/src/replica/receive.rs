@@ -127,7 +127,9 @@ impl Replica {
 
     pub(super) fn receive_heartbeat(&mut self, signed: &Arc<SignedHeartbeat>) -> Outcome {
         let (heartbeat, registry) = (&signed.heartbeat, &self.tree.get_tip().state.registry);
-        if !self.heartbeats.is_new(self.now, heartbeat) || !is_relevant_source(registry, self.view, heartbeat.source) {
+        if !self.heartbeats.is_new(self.now, heartbeat)
+            || !is_relevant_source(self.get_proposer_registry(), self.view, heartbeat.source)
+        {
             return Ok(Verdict::Ignored);
         }
         if heartbeat.silent_proposers.len() > MAX_SILENT_PROPOSER_COUNT {
