@@ -151,9 +151,12 @@ impl Gate {
         get_issue_time(bundle) < boot_time && may_lack_cancellation && !self.catch_up.is_complete_for(tag)
     }
 
-    /// Returns whether peers have reported their time, and know no cancellation of any pending command.
+    /// Returns whether peers roughly confirm the clock, and know no cancellation of any pending command.
     pub(super) fn has_caught_up(&self) -> bool {
-        self.clock.has_peer_time() && self.list_pending_tags().all(|tag| self.catch_up.is_complete_for(tag))
+        let bounds = self.clock.get_bounds();
+        self.clock.has_peer_time()
+            && bounds.latest.get_ms_since(bounds.earliest) <= MAX_RESTART_GAP_MS
+            && self.list_pending_tags().all(|tag| self.catch_up.is_complete_for(tag))
     }
 
     /// Returns whether peers report a cancellation of a pending command, and no others exclude it.
