@@ -1,6 +1,6 @@
 //! The blobs that a node holds or is collecting.
 
-use super::{Share, ShareUsage};
+use super::{RETENTION_MS, Share, ShareUsage};
 use crate::{Blob, Chunk, ChunkError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{BlobId, MissionTime, PrincipalId};
@@ -46,8 +46,8 @@ impl BlobStore {
         requests.filter(|(_, missing_count)| *missing_count > 0).collect()
     }
 
-    /// Deletes every blob that is neither in `candidates` nor uploaded after `upload_cutoff`.
-    pub fn set_needed_blobs(&mut self, candidates: impl IntoIterator<Item = BlobId>, upload_cutoff: MissionTime) {
+    /// Deletes every blob that is neither in `candidates` nor an upload.
+    pub fn set_needed_blobs(&mut self, candidates: impl IntoIterator<Item = BlobId>) {
         self.needed.clear();
         let mut free_bytes = self.max_bytes;
         for id in candidates {
@@ -57,7 +57,10 @@ impl BlobStore {
                 self.blobs.entry(id).or_insert_with(|| Blob::create_empty(id));
             }
         }
-        self.uploads.retain(|_, upload| upload.time >= upload_cutoff);
+        self.delete_obsolete_blobs();
+    }
+
+    fn delete_obsolete_blobs(&mut self) {
         let is_obsolete = |id: &BlobId, _: &mut Blob| !self.needed.contains(id) && !self.uploads.contains_key(id);
         self.changed.extend(self.blobs.extract_if(.., is_obsolete).map(|(id, _)| id));
     }
@@ -72,17 +75,27 @@ impl BlobStore {
     }
 
     /// Returns `false` if the uploads that no command names have exhausted the store or the share of `uploader`.
+    /// Old uploads are deleted only to make space, because a clock that is ahead must not lose an image.
     pub fn insert_upload(&mut self, now: MissionTime, uploader: PrincipalId, blob: Blob) -> bool {
-        let (id, share, capacity) = (blob.get_id(), Share::Uploader(uploader), self.max_bytes as usize);
-        let others = self.uploads.iter().filter(|(other, _)| **other != id && !self.needed.contains(other));
-        let charges = others.map(|(id, upload)| (upload.share, (id.size as usize).max(capacity / MAX_UPLOAD_COUNT)));
-        if !self.needed.contains(&id) && !ShareUsage::new(capacity, charges).has_capacity(share) {
+        let (id, share) = (blob.get_id(), Share::Uploader(uploader));
+        if !self.has_upload_capacity(id, share) {
+            self.uploads.retain(|_, upload| now.0.abs_diff(upload.time.0) <= RETENTION_MS);
+            self.delete_obsolete_blobs();
+        }
+        if !self.needed.contains(&id) && !self.has_upload_capacity(id, share) {
             return false;
         }
         self.uploads.insert(id, Upload { time: now, share });
         self.blobs.insert(id, blob);
         self.changed.insert(id);
         true
+    }
+
+    fn has_upload_capacity(&self, id: BlobId, share: Share) -> bool {
+        let capacity = self.max_bytes as usize;
+        let others = self.uploads.iter().filter(|(other, _)| **other != id && !self.needed.contains(other));
+        let charges = others.map(|(id, upload)| (upload.share, (id.size as usize).max(capacity / MAX_UPLOAD_COUNT)));
+        ShareUsage::new(capacity, charges).has_capacity(share)
     }
 
     /// Returns the blobs to write, and with `None` those to delete.

@@ -4,7 +4,7 @@ use super::bundles::HeldBundle;
 use super::report::get_required_center_count;
 use super::report_store::ReportStore;
 use super::reports::StoreId;
-use super::{Courier, Event, RETENTION_MS, is_overdue};
+use super::{Courier, Event, is_overdue};
 use crate::EXPIRY_GRACE_MS;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -136,8 +136,7 @@ impl Courier {
         loads.sort_by_key(|held| (held.get_order().satellite != node, held.bundle.leaf.time, held.bundle.index));
         let plan = Some(self.root.registry.contact_plan).filter(|plan| *plan != self.config.plan_id);
         let candidates = plan.into_iter().chain(loads.into_iter().filter_map(HeldBundle::get_image));
-        let upload_cutoff = MissionTime(now.0.saturating_sub(RETENTION_MS));
-        self.blobs.set_needed_blobs(candidates.filter(|id| id.size <= MAX_BLOB_BYTES), upload_cutoff);
+        self.blobs.set_needed_blobs(candidates.filter(|id| id.size <= MAX_BLOB_BYTES));
     }
 }
 

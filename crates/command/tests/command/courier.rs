@@ -238,6 +238,18 @@ fn uplink_nothing_while_unable_to_log() {
 }
 
 #[test]
+fn delete_old_upload_only_to_make_space() {
+    let mut gateway = create_courier(&Ledger::new(), GATEWAY, ContactPlan::default());
+    let (image, later) = (gateway.upload_blob(START, BOTH_OPERATORS[0], b"image").unwrap(), from_hours(365 * 24));
+    gateway.handle_timeout(later);
+    for number in 0..512_u32 {
+        assert!(gateway.read_blob(image).is_some());
+        gateway.upload_blob(later, BOTH_OPERATORS[0], &number.to_le_bytes()).unwrap();
+    }
+    assert_eq!(gateway.read_blob(image), None);
+}
+
+#[test]
 fn leave_upload_capacity_to_other_principals() {
     let mut gateway = create_courier(&Ledger::new(), GATEWAY, ContactPlan::default());
     let mut upload_blob = |principal, number: u32| gateway.upload_blob(START, principal, &number.to_le_bytes());
