@@ -55,14 +55,17 @@ impl RandomRun {
         }
         let has_lost_disk = self.loses_disk_since(command.satellite, MissionTime::ZERO);
         let is_cancelled = command.cancel_time.is_some() || (has_lost_disk && operators.is_withdrawn(result.index));
-        let (may_miss, is_retired) = (self.may_miss_time(&command, result), self.is_retired(command.satellite));
+        let may_miss = self.may_miss_time(&command, result);
+        // A fork voids the receipt with which a routine command was accepted.
+        let is_revoked = self.is_retired(command.satellite)
+            || (command.kind == CommandKind::Routine && self.scenario.does_center_fork(command.center));
         for kind in outcomes {
             let is_explained = match kind {
                 OutcomeKind::Accepted | OutcomeKind::Held => true,
                 OutcomeKind::Cancelled => is_cancelled,
                 OutcomeKind::Missed => may_miss,
-                OutcomeKind::Unauthorized => is_retired,
-                OutcomeKind::EffectUnknown => is_cancelled || may_miss || is_retired,
+                OutcomeKind::Unauthorized => is_revoked,
+                OutcomeKind::EffectUnknown => is_cancelled || may_miss || is_revoked,
                 OutcomeKind::WrongIncarnation => has_lost_disk,
                 _ => false,
             };
