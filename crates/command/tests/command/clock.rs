@@ -58,6 +58,20 @@ fn recover_from_start_with_wrong_clock() {
 }
 
 #[test]
+fn refuse_nothing_after_two_starts_with_clock_ahead() {
+    let mut satellite = TestSatellite::new();
+    let timed = satellite.uplink_order(&create_timed_burn(1, from_hours(10), None));
+    satellite.clock_offset_ms = YEAR_MS;
+    satellite.restart_gate_at(from_hours(5));
+    satellite.open_ground_pass();
+    satellite.run_gate_until(from_hours(7));
+    satellite.restart_gate();
+    satellite.receive_briefing(NodeId(2), satellite.create_briefing(), false);
+    satellite.run_gate_until(from_hours(8));
+    assert_eq!(satellite.list_outcomes(timed), [Accepted]);
+}
+
+#[test]
 fn hold_command_after_rollback_of_both_disk_and_clock() {
     let mut satellite = TestSatellite::new();
     let old_disk = satellite.disk.clone();
