@@ -28,7 +28,9 @@ impl Observer {
             return Ok(());
         }
         let loss_time = self.find_unsent_loss_time(execution);
-        let Some(due_time) = self.find_round_trip_end(satellite, None, loss_time.unwrap_or(time)) else {
+        // A satellite without a chain signs no link until its rejoin is final, which takes a round trip of its own.
+        let start = loss_time.map_or(Some(time), |loss_time| self.find_round_trip_end(satellite, None, loss_time));
+        let Some(due_time) = start.and_then(|start| self.find_round_trip_end(satellite, None, start)) else {
             return Ok(());
         };
         let Some(loss_time) = loss_time else {

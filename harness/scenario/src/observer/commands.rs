@@ -119,7 +119,15 @@ impl Observer {
                 violations.push((time, format!("was accepted by satellite {satellite}, but is for another satellite")));
             }
             for &(time, kind) in &record.decisions {
-                if matches!(kind, OutcomeKind::Expired | OutcomeKind::Missed) && self.is_refusal_early(order, time) {
+                // A confirmation also expires once its command no longer waits.
+                let confirmed = order.compute_confirmed_id().and_then(|id| self.orders.get(&id));
+                let is_obsolete = confirmed.is_some_and(|confirmed| {
+                    confirmed.decisions.iter().any(|(end, kind)| *end <= time && kind.is_terminal())
+                });
+                if matches!(kind, OutcomeKind::Expired | OutcomeKind::Missed)
+                    && !is_obsolete
+                    && self.is_refusal_early(order, time)
+                {
                     violations.push((time, format!("ended as {kind:?} before the end of its window")));
                 }
             }

@@ -83,7 +83,12 @@ impl Observer {
         let is_connected = |&other: &NodeId| {
             conditions.iter().all(|state| has_quorum(state, other) && state.are_centers_connected(center, other))
         };
+        // A gateway uplinks nothing while every window of the run has ended by its clock.
+        let is_clock_past_run = conditions
+            .iter()
+            .any(|state| end.0.saturating_add_signed(state.get_clock_offset_ms(center)) > self.scenario.duration.0);
         let is_usable = is_working(satellite)
+            && !is_clock_past_run
             && is_working(center)
             && is_connected(&center)
             && !self.scenario.does_center_fork(center);
