@@ -49,7 +49,7 @@ pub struct Endpoint {
     active_peers: BTreeSet<NodeId>,
     events: VecDeque<Event>,
     last_time: MissionTime,
-    /// The sum of all backward steps of the caller's clock. Internal time is the caller's plus this value.
+    /// The sum of all backward steps and stops of the caller's clock. Internal time is the caller's plus this value.
     clock_correction_ms: u64,
     min_silence_ms: u64,
 }
@@ -157,6 +157,11 @@ impl Endpoint {
     pub fn get_deadline(&self) -> Option<MissionTime> {
         let deadline = self.active_peers.iter().filter_map(|peer| self.peers.get(peer)?.get_deadline()).min()?;
         Some(MissionTime(deadline.0.saturating_sub(self.clock_correction_ms)))
+    }
+
+    /// Advances the pacer and the timers by `stopped_ms`, for which the caller's clock has stood still.
+    pub fn add_stopped_time(&mut self, stopped_ms: u64) {
+        self.clock_correction_ms = self.clock_correction_ms.saturating_add(stopped_ms);
     }
 
     fn update_active_peers(&mut self, peer: NodeId) {

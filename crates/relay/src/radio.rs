@@ -118,6 +118,11 @@ impl Radio {
         self.endpoint.handle_timeout(now);
     }
 
+    /// See [`Endpoint::add_stopped_time`].
+    pub fn add_stopped_time(&mut self, stopped_ms: u64) {
+        self.endpoint.add_stopped_time(stopped_ms);
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.endpoint.poll_event()
     }

@@ -24,6 +24,7 @@ const EVENT_LOG_NAME: &str = "events.jsonl";
 const INPUT_QUEUE_LENGTH: usize = 1024;
 /// The longest wait for input, so that a step of the system clock delays no deadline for long.
 const MAX_WAIT: Duration = Duration::from_secs(1);
+const MIN_WAIT_BEFORE_MISSION: Duration = Duration::from_millis(10);
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Reads the `events.jsonl` of a node's `log_directory`.
@@ -89,7 +90,11 @@ impl<Input: From<FromModem> + Send + 'static> Host<Input> {
 
     /// Waits until `deadline` or the first input, and returns everything that is queued.
     pub fn wait_for_inputs(&self, deadline: Option<MissionTime>) -> Vec<Input> {
-        let timeout = deadline.map_or(MAX_WAIT, |deadline| self.clock.get_wall_delay(deadline).min(MAX_WAIT));
+        let timeout = deadline.map_or(MAX_WAIT, |deadline| {
+            // A clock before the mission's start reads zero, so `deadline` then counts from now.
+            let delay_from_zero = self.clock.convert_to_wall_duration(Duration::from_millis(deadline.0));
+            self.clock.get_wall_delay(deadline).min(delay_from_zero.clamp(MIN_WAIT_BEFORE_MISSION, MAX_WAIT))
+        });
         let first_input = self.inputs.recv_timeout(timeout).ok();
         first_input.into_iter().chain(self.inputs.try_iter().take(INPUT_QUEUE_LENGTH)).collect()
     }

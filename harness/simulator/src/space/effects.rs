@@ -98,7 +98,11 @@ impl Space {
             self.channel.send_datagram(context.now, id.node, peer, datagram);
         }
         let deadline = host.get_radio().and_then(|radio| radio.get_deadline());
-        let deadline = deadline.map(|deadline| context.convert_local_time(id.node, deadline));
+        let deadline = deadline.map(|deadline| match id.node.is_satellite() {
+            // A clock before the mission's start stands still, and the timers of a satellite's links do not.
+            true => context.now.add_ms(deadline.get_ms_since(context.get_local_time(id.node))),
+            false => context.convert_local_time(id.node, deadline),
+        });
         host.timer.set_deadline(context, deadline, SpaceEvent::Timeout(id));
 
         let Some(relay) = host.get_relay().filter(|_| host.is_honest()) else { return };

@@ -92,6 +92,12 @@ fn finalize_with_skewed_clocks_without_view_change() {
 }
 
 #[test]
+fn execute_and_report_while_satellite_clock_is_before_mission_start() {
+    let report = run_with_fault(FaultKind::ClockSkew { nodes: vec![NodeId(2)], offset_s: -1e7 }, 2.0, None);
+    assert_eq!(report.commands[1].outcome, Some(OutcomeKind::Executed));
+}
+
+#[test]
 fn log_commands_of_center_once_it_is_back() {
     let report = run_with_fault(FaultKind::CenterDown { nodes: vec![CENTERS[1]] }, 2.0, Some(15.0));
     assert_eq!(list_statuses(&report), [Executed; 3]);
