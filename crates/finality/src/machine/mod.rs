@@ -184,7 +184,9 @@ impl Finality {
         }
         if self.branch_status == BranchStatus::Behind {
             self.compare_with_root(view, now)?;
-        } else if control_leaves.first().is_some_and(|(index, _)| *index < prover.log_state.get_size()) {
+        } else if control_leaves.first().is_some_and(|(index, _)| *index < prover.log_state.get_size())
+            || self.commands.has_premature_expiry(now)
+        {
             self.release_commands(view, now)?;
         }
         if control_leaves.iter().any(|(_, leaf)| matches!(leaf.entry, Entry::Command(_))) {
@@ -391,9 +393,6 @@ impl Finality {
         now: MissionTime,
         first_index: u64,
     ) -> Result<(), FinalityError> {
-        if self.commands.has_premature_expiry(now) {
-            return self.release_commands(view, now);
-        }
         let receipt = self.get_usable_receipt().cloned();
         let source = BundleSource { view, prover: &self.prover, receipt: receipt.as_ref() };
         let bundles = self.commands.release_bundles(&source, now, first_index)?;

@@ -154,9 +154,9 @@ fn ignore_operation_signed_with_replaced_governance_keys() {
     let mut simulation = start_simulation(&create_scenario(&[LATE_COMMAND], Vec::new()));
     let keys = GovernanceKeys { threshold: 1, keys: vec![create_stand_in_signer([1; 32]).get_ed25519_key()] };
     apply_operation(&mut simulation, vec![GovernanceAction::SetGovernanceKeys { keys }]);
-    simulation
-        .submit_governance(CENTERS[0], vec![GovernanceAction::RevokePrincipal { id: FleetSpec::SECOND_OPERATOR }])
-        .unwrap();
+    let actions = vec![GovernanceAction::RevokePrincipal { id: FleetSpec::SECOND_OPERATOR }];
+    let entry = Entry::Governance(Box::new(simulation.get_keys().sign_governance(1, actions)));
+    simulation.submit_entry(CENTERS[0], Branch::First, entry).unwrap();
     assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed]);
-    assert!(!simulation.is_governance_final());
+    assert_eq!(simulation.get_client_head(CENTERS[0]).state.registry.governance_sequence, 1);
 }
