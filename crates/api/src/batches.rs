@@ -97,8 +97,10 @@ async fn prove_span(
             return Ok(SpanResult::TooLong { max_length: index - first.index });
         }
         let batch = match client.read_entries(EntryLocation { index, ..first }, (end_index - index) as u32).await {
-            // Validators serve contested and orphaned entries only one at a time.
-            Err(ClientError::Forked(_) | ClientError::Orphaned(_)) => return Ok(SpanResult::TooLong { max_length: 1 }),
+            // Validators serve contested and orphaned entries only one at a time. Their ranges end at the anchor.
+            Err(ClientError::Forked(_) | ClientError::Orphaned(_) | ClientError::EntryNotFound(_)) => {
+                return Ok(SpanResult::TooLong { max_length: 1 });
+            }
             batch => batch?,
         };
         proofs.extend(client.prove_batch(&batch, is_selected).await?);

@@ -95,14 +95,10 @@ impl Indexer {
         let log_size = timeout_at(deadline, fetch_log_size(client, self.log, self.get_valid_size(client))).await;
         loop {
             let indexed_size = self.get_valid_size(client);
-            let session = client.get_session();
-            let is_contested = session.get_evidence(self.log).is_some()
-                && session.get_head().state.get_active_validators(self.log).is_some();
             let state = match log_size {
+                _ if client.get_session().is_contested(self.log) => IndexState::Stalled,
                 Ok(Ok(log_size)) if indexed_size >= log_size => IndexState::Current,
-                Ok(Ok(log_size)) if !is_contested && !self.is_stalled.load(Ordering::Relaxed) => {
-                    IndexState::CatchingUp { log_size }
-                }
+                Ok(Ok(log_size)) if !self.is_stalled.load(Ordering::Relaxed) => IndexState::CatchingUp { log_size },
                 _ => IndexState::Stalled,
             };
             if !matches!(state, IndexState::CatchingUp { .. }) || Instant::now() >= deadline {

@@ -34,6 +34,7 @@ def test_mark_data_as_stale_while_server_is_paused(offline_deployment, page):
     page.expect_text("#centers .good", "accepting")
     page.expect_text(f"{row} .pending", "awaiting-approval")
     offline_deployment.server.send_signal(signal.SIGSTOP)
+    page.expect_text("#centers", "answer is overdue")
     page.expect_text("#centers", "unknown (was accepting)")
     page.expect_text(row, "unknown (was awaiting-approval)")
     assert re.fullmatch(r"Stale: \d+ s old", page.get_text("#centers .age"))

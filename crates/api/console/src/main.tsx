@@ -7,6 +7,7 @@ import { fetchJson, hasErrorCode } from "./api";
 import { Dashboard } from "./Dashboard";
 import { readFragmentParameter, useFragmentListener } from "./fragment";
 import { SessionContext } from "./session";
+import { KeyContext } from "./signing/key";
 import type { Identity } from "./types";
 import { Alert, Form } from "./ui/elements";
 import { Placeholder, useLastError } from "./ui/Panel";
@@ -91,6 +92,7 @@ function SessionProvider({ token, onSignOut }: { token: string; onSignOut: (reas
     },
     client,
   );
+  const [key, setKey] = useState<CryptoKey | null>(null);
   const [identity, error] = [query.data, useLastError(query)];
   return (
     <QueryClientProvider client={client}>
@@ -101,11 +103,14 @@ function SessionProvider({ token, onSignOut }: { token: string; onSignOut: (reas
             <b>{identity.name}</b> <span class="hint">{identity.roles.join(", ")}</span>
           </span>
         )}
+        {key && <button onClick={() => setKey(null)}>Unload key</button>}
         <button onClick={() => onSignOut("")}>Sign out</button>
       </header>
       {identity ? (
         <SessionContext.Provider value={{ ...identity, token }}>
-          <Dashboard />
+          <KeyContext.Provider value={[key, setKey]}>
+            <Dashboard />
+          </KeyContext.Provider>
         </SessionContext.Provider>
       ) : (
         <Placeholder error={error} />

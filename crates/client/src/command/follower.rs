@@ -78,10 +78,13 @@ impl CommandFollower {
             let result = tokio::time::timeout(timeout, read_in_task).await;
             let is_remainder_read = match result {
                 Ok(Ok(Err(ClientError::MirrorEnded(_)))) => self.get_next_index(log) > 0,
-                Ok(Ok(Err(ClientError::Refused(crate::Refusal::Unavailable)))) => true,
+                Ok(Ok(Ok(()) | Err(ClientError::Refused(crate::Refusal::Unavailable)))) => true,
                 _ => false,
             };
             let reason = match result {
+                Ok(Ok(Ok(()))) if self.client.get_session().is_contested(log) => {
+                    "the log has forked, and the branch that was not read may still win".to_owned()
+                }
                 Ok(Ok(Ok(()))) => return None,
                 Ok(Ok(Err(error))) => error.to_string(),
                 Ok(Err(error)) => error.to_string(),

@@ -5,6 +5,7 @@ import { useLayoutEffect, useRef } from "preact/hooks";
 import { useSelectedCommand } from "../fragment";
 import { ProofButton } from "../lookup/ProofButton";
 import { useOverview, usePolledQuery } from "../session";
+import { Actions } from "../signing/Actions";
 import type { Command, CommandDetail, CommandRequest, PendingVotes } from "../types";
 import { Alert, Fields, Table } from "../ui/elements";
 import { Panel } from "../ui/Panel";
@@ -48,7 +49,12 @@ function CommandPanel({ id }: { id: string }): VNode {
           )}
           <h3>Signed order</h3>
           {error && <Alert>{error.message} It cannot be signed here; check it with `orbital command status`.</Alert>}
-          {order && <OrderView order={order} />}
+          {order && (
+            <>
+              <OrderView order={order} />
+              <Actions command={command} order={order} />
+            </>
+          )}
           <h3>Progress</h3>
           <Progress command={command} />
           {command.stage === "awaiting-root" && <MissingVotes votes={command.votes} />}

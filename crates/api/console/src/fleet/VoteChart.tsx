@@ -5,7 +5,7 @@ import { Chart } from "../ui/Chart";
 import { Alert } from "../ui/elements";
 import { StaleContext } from "../ui/Panel";
 
-const [TOP, BOTTOM, LEFT] = [8, 130, 66];
+const [TOP, BOTTOM, LEFT] = [8, 130, 72];
 const LABEL_WIDTH = 60;
 
 export function VoteChart(): VNode | null {

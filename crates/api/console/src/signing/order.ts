@@ -1,11 +1,11 @@
 // The encoding of `CommandOrder` in crates/protocol/src/order.rs.
 
-import { decodeHex, encodeHex, type Bytes } from "../hex";
-import { ByteReader, encodeInteger, hashValue } from "./codec";
+import { decodeFixedHex, decodeHex, encodeHex, type Bytes } from "../hex";
+import { ByteReader, encodeInteger, hashValue, joinBytes } from "./codec";
 
 export const ORDER_DOMAIN = "orbital/1/command";
-export const ACTION_TAGS = { packet: 0, softwareLoad: 1, cancel: 2, confirm: 3 };
-export const EXTENSION_TAGS = { issuedAt: 128, tolerance: 129, needsApprover: 130, owner: 131 };
+const ACTION_TAGS = { packet: 0, softwareLoad: 1, cancel: 2, confirm: 3 };
+const EXTENSION_TAGS = { issuedAt: 128, tolerance: 129, needsApprover: 130, owner: 131 };
 export const DEFAULT_TOLERANCE_MS = 60_000;
 
 export type Action =
@@ -70,6 +70,33 @@ export async function verifyOrder(orderHex: string, expectedId: string): Promise
 
 export function getStartDeadline(order: Pick<Order, "notAfterMs" | "executeAtMs" | "toleranceMs">): number {
   return Math.min(order.notAfterMs, (order.executeAtMs ?? Infinity) + (order.toleranceMs ?? DEFAULT_TOLERANCE_MS));
+}
+
+export const createCancellation = (target: Order, needsApprover: boolean): Promise<Order> =>
+  createControlOrder(target, needsApprover, joinBytes(Uint8Array.of(ACTION_TAGS.cancel), target.hash));
+
+export const createConfirmation = (target: Order, needsApprover: boolean, boot: string): Promise<Order> =>
+  createControlOrder(
+    target,
+    needsApprover,
+    joinBytes(Uint8Array.of(ACTION_TAGS.confirm), target.hash, decodeFixedHex(boot, 16)),
+  );
+
+function createControlOrder(target: Order, needsApprover: boolean, action: Bytes): Promise<Order> {
+  const [noExecutionTime, noPredecessor] = [0, 0];
+  return decodeOrder(
+    joinBytes(
+      crypto.getRandomValues(new Uint8Array(16)),
+      encodeInteger(target.satellite, 2),
+      encodeInteger(target.incarnation, 4),
+      encodeInteger(target.notBeforeMs, 8),
+      encodeInteger(target.notAfterMs, 8),
+      Uint8Array.of(noExecutionTime, noPredecessor),
+      Uint8Array.from(needsApprover ? [EXTENSION_TAGS.needsApprover] : []),
+      Uint8Array.from(target.owner === null ? [] : [EXTENSION_TAGS.owner, ...encodeInteger(target.owner, 4)]),
+      action,
+    ),
+  );
 }
 
 function readAction(reader: ByteReader): Action {

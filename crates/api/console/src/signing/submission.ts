@@ -1,0 +1,59 @@
+// Signs an order and logs it.
+
+import { fetchJson, hasErrorCode } from "../api";
+import { decodeFixedHex, encodeHex, type Bytes } from "../hex";
+import type { Session } from "../session";
+import type { LoggedEntry } from "../types";
+import { encodeInteger, encodeVector, joinBytes } from "./codec";
+import { signStatement } from "./key";
+import { ORDER_DOMAIN, type Order } from "./order";
+
+const COMMAND_ENTRY_TAG = 3;
+const MAX_ATTEMPT_COUNT = 5;
+
+export interface Draft {
+  order: Order;
+  /** The signatures of other principals. */
+  signatures: [number, string][];
+  /** The endpoint, relative to a center. */
+  path: string;
+}
+
+/** A repeat is safe: all copies of `draft.order` have one identifier, and the satellite acts on it once. */
+export async function submitDraft(
+  session: Session,
+  key: CryptoKey,
+  center: number,
+  draft: Draft,
+): Promise<LoggedEntry> {
+  const entry = await signEntry(session, key, draft);
+  for (let attemptCount = 1; ; attemptCount += 1) {
+    const { epoch, sequence } = await fetchJson<{ epoch: number; sequence: number }>(
+      session.token,
+      `centers/${center}/sequence`,
+    );
+    const submission = joinBytes(
+      encodeInteger(center, 2),
+      encodeInteger(epoch, 4),
+      encodeInteger(session.principal, 4),
+      encodeInteger(sequence, 8),
+      encodeVector([entry]),
+    );
+    const signature = await signStatement(key, session, "orbital/1/submission", submission);
+    const body = { submission_hex: encodeHex(joinBytes(submission, signature)) };
+    try {
+      return await fetchJson<LoggedEntry>(session.token, `centers/${center}/${draft.path}`, { body });
+    } catch (error) {
+      const isOutdated = hasErrorCode(error, "sequence-conflict", "sequence-gap", "epoch-closed");
+      if (!isOutdated || attemptCount === MAX_ATTEMPT_COUNT) throw error;
+    }
+  }
+}
+
+async function signEntry(session: Session, key: CryptoKey, { order, signatures }: Draft): Promise<Bytes> {
+  const pairs = signatures.map(([id, hex]) => joinBytes(encodeInteger(id, 4), decodeFixedHex(hex, 64)));
+  pairs.push(
+    joinBytes(encodeInteger(session.principal, 4), await signStatement(key, session, ORDER_DOMAIN, order.bytes)),
+  );
+  return joinBytes(Uint8Array.of(COMMAND_ENTRY_TAG), order.bytes, encodeVector(pairs));
+}

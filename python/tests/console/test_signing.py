@@ -1,0 +1,145 @@
+"""Approvals, cancellations and confirmations that the browser signs, as real satellites judge them."""
+
+import hashlib
+import signal
+
+from conftest import BURN, wait_until
+
+RECORD_REQUESTS = """
+    const sendRequest = window.fetch;
+    window.requests = [];
+    window.fetch = (...parameters) => (requests.push(JSON.stringify(parameters)), sendRequest(...parameters));
+"""
+# A mock of a faulty server: replaces `window.replacement[0]` by `window.replacement[1]` in every response.
+REPLACE_IN_RESPONSES = """
+    const sendRequest = window.fetch;
+    window.replacement = arguments[0];
+    window.fetch = async (...parameters) => {
+        const response = await sendRequest(...parameters);
+        return new Response((await response.text()).replace(...replacement), { status: response.status });
+    };
+"""
+
+
+def get_key_path(deployment, name):
+    return deployment.directory / "cluster/clients" / name / "secret.key"
+
+
+def start_review(page, deployment, name, command_id, label):
+    page.sign_in(deployment, name)
+    page.open_command(command_id)
+    page.click_button(label, "#actions")
+
+
+def sign_draft(page, deployment, name):
+    """Return the identifier of the signed order."""
+    page.find_element("input[name=key]").send_keys(str(get_key_path(deployment, name)))
+    page.click_button("Sign", "#review")
+    return page.find_element("#actions [role=status] a").get_attribute("title")
+
+
+def test_approve_burn_without_sending_or_storing_key(deployment, operator, page):
+    command_id = operator.issue_command(1, BURN)
+    for name, expected in (("auditor", []), ("operator-1", ["Cancel command…"])):
+        page.sign_in(deployment, name)
+        page.open_command(command_id)
+        page.expect_text("#actions", "an approver who has not signed")
+        assert page.list_texts("#actions button") == expected
+    start_review(page, deployment, "operator-2", command_id, "Approve")
+    page.run_script(RECORD_REQUESTS)
+    key_path = get_key_path(deployment, "operator-2")
+    for path, expected in (
+        (key_path.with_name("profile.toml"), "not a secret key file"),
+        (get_key_path(deployment, "operator-1"), "not the key of operator-2"),
+    ):
+        page.find_element("input[name=key]").send_keys(str(path))
+        page.expect_text("#review", expected)
+    assert sign_draft(page, deployment, "operator-2") == command_id
+    page.expect_text("#stage .status", "executed")
+    assert operator.get_command(command_id).outcome == "executed"
+    exposed = page.run_script("return JSON.stringify([requests, sessionStorage, localStorage, document.cookie])")
+    assert "submission_hex" in exposed and key_path.read_text().split()[1] not in exposed
+
+
+def test_show_only_what_signed_bytes_contain(deployment, operator, page):
+    http = deployment.open_http("auditor")
+    load_id = operator.issue_software_load(1, b"image")
+    execute_at_ms = http.get("/v1/overview").json()["time_ms"] + 40 * 3_600_000
+    command_id = operator.issue_command(1, BURN, execute_at_ms=execute_at_ms, tolerance_ms=1500, predecessor=load_id)
+    order_hex = http.get(f"/v1/commands/{command_id}").json()["order_hex"]
+    page.sign_in(deployment, "operator-2")
+    page.open_command(load_id)
+    page.expect_text(".order", f"{hashlib.sha256(b'image').hexdigest()}, 5 bytes")
+    page.run_script(REPLACE_IN_RESPONSES, [f'"bytes":"{BURN.hex()}"', '"bytes":"1010c00000010000"'])
+    page.open_command(command_id)
+    page.expect_text("#actions", "Approve")
+    assert page.list_texts(".order pre") == [BURN.hex()]
+    assert all(text in page.get_text(".order") for text in ("APID 256", "1.5 s", load_id[:12]))
+    for altered_hex, expected in (
+        (order_hex[:-2] + "00", "the bytes of another command"),
+        (order_hex + "00", "Unexpected bytes"),
+        (order_hex[:-2], "truncated"),
+        (order_hex[:-26] + "ff" + order_hex[-26:], "tag 255"),
+    ):
+        page.run_script("window.replacement = arguments[0]", [order_hex, altered_hex])
+        page.expect_text("#command [role=alert]", expected)
+        assert page.list_texts("#actions, .order") == []
+
+
+def test_cancel_at_another_center_during_outage(offline_deployment, page):
+    deployment = offline_deployment
+    command_id = deployment.create_client("operator-1", center=1002).issue_command(1, BURN)
+    page.sign_in(deployment)
+    page.expect_text("#commands", command_id[:12])
+    deployment.kill_nodes("validator-1002")
+    page.expect_text("#centers [data-label=State]", "unknown")
+    page.open_command(command_id)
+    page.click_button("Cancel command", "#actions")
+    sign_draft(page, deployment, "operator-1")
+    page.expect_text("#actions", "logged at center 1001")
+    page.expect_text("#stage .status", "withdrawn")
+
+
+def test_refuse_signature_on_stale_or_changed_state(offline_deployment, page):
+    deployment, operator = offline_deployment, offline_deployment.create_client("operator-1")
+    command_id = operator.issue_command(1, BURN)
+    start_review(page, deployment, "operator-2", command_id, "Approve")
+    page.find_element("input[name=key]").send_keys(str(get_key_path(deployment, "operator-2")))
+    page.find_element("#review .primary[aria-disabled=false]")
+    deployment.server.send_signal(signal.SIGSTOP)
+    page.find_element("#review .primary[aria-disabled=true]").click()
+    deployment.server.send_signal(signal.SIGCONT)
+    page.find_element("#review .primary[aria-disabled=false]")
+    operator.cancel_command(command_id)
+    page.expect_text("#review", "state has changed")
+    page.find_element("#review .primary[aria-disabled=true]")
+    assert operator.get_command(command_id).stage == "withdrawn"
+
+
+def test_cancel_burn_of_another_operator_with_two_signers(private_deployment, page):
+    deployment, owner = private_deployment, private_deployment.create_client("operator-1")
+    command_id = owner.issue_command(1, BURN)
+    start_review(page, deployment, "operator-2", command_id, "Cancel command")
+    page.expect_text("#review", "until a second person approves")
+    cancellation_id = sign_draft(page, deployment, "operator-2")
+    assert owner.get_command(command_id).stage == "awaiting-approval"
+    start_review(page, deployment, "operator-1", cancellation_id, "Approve")
+    assert page.list_texts("#target pre") == [BURN.hex()]
+    sign_draft(page, deployment, "operator-1")
+    page.expect_text("#target .status", "cancelled")
+    assert owner.get_command(cancellation_id).outcome == "executed"
+
+
+def test_confirm_held_burn_with_two_signers(private_deployment, page):
+    deployment, operator = private_deployment, private_deployment.create_client("operator-1")
+    command_id = operator.issue_command(1, BURN)
+    deployment.run_orbital("cluster", "down")
+    deployment.run_orbital("cluster", "up")
+    deployment.create_client("operator-2").approve_command(command_id)
+    start_review(page, deployment, "operator-1", command_id, "Confirm")
+    page.expect_text("#stage .status", "held")
+    confirmation_id = sign_draft(page, deployment, "operator-1")
+    start_review(page, deployment, "operator-2", confirmation_id, "Approve")
+    page.expect_text("#target .status", "held")
+    sign_draft(page, deployment, "operator-2")
+    wait_until(lambda: operator.get_command(command_id).outcome == "executed")
