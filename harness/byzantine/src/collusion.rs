@@ -4,8 +4,7 @@
 //! [`GatewayStrategy`] alters the machine's input and output. The center's validator processes run honest software;
 //! the gateway signs whatever else the strategy needs with their keys.
 
-use crate::hide::Hide;
-use crate::proposer::{Delay, Flood, ProposingCenter};
+use crate::proposer::{Delay, Flood, Hide, ProposingCenter};
 use orbital_command::courier::UploadError;
 use orbital_gateway::{GatewayEffects, GatewayMachine, GatewayNode, WanMessage};
 use orbital_net::gateway::GatewayStatus;
@@ -70,7 +69,10 @@ impl ColludingGateway {
         let strategy: Box<dyn GatewayStrategy> = match collusion.strategy {
             CenterStrategy::Flood => Box::new(ProposingCenter::new(now, &node, collusion.fleet, Flood::default())),
             CenterStrategy::Delay => Box::new(ProposingCenter::new(now, &node, collusion.fleet, Delay::default())),
-            CenterStrategy::Hide => Box::new(Hide::new(now, collusion.fleet)),
+            CenterStrategy::Hide => {
+                let policy = Hide::new(now, node.get_relay().get_setup().node, collusion.fleet);
+                Box::new(ProposingCenter::new(now, &node, collusion.fleet, policy))
+            }
         };
         Self { node, strategy }
     }

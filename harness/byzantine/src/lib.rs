@@ -16,7 +16,6 @@ mod archive;
 mod collusion;
 mod forgery;
 mod gateway;
-mod hide;
 mod machine;
 mod proposer;
 mod satellite;

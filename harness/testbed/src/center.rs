@@ -213,12 +213,8 @@ impl CenterClient {
     /// Tests whether the root has anchored the index of `key` for a center that anchors a branch which nobody holds.
     /// No validator can prove a status there, so `unavailable` is the specified answer.
     fn is_under_withheld_anchor(&self, key: EntryKey) -> bool {
-        use orbital_scenario::{
-            CenterStrategy::{Delay, Flood},
-            FaultKind::CenterByzantine,
-        };
         let withholds_branch = self.context.scenario.faults.iter().any(|fault| {
-            matches!(&fault.kind, CenterByzantine { nodes, strategy: Flood | Delay } if nodes.contains(&self.center))
+            matches!(&fault.kind, orbital_scenario::FaultKind::CenterByzantine { nodes, .. } if nodes.contains(&self.center))
         });
         let head = self.get_client().get_session().get_head();
         withholds_branch && head.state.chain.logs.get(&key.log).is_some_and(|log| key.index < log.get_size())

@@ -64,7 +64,7 @@ impl RadioNode for CensoringSatellite {
 impl SatelliteMachine for CensoringSatellite {
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects {
         let is_timer_due = now >= self.root.replica.get_deadline();
-        self.root.process_input(now, self.node.get_radio_mut(), |_| {});
+        self.root.process_input(now, self.node.get_radio_mut(), |_, _| {});
         if self.root.is_proposer && is_timer_due {
             self.propose_block(now);
         }

@@ -1,8 +1,9 @@
-//! What the strategies `flood` and `delay` share: a gateway that takes the lead of the sequencer whenever it has lost
+//! What all strategies share: a gateway that takes the lead of the sequencer whenever it has lost
 //! it, and relays nothing unless it is the single proposer.
 
-use super::{RootNode, branch::PrivateBranch, build_child};
+use super::{PeerInput, RootNode, branch::PrivateBranch, build_child};
 use crate::collusion::GatewayStrategy;
+use orbital_command::courier;
 use orbital_gateway::{GatewayEffects, GatewayNode, WanMessage};
 use orbital_protocol::*;
 use orbital_relay::RadioNode;
@@ -39,13 +40,25 @@ impl Turn<'_> {
 pub(crate) trait ProposalPolicy {
     /// Whether the center publishes anchors at all times, and not only to take the lead.
     const FLOODS_ANCHORS: bool;
+    /// Whether the antenna carries the results of [`Self::poll_courier_message`].
+    const SENDS_COMMANDS: bool = false;
 
     fn select_proposal(&mut self, turn: Turn<'_>) -> Option<Proposal>;
 
     /// Returns when the policy next needs a turn.
     fn get_deadline(&self) -> Option<MissionTime>;
 
-    fn observe_message(&mut self, _message: &Message) {}
+    fn observe_input(&mut self, _peer: NodeId, _input: PeerInput<'_>) {}
+
+    /// Returns the next message about commands for `peer`.
+    fn poll_courier_message(
+        &mut self,
+        _now: MissionTime,
+        _replica: &Replica,
+        _peer: NodeId,
+    ) -> Option<courier::Message> {
+        None
+    }
 }
 
 /// Runs its own root replica and sequencer, and uses only the radio of the production gateway.
@@ -130,10 +143,19 @@ fn filter_message(root: &RootNode, message: Message) -> Option<Message> {
 impl<Policy: ProposalPolicy> GatewayStrategy for ProposingCenter<Policy> {
     fn poll_effects(&mut self, node: &mut GatewayNode, now: MissionTime) -> GatewayEffects {
         let radio = node.get_radio_mut();
-        self.root.process_input(now, radio, |message| self.policy.observe_message(message));
+        self.root.process_input(now, radio, |peer, input| self.policy.observe_input(peer, input));
         self.publish_anchor(now);
         let mut wan_messages = self.take_turns(now);
         let complaining_peer = self.select_complaining_peer();
+        let mut poll_courier_message =
+            |peer| self.policy.poll_courier_message(now, &self.root.replica, peer).map(orbital_relay::Message::Courier);
+        for &peer in &self.wan_peers {
+            wan_messages.extend(std::iter::from_fn(|| Some((peer, WanMessage::Relay(poll_courier_message(peer)?)))));
+        }
+        let mut transmits = Vec::new();
+        if Policy::SENDS_COMMANDS {
+            transmits = radio.poll_transmits(now, |peer| Some(poll_courier_message(peer)?.encode_message()));
+        }
         for &peer in &self.wan_peers {
             while let Some(message) = self.root.replica.poll_message(now, peer) {
                 let is_withheld =
@@ -145,8 +167,9 @@ impl<Policy: ProposalPolicy> GatewayStrategy for ProposingCenter<Policy> {
         }
         // The antenna carries this gateway's blocks only if no other gateway can.
         let is_needed = |message: &Message| self.wan_peers.is_empty() || !matches!(message, Message::Block(_));
-        let transmits =
-            self.root.poll_transmits(now, radio, |root, message| filter_message(root, message).filter(is_needed));
+        transmits.extend(
+            self.root.poll_transmits(now, radio, |root, message| filter_message(root, message).filter(is_needed)),
+        );
         let deadlines = [
             radio.get_deadline(),
             self.sequencer.get_deadline(),
@@ -160,6 +183,7 @@ impl<Policy: ProposalPolicy> GatewayStrategy for ProposingCenter<Policy> {
 
     fn open_wan_session(&mut self, _node: &mut GatewayNode, now: MissionTime, peer: NodeId) {
         self.wan_peers.insert(peer);
+        self.policy.observe_input(peer, PeerInput::SessionOpened);
         self.root.replica.open_session(now, peer, SessionKind::Wan);
         self.sequencer.set_peer_connected(peer, true);
     }
@@ -171,9 +195,11 @@ impl<Policy: ProposalPolicy> GatewayStrategy for ProposingCenter<Policy> {
     }
 
     fn handle_wan_message(&mut self, _node: &mut GatewayNode, now: MissionTime, peer: NodeId, message: WanMessage) {
+        if let WanMessage::Relay(message) = &message {
+            self.policy.observe_input(peer, PeerInput::Message(message));
+        }
         match message {
             WanMessage::Relay(orbital_relay::Message::Root(message)) => {
-                self.policy.observe_message(&message);
                 self.root.replica.handle_message(now, peer, message);
             }
             WanMessage::Relay(_) => {}

@@ -1,5 +1,6 @@
 //! The strategy `delay`: holds the items of others until just before it would be replaced.
 
+use super::PeerInput;
 use super::center::{ProposalPolicy, Turn};
 use orbital_protocol::*;
 use orbital_root::{Complaint, Message, Proposal};
@@ -74,8 +75,8 @@ impl ProposalPolicy for Delay {
         self.release_time
     }
 
-    fn observe_message(&mut self, message: &Message) {
-        if let Message::Complaints(batch) = message {
+    fn observe_input(&mut self, _peer: NodeId, input: PeerInput<'_>) {
+        if let PeerInput::Message(orbital_relay::Message::Root(Message::Complaints(batch))) = input {
             self.complaints.entry(batch.complaint).or_default().extend(batch.signatures.iter().map(|entry| entry.0));
         }
     }

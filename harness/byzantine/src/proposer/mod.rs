@@ -1,4 +1,4 @@
-//! Byzantine nodes that send only valid messages, and abuse their turns as the proposer or the sequencer's leader.
+//! Byzantine nodes that send only valid root messages, and abuse their turns as the proposer or the sequencer's leader.
 //!
 //! Each asks a production replica what honest nodes would accept, so it exploits any rule that is removed.
 
@@ -7,17 +7,25 @@ mod censor;
 mod center;
 mod delay;
 mod flood;
+mod hide;
 
 pub use censor::CensoringSatellite;
 pub(crate) use center::ProposingCenter;
 pub(crate) use delay::Delay;
 pub(crate) use flood::Flood;
+pub(crate) use hide::Hide;
 
 use orbital_link::Event;
 use orbital_protocol::*;
 use orbital_relay::{Radio, Relay, Transmit};
 use orbital_root::{Authorization, Block, Item, Message, Proposer, Replica, SessionKind, SignedBlock, Tuning};
 use std::sync::Arc;
+
+/// What a peer does in a pass or a WAN session.
+pub(crate) enum PeerInput<'a> {
+    SessionOpened,
+    Message(&'a orbital_relay::Message),
+}
 
 /// A production root replica that leaves every block of this node to its owner. It stores nothing.
 struct RootNode {
@@ -40,16 +48,25 @@ impl RootNode {
         }
     }
 
-    /// Runs the timers, and handles what `radio` has received after showing it to `observe_message`.
-    fn process_input(&mut self, now: MissionTime, radio: &mut Radio, mut observe_message: impl FnMut(&Message)) {
+    /// Runs the timers, and handles what `radio` has received after showing it to `observe_input`.
+    fn process_input(
+        &mut self,
+        now: MissionTime,
+        radio: &mut Radio,
+        mut observe_input: impl FnMut(NodeId, PeerInput<'_>),
+    ) {
         radio.handle_timeout(now);
         while let Some(event) = radio.poll_event() {
             match event {
-                Event::SessionOpened { peer, .. } => self.replica.open_session(now, peer, SessionKind::Pass),
+                Event::SessionOpened { peer, .. } => {
+                    observe_input(peer, PeerInput::SessionOpened);
+                    self.replica.open_session(now, peer, SessionKind::Pass);
+                }
                 Event::SessionClosed { peer } => self.replica.close_session(peer),
                 Event::Message { peer, bytes, .. } => {
-                    if let Ok(orbital_relay::Message::Root(message)) = orbital_relay::Message::decode_message(&bytes) {
-                        observe_message(&message);
+                    let Ok(message) = orbital_relay::Message::decode_message(&bytes) else { continue };
+                    observe_input(peer, PeerInput::Message(&message));
+                    if let orbital_relay::Message::Root(message) = message {
                         self.replica.handle_message(now, peer, message);
                     }
                 }
