@@ -5,6 +5,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{NodeId, PrincipalId};
 use std::collections::BTreeMap;
 
+/// A share below this fraction of the capacity is never exhausted.
+const MIN_SHARE_DIVISOR: usize = 256;
+
 /// Whom an item of a queue is charged to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Share {
@@ -37,9 +40,9 @@ impl ShareUsage {
         self.total_size < self.capacity && !self.is_exhausted(share)
     }
 
-    /// An empty share is never exhausted.
     fn is_exhausted(&self, share: Share) -> bool {
-        self.sizes.get(&share).is_some_and(|size| *size >= self.capacity.saturating_sub(self.total_size))
+        let max_size = self.capacity.saturating_sub(self.total_size).max(self.capacity / MIN_SHARE_DIVISOR);
+        self.sizes.get(&share).is_some_and(|size| *size >= max_size)
     }
 
     pub fn list_exhausted_shares(&self) -> impl Iterator<Item = Share> + '_ {

@@ -367,3 +367,13 @@ fn brief_no_cancellation_without_authority_over_its_burn() {
     }
     assert!(gateway.create_briefing(START, TARGET, (0, 1)).excludes_cancellation(Tag::from_order(&create_burn(1))));
 }
+
+#[test]
+fn leave_minimum_share_after_ten_satellites_fill_theirs_in_turn() {
+    let (capacity, honest) = (16 << 20, Share::Satellite(NodeId(31)));
+    let floods = (1..=10).map(|number| (Share::Satellite(NodeId(number)), capacity >> number));
+    for (size, is_exhausted) in [(65_535, false), (65_536, true)] {
+        let usage = ShareUsage::new(capacity, floods.clone().chain([(honest, size)]));
+        assert_eq!(usage.list_exhausted_shares().any(|share| share == honest), is_exhausted, "size {size}");
+    }
+}

@@ -157,7 +157,7 @@ fn list_execution_that_one_center_logs_with_earlier_time() {
     ledger.log_start();
     let (stale_time, from) = (ledger.now, ledger.now.add_ms(50_000));
     ledger.now = from;
-    let burn = ledger.log_burn(HOME);
+    let (first_burn, burn) = (execute_burn(&mut ledger, HOME), ledger.log_burn(HOME));
     let link = ledger.sign_link(ChainEvent::Outcome { outcome: ledger.create_outcome(&burn, Executed), copy: None });
     let honest_location = ledger.log_entry(HOME, link.clone());
     let to = std::mem::replace(&mut ledger.now, stale_time);
@@ -167,7 +167,7 @@ fn list_execution_that_one_center_logs_with_earlier_time() {
     for has_honest_copy in [true, false] {
         ledger.entries.retain(|entry| has_honest_copy || entry.location != honest_location);
         let summary = ledger.summarize_history(from, Some(to));
-        assert_eq!((summary.is_complete, list_ids(&summary)), (true, vec![burn.compute_id()]));
+        assert_eq!((summary.is_complete, list_ids(&summary)), (true, vec![first_burn, burn.compute_id()]));
     }
 }
 
