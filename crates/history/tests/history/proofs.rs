@@ -169,6 +169,11 @@ fn list_execution_that_one_center_logs_with_earlier_time() {
         let summary = ledger.summarize_history(from, Some(to));
         assert_eq!((summary.is_complete, list_ids(&summary)), (true, vec![first_burn, burn.compute_id()]));
     }
+    // The author omits every link and head of the period but the backdated one.
+    ledger
+        .entries
+        .retain(|entry| ChainPoint::from_leaf(&entry.leaf).is_none() || !(from..=to).contains(&entry.leaf.time));
+    assert!(!ledger.summarize_history(from, Some(to)).is_complete);
 }
 
 #[test]
