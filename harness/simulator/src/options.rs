@@ -39,6 +39,8 @@ pub struct SimulationOptions {
     /// The rate at which each center's log grows.
     pub entries_per_s: u64,
     pub byzantine_behavior: ByzantineBehavior,
+    /// Whether the flight software has a counter that survives the loss of the disk.
+    pub has_monotonic_counter: bool,
     pub fork: ForkOptions,
     /// The probability that a message between validators is lost.
     pub validator_message_loss: f64,
@@ -54,6 +56,7 @@ impl Default for SimulationOptions {
         Self {
             entries_per_s: 20_000,
             byzantine_behavior: ByzantineBehavior::Hostile,
+            has_monotonic_counter: false,
             fork: ForkOptions::default(),
             validator_message_loss: 0.0,
             validator_jitter_ms: 0,

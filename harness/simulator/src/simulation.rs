@@ -131,6 +131,18 @@ impl Simulation {
         self.ground.find_unapplied_operation()
     }
 
+    /// Returns the readmission that the gateways' reports call for, if too many satellites wait for a quorum to remain.
+    pub fn plan_readmission(&self) -> Option<Readmission> {
+        let relays = self.context.scenario.fleet.get_centers().filter_map(|center| self.get_relay(center));
+        let replicas: Vec<_> = relays.map(|relay| relay.get_replica()).collect();
+        let head =
+            replicas.iter().map(|replica| replica.get_snapshot()).max_by_key(|head| head.head.header.get_position())?;
+        let reports: Vec<_> = replicas.iter().map(|replica| replica.create_recovery_report()).collect();
+        let readmission = orbital_root::plan_readmission(&self.get_keys().context, head, &reports).ok()?;
+        let committee = &head.state.registry.committee;
+        (readmission.requests.len() > committee.members.len() - committee.get_quorum_size()).then_some(readmission)
+    }
+
     pub fn get_operators(&self) -> &Operators {
         &self.ground.operators
     }

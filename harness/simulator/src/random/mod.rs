@@ -9,7 +9,7 @@ mod disruption;
 mod faults;
 
 use crate::{ByzantineBehavior, ForkOptions, Simulation, SimulationOptions};
-use disruption::{Disruption, plan_readmission};
+use disruption::Disruption;
 use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_protocol::*;
 use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
@@ -96,6 +96,7 @@ impl RandomRun {
         run.add_root_faults(random);
         fleet.get_centers().for_each(|center| run.add_center_faults(random, center));
         run.add_operations(random);
+        run.options.has_monotonic_counter = random.random_ratio(1, 3);
         run.disruptions.sort_by_key(|(time, _)| *time);
         run
     }
@@ -118,7 +119,7 @@ impl RandomRun {
             if verdict.is_ok() || !report.violations.is_empty() || simulation.get_time() == DURATION {
                 return Ok(RunResult { report, verdict });
             }
-            if let Some(readmission) = plan_readmission(&self.scenario, &simulation)
+            if let Some(readmission) = simulation.plan_readmission()
                 && readmission.requests != readmitted_requests
             {
                 tracing::debug!(now = %simulation.get_time(), ?readmission);
@@ -161,6 +162,7 @@ impl fmt::Display for RandomRun {
         writeln!(formatter, "{:?}, {:?} passes, {:?}", scenario.fleet, self.shape, scenario.link)?;
         writeln!(formatter, "{:?}", self.parameters)?;
         writeln!(formatter, "Byzantine nodes: {:?}, {:?}", options.byzantine_behavior, options.fork)?;
+        writeln!(formatter, "has_monotonic_counter {}", options.has_monotonic_counter)?;
         let (loss, jitter_ms) = (options.validator_message_loss, options.validator_jitter_ms);
         writeln!(formatter, "validator_message_loss {loss}, validator_jitter_ms {jitter_ms}")?;
         scenario

@@ -28,9 +28,10 @@ impl Space {
     }
 
     fn apply_satellite_effects(&mut self, context: &mut Context, id: HostId, effects: SatelliteEffects) {
-        let SatelliteEffects { writes, transmits, request, events, .. } = effects;
+        let SatelliteEffects { is_counter_increment_due, writes, transmits, request, events } = effects;
         self.apply_common_effects(context, id, writes, transmits, events);
         let host = self.hosts.entry(id).or_default();
+        host.counter = host.counter.map(|counter| counter + u64::from(is_counter_increment_due));
         let (command, result) = match request {
             None => return,
             Some(ExecutionRequest::Recover(command)) => (command, ExecutionResult::Failed),

@@ -38,6 +38,8 @@ pub(crate) struct Host {
     /// The disk at the last restart that kept it.
     pub backup: RecordDisk,
     pub backup_time: MissionTime,
+    /// The monotonic counter of a satellite that has one.
+    pub counter: Option<u64>,
     pub process: Option<(Software, NodeMachine)>,
     /// The true time at which the process started.
     pub start_time: MissionTime,
@@ -47,6 +49,7 @@ pub(crate) struct Host {
 impl Host {
     pub fn start_process(&mut self, context: &Context, software: Software, setup: NodeSetup) {
         let (now, records) = (context.get_local_time(setup.node), self.disk.read_records());
+        let setup = NodeSetup { counter: self.counter, ..setup };
         let machine = match software {
             Software::Colluding(strategy) => {
                 let collusion = Collusion { strategy, fleet: context.keys.fleet };

@@ -82,6 +82,7 @@ impl Space {
         for (_, host) in hosts.iter_mut().filter(|(id, _)| id.node.is_satellite()) {
             host.disk.apply_writes(vec![orbital_satellite::create_provisioning_write()]);
             host.backup = host.disk.clone();
+            host.counter = options.has_monotonic_counter.then_some(0);
         }
         let space = Self {
             options: options.clone(),
@@ -257,7 +258,7 @@ impl Space {
         let Some(software) = software else { return };
         context.observer.observe_start(context.now, node);
         if software == Software::Twin {
-            let twin = Host { disk: host.disk.clone(), ..Host::default() };
+            let twin = Host { disk: host.disk.clone(), counter: host.counter, ..Host::default() };
             self.hosts.insert(ids[1], twin);
             let fleet = context.scenario.fleet;
             fleet.get_satellites().chain(fleet.get_centers()).for_each(|peer| self.choose_twin(context, node, peer));

@@ -76,6 +76,24 @@ fn stop_counting_retired_satellite() {
 }
 
 #[test]
+fn readmit_satellites_while_uncertified_block_changes_proposers() {
+    let fault = create_fault(FaultKind::SatelliteWipe { nodes: (1..=4).map(NodeId).collect() }, 2.0, Some(4.0));
+    let configure_fleet = Arc::new(|spec: &mut FleetSpec| spec.parameters.lock_rule = LockRule::Reports);
+    let options = SimulationOptions { configure_fleet, ..SimulationOptions::default() };
+    let mut simulation = Simulation::new(&create_scenario(&[LATE_COMMAND], vec![fault]), &options);
+    simulation.run_to_hour(3.0);
+    let registry = &simulation.get_client_head(CENTERS[0]).state.registry;
+    let (plan, mut proposers) = (registry.contact_plan, registry.proposers.clone());
+    proposers.rotate_left(1);
+    simulation.submit_governance(CENTERS[0], vec![GovernanceAction::SetContactPlan { plan, proposers }]).unwrap();
+    simulation.run_to_hour(6.0);
+    let readmission = GovernanceAction::ReadmitSatellites(simulation.plan_readmission().unwrap());
+    simulation.submit_governance(CENTERS[0], vec![readmission]).unwrap();
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed]);
+    assert!(simulation.is_governance_final());
+}
+
+#[test]
 fn relay_with_rotated_gateway_key() {
     let fault = create_fault(
         FaultKind::WanPartition { sides: vec![vec![CENTERS[1]], vec![CENTERS[0], CENTERS[2]]] },
