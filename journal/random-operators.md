@@ -1,0 +1,44 @@
+# Operators and wider faults in the random seeds
+
+## Problem
+
+Thousands of seeds passed while burns ran late, twice and after their cancellation. The seeds had only untimed hazardous
+commands, one governance action and clock errors of two hours. Each validity window grew by the injected skew, and
+satellites that lost a disk were exempt from execution. The new gate also holds commands after a start, so a run without
+operators who answer never completes.
+
+## What an operator may rely on
+
+| Option | Result |
+|---|---|
+| Confirm every hold | Not built: it repeats a burn after a rollback, by design |
+| Confirm unless the ledger shows a run, a branch or a gap | Not enough. If the link of the run was lost with the disk, the chain equals that of a plain restart |
+| **Also ask telemetry, as the manual says** | Chosen. The gate alone must still prevent every unconfirmed repetition |
+| Read only the centers that the WAN reaches | Seed 275 had no WAN and no disk loss, and the command's center saw a gap for 24 hours. A satellite releases a link once two centers hold it, so operators now read all logs |
+
+## From exemptions to explanations
+
+The old check asked whether the target was faulty, and then checked nothing. The new one asks, for each logged outcome of
+a command that did not run, which drawn fault explains that kind. Two first versions were too strict: a software load is
+`accepted` before its image is complete, and a fork voids a routine command that was accepted on a receipt.
+
+## Defects found
+
+| Seeds of the first 1,000 | Symptom | Cause | Fix |
+|---|---|---|---|
+| 12, such as 220 | A root-final command is never delivered | Validators forgot open commands while their clock was months ahead | They mark them as expired, keep a bounded number, and resume when the clock returns |
+| 101 | After a readmission the root changes its view for ever | Under the `reports` rule the tip chose the proposer, but the block extended the certified base. An uncertified block had changed the proposers | The parent of the next block chooses |
+| 26 | A valid command ends as `effect-unknown` | The gate stored a time that its peers contradicted as checked. A second start with that clock counted as a restart, which needs no peer to refuse | The time is stored only if peers agree within an hour |
+| 134 | An outcome does not leave in a good pass | A clock before the mission's start always reads zero, so the pacer never freed the link. A reset to 1970 does the same | While the clock reads zero, the link's timers run on uptime |
+| none; by reading | A gateway clock a month ahead deletes uploaded images | Retention by the clock alone | Old uploads are deleted only to make space |
+
+The first guess for seed 101 was a rejoin request under a rotated key, because the error was "signature is invalid". A
+backtrace showed the block's own authorization.
+
+Three observer rules were refuted too: a late confirmation ends as `expired` inside its window; a gateway whose clock is
+past every window uplinks nothing, like one that is off; and a wiped satellite reports only after its rejoin is final.
+
+## Not covered
+
+The added center never starts, the revoked principal signs no command, and the replaced governance key signs no operation.
+No command has a predecessor, is a recovery command, or expires within the run.
