@@ -1,13 +1,18 @@
 //! One module per subcommand.
 
 mod audit;
+#[cfg(feature = "harness")]
 mod bench;
+#[cfg(feature = "harness")]
 mod byzantine;
+#[cfg(feature = "harness")]
 mod byzantine_validator;
 mod checkpoint;
 mod cluster;
 mod command;
+#[cfg(feature = "harness")]
 mod demo;
+#[cfg(feature = "harness")]
 mod emulator;
 mod gateway;
 mod get;
@@ -16,7 +21,7 @@ mod key;
 mod log;
 mod mission_gate;
 mod plan;
-mod satellite;
+#[cfg(feature = "harness")]
 mod scenario;
 mod serve;
 mod store;
@@ -26,6 +31,7 @@ mod time_argument;
 mod token;
 mod validator;
 mod verify;
+#[cfg(feature = "harness")]
 mod workload;
 
 // Shared by several subcommands.
@@ -37,9 +43,12 @@ mod history_file;
 mod input;
 mod progress;
 
+use orbital_satellite::cli as satellite;
+
 // `--help` lists the variants in this order: setup, use, operation, servers, inspection and tests.
 #[derive(clap::Subcommand)]
 pub enum Command {
+    #[cfg(feature = "harness")]
     Demo(demo::Arguments),
     Cluster(cluster::Arguments),
     Key(key::Arguments),
@@ -61,19 +70,26 @@ pub enum Command {
     MissionGate(mission_gate::Arguments),
     Plan(plan::Arguments),
     Telemetry(telemetry::Arguments),
+    #[cfg(feature = "harness")]
     Scenario(scenario::Arguments),
+    #[cfg(feature = "harness")]
     Workload(workload::Arguments),
+    #[cfg(feature = "harness")]
     Bench(bench::Arguments),
+    #[cfg(feature = "harness")]
     Emulator(emulator::Arguments),
     #[command(hide = true)]
+    #[cfg(feature = "harness")]
     Byzantine(byzantine::Arguments),
     #[command(hide = true)]
+    #[cfg(feature = "harness")]
     ByzantineValidator(byzantine_validator::Arguments),
 }
 
 impl Command {
     pub fn run_command(self) -> anyhow::Result<()> {
         match self {
+            #[cfg(feature = "harness")]
             Self::Demo(arguments) => demo::run_command(arguments),
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Key(arguments) => key::run_command(arguments),
@@ -94,11 +110,17 @@ impl Command {
             Self::MissionGate(arguments) => mission_gate::run_command(arguments),
             Self::Plan(arguments) => plan::run_command(arguments),
             Self::Telemetry(arguments) => telemetry::run_command(arguments),
+            #[cfg(feature = "harness")]
             Self::Scenario(arguments) => scenario::run_command(arguments),
+            #[cfg(feature = "harness")]
             Self::Workload(arguments) => workload::run_command(arguments),
+            #[cfg(feature = "harness")]
             Self::Bench(arguments) => bench::run_command(arguments),
+            #[cfg(feature = "harness")]
             Self::Emulator(arguments) => emulator::run_command(arguments),
+            #[cfg(feature = "harness")]
             Self::Byzantine(arguments) => byzantine::run_command(arguments),
+            #[cfg(feature = "harness")]
             Self::ByzantineValidator(arguments) => byzantine_validator::run_command(arguments),
         }
     }

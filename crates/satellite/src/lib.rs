@@ -4,6 +4,7 @@
 //! To fly it, implement [`FlightSoftware`] and call [`run_satellite`]. This crate depends on no TLS, HTTP or
 //! ground-ledger code.
 
+pub mod cli;
 mod execution_log;
 mod node;
 mod process;

@@ -4,10 +4,9 @@ use super::resolve_host;
 use crate::commands::input::parse_role;
 use orbital_cluster::{ClusterOptions, create_cluster};
 use orbital_config::{ClockConfig, LinkConditions, MissionClock, read_contact_plan};
+use orbital_contact_plan::ContactPlan;
 use orbital_protocol::NodeId;
 use orbital_protocol::{Hash, MAX_CENTER_COUNT, Role, RoutineRule};
-use orbital_scenario::FleetSize;
-use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -89,18 +88,8 @@ fn parse_placement(text: &str) -> Result<(String, IpAddr), String> {
 
 pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow::Result<()> {
     let InitArguments { satellite_count, center_count, speed, no_wan, .. } = arguments;
-    let generate_plan = || {
-        let options = GeneratorOptions {
-            shape: PlanShape::Random,
-            fleet: FleetSize { satellite_count, center_count },
-            duration_s: f64::from(arguments.plan_days) * 86_400.0,
-            command_count: 0,
-            has_wan: !no_wan,
-            seed: 1,
-        };
-        Ok(generate_scenario(&options).plan)
-    };
-    let plan = arguments.plan.as_deref().map_or_else(generate_plan, read_contact_plan)?;
+    let plan =
+        arguments.plan.as_deref().map_or_else(|| generate_plan(&arguments), |path| Ok(read_contact_plan(path)?))?;
     if arguments.plan.is_some() {
         let mut clock = ClockConfig::start_after(Duration::ZERO, speed);
         clock.origin_unix_ms = arguments.mission_start_unix_ms.unwrap_or(clock.origin_unix_ms);
@@ -149,4 +138,24 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     }
     println!("Start it with: orbital cluster up --directory {}", directory.display());
     Ok(())
+}
+
+#[cfg(feature = "harness")]
+fn generate_plan(arguments: &InitArguments) -> anyhow::Result<ContactPlan> {
+    use orbital_scenario::FleetSize;
+    use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
+    let options = GeneratorOptions {
+        shape: PlanShape::Random,
+        fleet: FleetSize { satellite_count: arguments.satellite_count, center_count: arguments.center_count },
+        duration_s: f64::from(arguments.plan_days) * 86_400.0,
+        command_count: 0,
+        has_wan: !arguments.no_wan,
+        seed: 1,
+    };
+    Ok(generate_scenario(&options).plan)
+}
+
+#[cfg(not(feature = "harness"))]
+fn generate_plan(_: &InitArguments) -> anyhow::Result<ContactPlan> {
+    anyhow::bail!("--plan is required: this build has no test harness, which generates the default plan")
 }

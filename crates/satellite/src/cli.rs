@@ -1,11 +1,12 @@
-//! `orbital satellite`: a satellite process.
+//! The command line of `orbital-satellite` and `orbital satellite`.
 
+use crate::{ExecutionLog, provision_directory, run_satellite};
 use orbital_config::{ConfigFile, SatelliteConfig};
-use orbital_satellite::{ExecutionLog, provision_directory, run_satellite};
 use std::path::PathBuf;
 
 /// Run a satellite, which votes on the root chain and verifies and executes commands.
-#[derive(clap::Args)]
+#[derive(clap::Parser)]
+#[command(version)]
 pub struct Arguments {
     /// The satellite's node.toml.
     #[arg(long)]
