@@ -1,5 +1,6 @@
 //! Keeps a set of processes in the state that a scenario's conditions prescribe.
 
+use crate::records::ClockPeriod;
 use clap::ValueEnum;
 use orbital_cluster::{Cluster, ProcessId, Supervisor};
 use orbital_config::{ConfigFile, GatewayConfig, NodeFiles, SatelliteConfig, ValidatorConfig};
@@ -24,6 +25,8 @@ pub(crate) struct ProcessGroup {
     launches: BTreeMap<ProcessId, Option<Launch>>,
     /// The usage of each process's earlier runs.
     past_usages: BTreeMap<ProcessId, ProcessUsage>,
+    /// Each change of a process's clock offset, in order.
+    pub clock_periods: BTreeMap<ProcessId, Vec<ClockPeriod>>,
 }
 
 impl ProcessGroup {
@@ -33,6 +36,7 @@ impl ProcessGroup {
             supervisor: Supervisor::new(cluster, executable),
             launches: ids.into_iter().map(|id| (id, None)).collect(),
             past_usages: BTreeMap::new(),
+            clock_periods: BTreeMap::new(),
         }
     }
 
@@ -108,6 +112,10 @@ impl ProcessGroup {
         for id in changed_ids {
             let Some(launch) = get_launch(id) else { continue };
             self.update_node_files(id, |files| files.clock_offset_ms = launch.clock_offset_ms)?;
+            let periods = self.clock_periods.entry(id).or_default();
+            if periods.last().map_or(0, |period| period.offset_ms) != launch.clock_offset_ms {
+                periods.push(ClockPeriod::start_now(&self.cluster, id, launch.clock_offset_ms)?);
+            }
             let strategy = launch.strategy.and_then(|strategy| strategy.to_possible_value());
             let mut arguments = vec!["byzantine", id.get_role()];
             arguments.extend(strategy.iter().flat_map(|strategy| ["--strategy", strategy.get_name()]));

@@ -1,7 +1,7 @@
 //! Shows the observer what the processes of a finished run have written to their log files.
 
 use crate::context::Context;
-use orbital_cluster::ProcessId;
+use orbital_cluster::{Cluster, ProcessId};
 use orbital_config::NodeFiles;
 use orbital_emulator::read_pass_records;
 use orbital_protocol::{MissionTime, NodeId};
@@ -11,6 +11,23 @@ use orbital_satellite::read_executions;
 use orbital_scenario::{FaultKind, Observer, Scenario};
 use orbital_workload::measure_allocated_bytes;
 use std::collections::BTreeMap;
+
+/// The records that a process writes with one clock offset. A clock that steps back shows a time twice, so only the
+/// position of a record gives its true time.
+pub(crate) struct ClockPeriod {
+    pub offset_ms: i64,
+    first_event_index: usize,
+    first_execution_index: usize,
+}
+
+impl ClockPeriod {
+    /// The process must not be running.
+    pub fn start_now(cluster: &Cluster, id: ProcessId, offset_ms: i64) -> anyhow::Result<Self> {
+        let directory = get_log_directory(cluster, id);
+        let (events, executions) = (read_events(&directory)?, read_executions(&directory)?);
+        Ok(Self { offset_ms, first_event_index: events.len(), first_execution_index: executions.len() })
+    }
+}
 
 /// Observes the bytes of each pass, and returns the number of passes in which each node could transmit.
 pub(crate) fn observe_passes(context: &Context) -> anyhow::Result<BTreeMap<NodeId, u32>> {
@@ -23,35 +40,43 @@ pub(crate) fn observe_passes(context: &Context) -> anyhow::Result<BTreeMap<NodeI
 }
 
 /// Observes the heads, views, gate decisions and executions of every honest satellite and gateway.
-pub(crate) fn observe_nodes(context: &Context) -> anyhow::Result<()> {
+pub(crate) fn observe_nodes(
+    context: &Context,
+    clock_periods: &BTreeMap<ProcessId, Vec<ClockPeriod>>,
+) -> anyhow::Result<()> {
     let (scenario, mut observer) = (&context.scenario, context.observer.lock());
     observe_faults(scenario, &mut observer);
     let mut views = Vec::new();
     for id in context.cluster.get_process_ids() {
         let (ProcessId::Satellite(node) | ProcessId::Gateway(node)) = id else { continue };
-        let log_directory = context.cluster.get_process_directory(id).join(NodeFiles::get_default_log_directory());
+        let log_directory = get_log_directory(&context.cluster, id);
+        let list_periods = || clock_periods.get(&id).into_iter().flatten();
         // A node that is Byzantine for a part of the run is observed outside that part.
-        let get_honest_time = |node_time| {
-            let time = remove_clock_offset(scenario, node, node_time);
+        let get_honest_time = |node_time: MissionTime, period: Option<&ClockPeriod>| {
+            let time = MissionTime(node_time.0.saturating_add_signed(period.map_or(0, |period| -period.offset_ms)));
             (!scenario.compute_conditions(time).is_node_byzantine(node)).then_some(time)
         };
         let mut current_epoch = 0;
-        for event in read_events(&log_directory)? {
+        for (index, event) in read_events(&log_directory)?.into_iter().enumerate() {
+            let period = list_periods().rfind(|period| period.first_event_index <= index);
             match event {
                 NodeEvent::Head { time, committee_epoch, height, hash, .. } => {
-                    let Some(time) = get_honest_time(time) else { continue };
+                    let Some(time) = get_honest_time(time, period) else { continue };
                     current_epoch = committee_epoch;
                     observer.observe_head_hash(time, (committee_epoch, height), hash);
                 }
-                NodeEvent::View { time, view } => views.extend(get_honest_time(time).map(|_| (current_epoch, view))),
+                NodeEvent::View { time, view } => {
+                    views.extend(get_honest_time(time, period).map(|_| (current_epoch, view)))
+                }
                 NodeEvent::Outcome(outcome) => {
-                    let Some(time) = get_honest_time(outcome.time) else { continue };
+                    let Some(time) = get_honest_time(outcome.time, period) else { continue };
                     observer.observe_decision(time, &outcome);
                 }
             }
         }
-        for execution in read_executions(&log_directory)? {
-            let Some(time) = get_honest_time(execution.time) else { continue };
+        for (index, execution) in read_executions(&log_directory)?.into_iter().enumerate() {
+            let period = list_periods().rfind(|period| period.first_execution_index <= index);
+            let Some(time) = get_honest_time(execution.time, period) else { continue };
             observer.observe_execution(time, node, execution.command);
         }
         if node.is_satellite() && scenario.is_node_honest(node) {
@@ -84,14 +109,6 @@ fn observe_faults(scenario: &Scenario, observer: &mut Observer) {
     }
 }
 
-/// Returns the true time at which the clock of `node` showed `node_time`. A clock that steps back shows a time twice;
-/// the later one is returned, which can only lengthen a reported wait.
-fn remove_clock_offset(scenario: &Scenario, node: NodeId, node_time: MissionTime) -> MissionTime {
-    let get_offset_ms = |time| scenario.compute_conditions(time).get_clock_offset_ms(node);
-    let offsets_ms = scenario.get_fault_times().into_iter().chain([MissionTime::ZERO]).map(get_offset_ms);
-    let candidates: Vec<_> =
-        offsets_ms.map(|offset_ms| (offset_ms, MissionTime(node_time.0.saturating_add_signed(-offset_ms)))).collect();
-    // No offset matches for an event between a fault's time and the restart that applies it.
-    let latest = candidates.into_iter().max_by_key(|&(offset_ms, time)| (get_offset_ms(time) == offset_ms, time));
-    latest.map_or(node_time, |(_, time)| time)
+fn get_log_directory(cluster: &Cluster, id: ProcessId) -> std::path::PathBuf {
+    cluster.get_process_directory(id).join(NodeFiles::get_default_log_directory())
 }

@@ -5,9 +5,7 @@ use super::disruption::{Disruption, Operation};
 use crate::{DiskState, Simulation};
 use anyhow::{Context, bail, ensure};
 use orbital_protocol::*;
-use orbital_scenario::{
-    CenterStrategy, CommandKind, CommandReport, CommandStatus, FaultKind, Operators, Report, ScenarioCommand,
-};
+use orbital_scenario::{CommandKind, CommandReport, CommandStatus, FaultKind, Operators, Report, ScenarioCommand};
 
 impl RandomRun {
     /// Fails if `report` has a violation, or if a command, a sample or a governance operation has not completed.
@@ -115,7 +113,7 @@ impl RandomRun {
     /// No status is provable below an anchor whose branch nobody holds.
     fn withholds_anchored_branch(&self, center: NodeId) -> bool {
         self.scenario.faults.iter().any(|fault| {
-            matches!(&fault.kind, FaultKind::CenterByzantine { nodes, strategy: CenterStrategy::Flood | CenterStrategy::Delay }
+            matches!(&fault.kind, FaultKind::CenterByzantine { nodes, .. }
                 if nodes.contains(&center))
         })
     }

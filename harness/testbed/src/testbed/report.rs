@@ -24,7 +24,7 @@ impl Testbed {
         // No pass follows the end of the run, so the last checks take no mission time.
         self.processes.kill_process(ProcessId::Emulator);
         let pass_counts = records::observe_passes(&self.context)?;
-        records::observe_nodes(&self.context)?;
+        records::observe_nodes(&self.context, &self.processes.clock_periods)?;
         self.read_centers()?;
         let workload_orphaned_count = load.map(|load| self.check_load(&load)).transpose()?.unwrap_or(0);
 
