@@ -46,6 +46,7 @@ were not measured with it.
 | | [unaltered-input](unaltered-input.md) | Stated layouts instead of guessed ones, and packet boundaries in a TCP stream |
 | | [python-binding](python-binding.md) | One verifier for Rust and Python |
 | | [server-freshness](server-freshness.md) | The HTTP server confirms its state before it answers |
+| | [operator-console](operator-console.md) | Paging on the server, the age of all data, and signing decoded bytes |
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
 | | [real-process-runs](real-process-runs.md) | The same scenarios on real processes, and what they found |
 | | [promise-check](promise-check.md) | A separate recorder and checker of the guarantees, and its findings |

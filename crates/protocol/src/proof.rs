@@ -185,6 +185,10 @@ impl EntryProof {
         let checkpoint = self.get_checkpoint();
         let leaf_hash = hash_leaf(&self.leaf_bytes);
         checkpoint.verify_inclusion(leaf_hash, self.index, &self.inclusion)?;
+        // The verdict must not depend on the committees that `verifier` has learned from other proofs.
+        if self.handovers.len() < self.root_record.head.header.committee_epoch as usize {
+            return Err(CertificateError::Malformed("handovers do not lead to the head's committee").into());
+        }
         verifier.verify_handovers(&self.handovers)?;
         self.root_record.verify(verifier)?;
         self.verify_verdict(context, leaf_hash)?;
