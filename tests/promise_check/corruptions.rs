@@ -130,6 +130,10 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     }),
     (OutcomeIsTrue, |run| run.nodes.values_mut().for_each(|node| node.executions.clear())),
     (OutcomeIsLogged, remove_outcomes),
+    (OutcomeIsRootFinal, |run| {
+        let outcomes = get_log(run).control_entries.iter_mut().filter(|(_, entry)| entry.get_outcome().is_some());
+        outcomes.for_each(|(index, _)| *index = u64::MAX);
+    }),
     (UplinkIsLogged, |run| get_log(run).control_entries.retain(|(_, entry)| !matches!(entry, Entry::Delivery(_)))),
     (CenterAccepts, |run| get_events(run).iter_mut().skip(100).for_each(|timed| timed.time_us += 1 << 40)),
     (EverythingSettles, remove_outcomes),

@@ -20,6 +20,8 @@ struct CommandFacts<'a> {
     copies: Vec<LoggedCopy>,
     /// Outcomes with the target's signature that are not orphaned.
     outcomes: BTreeSet<OutcomeKind>,
+    /// The subset of `outcomes` under the final head's anchors.
+    root_final_outcomes: BTreeSet<OutcomeKind>,
     is_uplink_logged: bool,
     executions: Vec<(NodeId, &'a Execution)>,
 }
@@ -69,7 +71,11 @@ impl Checker<'_> {
                             verify_statement(self.genesis_hash, domain, &statement, &keys.ed25519, &signed.signature)
                         });
                     self.require(Rule::OutcomeIsTrue, is_signed, || format!("{location:?} has an invalid signature"));
-                    commands.entry(outcome.command).or_default().outcomes.insert(outcome.kind);
+                    let facts = commands.entry(outcome.command).or_default();
+                    facts.outcomes.insert(outcome.kind);
+                    if self.is_anchored(location) {
+                        facts.root_final_outcomes.insert(outcome.kind);
+                    }
                 }
                 _ => {}
             }
@@ -123,7 +129,8 @@ impl Checker<'_> {
             verify_statement(self.genesis_hash, "orbital/1/command", &statement, &principal.key, signature)
                 .then_some(principal.key)
         });
-        let required_count = if self.is_hazardous(&command.order) { 2 } else { 1 };
+        let required_count =
+            if self.is_hazardous(&command.order) || command.order.extensions.needs_approver { 2 } else { 1 };
         let is_authorized = valid_keys.collect::<BTreeSet<_>>().len() >= required_count;
         let facts = commands.entry(command.order.compute_id()).or_default();
         facts.order = Some(command.order.clone());
@@ -215,6 +222,11 @@ impl Checker<'_> {
             (false, _) => self.add_count("commands, unapproved", 1),
             (true, false) if self.is_hazardous(order) => self.add_count("commands, hazardous and not root-final", 1),
             _ => self.add_count("commands, other", 1),
+        }
+        if is_executed {
+            let is_reported =
+                facts.root_final_outcomes.iter().any(|kind| *kind == OutcomeKind::Executed || kind.is_effect_unknown());
+            self.require(Rule::OutcomeIsRootFinal, is_reported, describe_command);
         }
         if self.run.faults.wiped_satellites.contains(&order.satellite) {
             return;

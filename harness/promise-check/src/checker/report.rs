@@ -40,6 +40,7 @@ pub enum Rule {
     NoHazardousWithoutQuorum,
     OutcomeIsTrue,
     OutcomeIsLogged,
+    OutcomeIsRootFinal,
     UplinkIsLogged,
     CenterAccepts,
     EverythingSettles,

@@ -4,9 +4,10 @@ use super::Recorder;
 use super::load::{Sender, create_telemetry};
 use crate::record::Event;
 use futures::StreamExt;
-use orbital_client::{ClientError, CommandStage, OrderOptions};
-use orbital_protocol::{CommandAction, CommandId, CommandOrder, Entry, SignedCommand};
+use orbital_client::{ClientError, CommandReport, CommandStage, OrderOptions};
+use orbital_protocol::{BootId, CommandAction, CommandId, CommandOrder, Entry, SignedCommand};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -41,6 +42,7 @@ pub(super) struct Operator {
     approver: Sender,
     /// The commands that have the signatures that they need.
     authorized_commands: Mutex<Vec<CommandId>>,
+    answered_holds: Mutex<BTreeSet<(CommandId, BootId)>>,
 }
 
 impl Operator {
@@ -50,6 +52,7 @@ impl Operator {
             operator: Sender::open_submitter(recorder, &recorder.options.operator)?,
             approver: Sender::open_submitter(recorder, &recorder.options.approver)?,
             authorized_commands: Mutex::default(),
+            answered_holds: Mutex::default(),
         })
     }
 
@@ -122,10 +125,15 @@ impl Operator {
     }
 
     /// Waits until the center reports a terminal outcome for each command that it has logged and not orphaned.
+    /// Meanwhile it answers held commands, and waits for the outcomes of those answers too.
     pub async fn record_reports(&self) {
-        let mut commands = self.authorized_commands.lock().clone();
-        commands.dedup();
-        while !commands.is_empty() {
+        let mut commands = Vec::new();
+        loop {
+            commands.append(&mut self.authorized_commands.lock());
+            commands.dedup();
+            if commands.is_empty() {
+                return;
+            }
             let results = futures::stream::iter(commands)
                 .map(|command| async move { (!self.record_report(command).await).then_some(command) });
             commands = results.buffered(REPORT_CONCURRENCY).filter_map(std::future::ready).collect().await;
@@ -137,12 +145,27 @@ impl Operator {
     async fn record_report(&self, command: CommandId) -> bool {
         match self.operator.get_client().get_command_report(self.recorder.options.center, command).await {
             Ok(report) => {
+                self.answer_hold(&report);
                 let kind = report.get_terminal_outcome();
                 kind.inspect(|&kind| self.recorder.write_event(Event::Reported { command, kind }));
                 kind.is_some() || report.stage == CommandStage::Orphaned
             }
             Err(error) => matches!(error, ClientError::CommandNotFound { .. }),
         }
+    }
+
+    /// Confirms a held command once per boot, or cancels it if its target is in `restored_satellites`.
+    fn answer_hold(&self, report: &CommandReport) {
+        let (Some(boot), order) = (report.held_boot, &report.command.order) else { return };
+        let is_new_hold = self.answered_holds.lock().insert((report.id, boot));
+        if !is_new_hold {
+            return;
+        }
+        let answer = match self.recorder.options.restored_satellites.contains(&order.satellite) {
+            true => order.create_cancellation(rand::random()),
+            false => order.create_confirmation(rand::random(), boot, report.class),
+        };
+        self.send_authorized(answer, &[&self.operator, &self.approver]);
     }
 }
 

@@ -52,6 +52,9 @@ pub struct RecorderOptions {
     /// After the load, the longest wait for results, root finality and outcomes.
     #[arg(long, default_value_t = 300)]
     pub settle_timeout_s: u64,
+    /// The satellites that will start from an old disk. Their held commands are cancelled, and all others confirmed.
+    #[arg(long, value_delimiter = ',')]
+    pub restored_satellites: Vec<NodeId>,
 }
 
 /// The state that the recorder's tasks share.
@@ -92,6 +95,9 @@ pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Out
     let _ = timeout(Duration::from_secs(options.settle_timeout_s), async {
         recorder.wait_until_settled().await;
         operator.record_reports().await;
+        // The root's ruling on this entry covers the outcomes that precede it.
+        senders[0].send_entries(vec![load::create_telemetry()], recorder.get_time_us());
+        recorder.wait_until_settled().await;
     })
     .await;
     reads::read_all_samples(&recorder, &reader).await;
