@@ -114,6 +114,12 @@ impl Client {
 }
 
 impl Submitter {
+    /// Returns `submission` with the signature under which this submitter sends it. Validators recognize a retry through
+    /// [`Client::relay_submission`] only by that signature, which differs between submitters with one key.
+    pub fn sign_submission(&self, submission: Submission) -> SignedSubmission {
+        self.shared.sign_submission(submission)
+    }
+
     pub fn get_center(&self) -> NodeId {
         self.shared.center
     }
@@ -185,6 +191,11 @@ impl Drop for Submitter {
 }
 
 impl SharedState {
+    fn sign_submission(&self, submission: Submission) -> SignedSubmission {
+        let signature = self.signer.sign_submission(self.client.get_session().get_context(), &submission);
+        SignedSubmission { submission, signature }
+    }
+
     /// Fills the window, signing up to `max_count` submissions. Signatures are the client's main cost, so they are made
     /// outside the lock: threads that share a submitter sign in parallel, and a refusal never waits for a signature.
     fn send_submissions(&self, max_count: usize) {
@@ -193,9 +204,7 @@ impl SharedState {
         for _ in 0..max_count {
             let Some(submission) = pipeline.assign_sequence() else { return };
             let frame = MutexGuard::unlocked(&mut pipeline, || {
-                let signature = self.signer.sign_submission(self.client.get_session().get_context(), &submission);
-                let signed = SignedSubmission { submission: (*submission).clone(), signature };
-                Frame::encode_message(&ClientMessage::Submit(signed))
+                Frame::encode_message(&ClientMessage::Submit(self.sign_submission((*submission).clone())))
             });
             pipeline.attach_frame(&submission, frame);
             pipeline.transmit_signed();

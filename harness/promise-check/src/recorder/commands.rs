@@ -109,7 +109,7 @@ impl Operator {
 
     fn sign_order(&self, order: CommandOrder, signers: &[&Sender]) -> SignedCommand {
         let (mut command, context) = (SignedCommand::create_unsigned(order), self.recorder.session.get_context());
-        signers.iter().for_each(|signer| command.add_signature(context, signer.principal, &*signer.keys));
+        signers.iter().for_each(|signer| command.add_signature(context, signer.principal, &signer.keys));
         command
     }
 

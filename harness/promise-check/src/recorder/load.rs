@@ -28,7 +28,7 @@ pub(super) struct Sample {
     pub location: Location,
     pub leaf_hash: Hash,
     submission: Submission,
-    keys: Arc<SecretKeys>,
+    submitter: Arc<Submitter>,
 }
 
 impl LoadState {
@@ -42,9 +42,9 @@ impl LoadState {
 /// One principal's submitter, whose requests and results are recorded.
 pub(super) struct Sender {
     recorder: Arc<Recorder>,
-    submitter: Submitter,
+    submitter: Arc<Submitter>,
     pub principal: PrincipalId,
-    pub keys: Arc<SecretKeys>,
+    pub keys: SecretKeys,
 }
 
 impl Sender {
@@ -52,9 +52,9 @@ impl Sender {
         let client = recorder.create_client(name)?;
         Ok(Self {
             recorder: recorder.clone(),
-            submitter: client.open_submitter(recorder.options.center),
+            submitter: Arc::new(client.open_submitter(recorder.options.center)),
             principal: client.get_principal()?,
-            keys: Arc::new(recorder.read_keys(name)?),
+            keys: recorder.read_keys(name)?,
         })
     }
 
@@ -79,9 +79,9 @@ impl Sender {
         };
         self.recorder.write_event(Event::Send(Request { content, client, entry_count, scheduled_us, command }));
         self.recorder.load.lock().pending_count += 1;
-        let (recorder, keys) = (self.recorder.clone(), self.keys.clone());
+        let (recorder, submitter) = (self.recorder.clone(), self.submitter.clone());
         let result = self.submitter.submit_with_callback(entries.clone(), move |result| match result {
-            Ok(acknowledgement) => record_acknowledgement(&recorder, content, &acknowledgement, entries, keys),
+            Ok(acknowledgement) => record_acknowledgement(&recorder, content, &acknowledgement, entries, submitter),
             Err(error) => record_failure(&recorder, content, &error),
         });
         if let Err(error) = result {
@@ -101,7 +101,7 @@ fn record_acknowledgement(
     content: Hash,
     result: &Acknowledgement,
     entries: Vec<Entry>,
-    keys: Arc<SecretKeys>,
+    submitter: Arc<Submitter>,
 ) {
     let Acknowledgement { log, client, sequence, first_index, time, .. } = *result;
     let acknowledgement =
@@ -119,7 +119,7 @@ fn record_acknowledgement(
         location: Location { log, index: first_index + position as u64 },
         leaf_hash: hash_entry(time, client, sequence, position as u16, &entries[position]),
         submission: Submission { log, client, sequence, entries },
-        keys,
+        submitter,
     }));
     if let CheckpointCertificate::Receipt(receipt) = &*result.certificate {
         recorder.write_event(Event::Receipt(receipt.clone()));
@@ -159,9 +159,7 @@ pub(super) async fn retry_samples(recorder: Arc<Recorder>, relay: Client) {
             submission.entries = vec![create_telemetry()];
         }
         let content = hash_content(&submission.entries);
-        if let Ok(location) =
-            relay.relay_submission(&submission.sign(recorder.session.get_context(), &*sample.keys)).await
-        {
+        if let Ok(location) = relay.relay_submission(&sample.submitter.sign_submission(submission)).await {
             recorder.write_event(Event::Retried { content, first_index: location.index });
         }
     }
