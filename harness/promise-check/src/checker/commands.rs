@@ -10,6 +10,8 @@ use orbital_protocol::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 
+const DEFAULT_TOLERANCE_MS: u64 = 60_000;
+
 /// What the records and logs hold about one command.
 #[derive(Default)]
 struct CommandFacts<'a> {
@@ -158,8 +160,10 @@ impl Checker<'_> {
         };
         let mut earlier =
             self.run.nodes[&node].executions.iter().take_while(|other| other.command != execution.command);
+        let tolerance_ms = order.extensions.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS);
         let is_as_ordered = (node, Some(execution.payload_digest)) == (order.satellite, expected_digest)
             && (order.execute_at.unwrap_or(order.not_before)..=order.not_after).contains(&time)
+            && order.execute_at.is_none_or(|execute_at| time <= execute_at.add_ms(tolerance_ms))
             && order.predecessor.is_none_or(|predecessor| earlier.any(|other| other.command == predecessor));
         self.require(Rule::ExecutedAsOrdered, is_as_ordered, describe_execution);
         self.require(

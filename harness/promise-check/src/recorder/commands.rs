@@ -29,8 +29,11 @@ enum CommandKind {
     Unapproved,
     /// Hazardous, and logged three times.
     Repeated,
-    /// A timed hazardous command, and a routine one that has it as its predecessor.
-    Chained,
+    /// A timed hazardous command, and a routine one that has it as its predecessor. With the default tolerance, the
+    /// first is missed unless it is root-final and on board within an hour.
+    Chained {
+        tolerance_ms: Option<u64>,
+    },
     /// Hazardous, and cancelled at once.
     Cancelled,
     SoftwareLoad,
@@ -58,7 +61,9 @@ impl Operator {
 
     pub async fn issue_commands(&self) {
         use CommandKind::*;
-        for kind in [Hazardous, Routine, Unapproved, Chained, Repeated, Cancelled, SoftwareLoad].into_iter().cycle() {
+        let [tolerant_chain, default_chain] = [Some(VALIDITY_MS), None].map(|tolerance_ms| Chained { tolerance_ms });
+        let kinds = [Hazardous, Routine, Unapproved, tolerant_chain, Repeated, Cancelled, SoftwareLoad, default_chain];
+        for kind in kinds.into_iter().cycle() {
             self.issue_command(kind).await;
             sleep(Duration::from_millis(self.recorder.options.command_interval_ms)).await;
         }
@@ -86,7 +91,8 @@ impl Operator {
                 self.send_command(command);
             }
             CommandKind::Repeated => (0..3).for_each(|_| self.send_authorized(order.clone(), &two_signers)),
-            CommandKind::Chained => {
+            CommandKind::Chained { tolerance_ms } => {
+                order.extensions.tolerance_ms = tolerance_ms;
                 order.execute_at = Some(now.add_ms(HOUR_MS));
                 let options = OrderOptions { predecessor: Some(order.compute_id()), ..options };
                 self.send_authorized(order, &two_signers);
