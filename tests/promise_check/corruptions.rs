@@ -154,8 +154,10 @@ fn get_log(run: &mut Observations) -> &mut StoredLog {
     run.logs.get_mut(&LOG).unwrap()
 }
 
+/// Returns the recorder's first acknowledged submission. The log can start with a gateway's.
 fn get_submission(run: &mut Observations) -> &mut StoredSubmission {
-    &mut get_log(run).submissions[0]
+    let content = *find_event!(run, Event::Acknowledged { content, .. } => content);
+    get_log(run).submissions.iter_mut().find(|submission| submission.content == content).unwrap()
 }
 
 fn get_acknowledgement(run: &mut Observations) -> &mut Acknowledged {

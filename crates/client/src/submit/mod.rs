@@ -76,7 +76,8 @@ impl Default for SubmitLimits {
 /// One key's ordered pipeline to one center, over a connection of its own.
 ///
 /// Submissions are logged in the order of the calls. A key should have one submitter per center at a time: several
-/// compete for sequence numbers, which is safe but slow. Dropping it ends every submission that has no result.
+/// compete for sequence numbers, and a submission that loses its number is logged after the others that were in flight.
+/// Dropping it ends every submission that has no result.
 pub struct Submitter {
     shared: Arc<SharedState>,
     _driver_task: AbortOnDropHandle<()>,
