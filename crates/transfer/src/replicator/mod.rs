@@ -138,7 +138,7 @@ impl Replicator {
     /// Takes the answer to the source's request. `None` reports a timeout or a transport error.
     pub fn handle_reply(&mut self, now: Duration, view: &dyn LogView, id: SourceId, reply: Option<SourceReply>) {
         let Some(request) = self.sources.find_source(id).and_then(|source| source.finish_request(now)) else { return };
-        let reply = reply.filter(|reply| reply.response != LogResponse::Unavailable);
+        let reply = reply.filter(|reply| request == LogRequest::Summary || reply.response != LogResponse::Unavailable);
         let result = match request {
             LogRequest::Summary => self.handle_summary(view, id, reply).map_err(TransferError::from),
             LogRequest::MatchingHead => self.handle_older_head(reply).map_err(TransferError::from),
@@ -246,6 +246,11 @@ impl Replicator {
         source.summary = None;
         let mut summary = match reply.map(|reply| reply.response) {
             Some(LogResponse::Summary(summary)) => summary,
+            // Unlike a source that is down, this one states that it has no copy.
+            Some(LogResponse::Unavailable) => {
+                source.summary = Some(LogSummary::default());
+                return Ok(());
+            }
             Some(_) => return Err(SourceFault::UnexpectedResponse),
             // A source that is down is polled at the usual rate, so that the lag ends as soon as it returns.
             None => return Ok(()),

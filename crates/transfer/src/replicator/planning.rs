@@ -157,12 +157,16 @@ impl Replicator {
         }
     }
 
-    /// Returns whether a quorum of this center, this validator included, lacks a tree of `size` entries.
+    /// Returns whether a quorum of every center that could hold a copy, this validator included, has stated that it lacks
+    /// a tree of `size` entries. Validators that are only unreachable may still have the original signatures.
     fn is_missing_at_quorum(&self, size: u64) -> bool {
-        let center = self.config.own_center;
-        let lacks_tree =
-            |source: &&Source| source.id.center == center && source.summary.is_some() && source.get_size() < size;
-        let validators = self.head.state.registry.centers.get(&center).and_then(|center| center.epochs.last());
-        validators.is_some_and(|set| 1 + self.sources.list.iter().filter(lacks_tree).count() >= set.get_quorum_size())
+        let own_center = self.config.own_center;
+        self.sources.list.iter().map(|source| source.id.center).chain([own_center]).all(|center| {
+            let lacks_tree =
+                |source: &&Source| source.id.center == center && source.summary.is_some() && source.get_size() < size;
+            let lacking_count = usize::from(center == own_center) + self.sources.list.iter().filter(lacks_tree).count();
+            let validators = self.head.state.registry.centers.get(&center).and_then(|center| center.epochs.last());
+            validators.is_some_and(|set| lacking_count >= set.get_quorum_size())
+        })
     }
 }

@@ -39,6 +39,8 @@ pub struct Network {
     pub local: Replica,
     /// By validator number. A missing one refuses connections.
     pub sources: BTreeMap<u8, Replica>,
+    /// Whether sources of other centers, which have no copy of the log, accept connections.
+    pub is_other_center_reachable: bool,
     pub filter: ResponseFilter,
     pub receipt: Option<Arc<Receipt>>,
     pub fork_indexes: Vec<u64>,
@@ -68,6 +70,7 @@ impl Network {
             local: Replica::default(),
             sources: (1..=source_count).map(|number| (number, Replica::default())).collect(),
             filter: Box::new(|_, response| Some((Duration::ZERO, response))),
+            is_other_center_reachable: false,
             receipt: None,
             fork_indexes: Vec::new(),
             repairs: Vec::new(),
@@ -158,7 +161,10 @@ impl Network {
     fn send_request(&mut self, source: SourceId, request: &LogRequest) {
         self.request_count += 1;
         let key = self.fleet.create_signer(KeyOwner::Validator(LOG, source.number)).get_ed25519_key();
-        let response = self.sources.get(&source.number.0).map(|replica| self.answer_request(replica, request));
+        let response = match source.center == LOG.center {
+            true => self.sources.get(&source.number.0).map(|replica| self.answer_request(replica, request)),
+            false => self.is_other_center_reachable.then_some(LogResponse::Unavailable),
+        };
         let (delay, reply) = match response.map(|response| (self.filter)(source.number.0, response)) {
             Some(Some((delay, response))) => (ROUND_TRIP + delay, Some(SourceReply { key, response })),
             Some(None) => (REQUEST_TIMEOUT, None),

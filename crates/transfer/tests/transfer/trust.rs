@@ -60,6 +60,24 @@ fn accept_the_last_copy_of_a_closed_epoch_only_once_a_quorum_lacks_it() {
 }
 
 #[test]
+fn accept_no_last_copy_while_another_center_is_unreachable() {
+    let mut network = Network::new(Role::Successor);
+    let other_sources = (1..=7).map(|number| SourceId { center: NodeId(1002), number: ValidatorId(number) });
+    network.replicator.handle_sources(other_sources);
+    let log = create_revoked_log(&mut network);
+    network.finalize_log(&log);
+    network.finalize_action(GovernanceAction::CloseEpoch { log: LOG });
+    network.set_logs([1], &log);
+    network.run_for(SETTLING_TIME);
+    assert_eq!(network.local.log.get_size(), 0);
+    network.set_logs([1], &MemoryLog::default());
+    network.set_logs([6], &log);
+    network.is_other_center_reachable = true;
+    network.run_for(SETTLING_TIME);
+    assert!(list_records(&network.local.log) == list_records(&log));
+}
+
+#[test]
 fn refuse_an_invalid_signature_from_every_source_while_no_key_has_changed() {
     let mut network = Network::new(Role::Mirror);
     network.set_logs(1..=7, &network.extend_log(&MemoryLog::default(), 3, 0));
