@@ -5,6 +5,8 @@ use orbital_ccsds::{Packet, PacketError};
 
 /// The size of a full queue of the largest telecommands.
 const MAX_UNALIGNED_BYTES: usize = 4 << 20;
+/// The connection ends after this many timeouts without a released packet.
+const MAX_TIMEOUT_COUNT: usize = 8;
 
 /// One unit of input.
 #[derive(Debug, PartialEq, Eq)]
@@ -45,8 +47,8 @@ pub(crate) struct StreamSplitter {
     /// The sizes of the whole packets at the start of `buffer`, and their sum.
     packet_sizes: Vec<usize>,
     parsed_size: usize,
-    /// The incomplete packet of the last timeout, until the next packets are released.
-    timed_out_packet: Bytes,
+    /// For each timeout since the last release: its incomplete packet, and the bytes that timed out after it.
+    timed_out_prefixes: Vec<Vec<u8>>,
     /// The stream has no known packet boundary any more, so the connection must end.
     pub is_broken: bool,
 }
@@ -62,8 +64,8 @@ pub(crate) fn split_whole_packets(mut bytes: Bytes) -> Option<Vec<Bytes>> {
 
 impl StreamSplitter {
     pub fn new(kind: StreamKind) -> Self {
-        let (buffer, packet_sizes, timed_out_packet) = Default::default();
-        Self { kind, buffer, packet_sizes, parsed_size: 0, timed_out_packet, is_broken: false }
+        let (buffer, packet_sizes, timed_out_prefixes) = Default::default();
+        Self { kind, buffer, packet_sizes, parsed_size: 0, timed_out_prefixes, is_broken: false }
     }
 
     pub fn has_partial_packet(&self) -> bool {
@@ -102,7 +104,15 @@ impl StreamSplitter {
         let bytes = self.buffer.split().freeze();
         let partial_packet = bytes.slice(std::mem::take(&mut self.parsed_size)..);
         self.packet_sizes.clear();
-        self.timed_out_packet = if rejection == Rejection::Timeout { partial_packet } else { Bytes::new() };
+        if rejection == Rejection::Timeout {
+            for prefix in &mut self.timed_out_prefixes {
+                prefix.extend_from_slice(&bytes);
+            }
+            self.timed_out_prefixes.push(partial_packet.to_vec());
+        } else {
+            self.timed_out_prefixes.clear();
+        }
+        self.is_broken |= self.timed_out_prefixes.len() >= MAX_TIMEOUT_COUNT;
         // Mission control writes whole commands, so its next write starts at a packet boundary.
         self.is_broken |=
             self.kind != StreamKind::Commands || !matches!(rejection, Rejection::Timeout | Rejection::LateRemainder);
@@ -113,14 +123,16 @@ impl StreamSplitter {
         if self.is_late_remainder() {
             return Vec::new();
         }
-        (self.parsed_size, self.timed_out_packet) = (0, Bytes::new());
+        self.parsed_size = 0;
+        self.timed_out_prefixes.clear();
         self.packet_sizes.drain(..).map(|size| Arrival::Packet(self.buffer.split_to(size).freeze())).collect()
     }
 
     /// The rest of a wrapper can be a whole packet itself, which must not run apart from its wrapper.
     fn is_late_remainder(&self) -> bool {
-        !self.timed_out_packet.is_empty()
-            && split_whole_packets([&self.timed_out_packet[..], &self.buffer].concat().into()).is_some()
+        let is_completed =
+            |prefix: &Vec<u8>| split_whole_packets([&prefix[..], &self.buffer].concat().into()).is_some();
+        self.timed_out_prefixes.iter().any(is_completed)
     }
 }
 
@@ -172,6 +184,19 @@ mod tests {
         splitter.reject_buffer(Rejection::Timeout).unwrap();
         assert_eq!(splitter.handle_bytes(&PACKET), [create_rejection(&PACKET, Rejection::LateRemainder)]);
         assert_eq!(splitter.handle_bytes(&PACKET), create_packets(1));
+    }
+
+    #[test]
+    fn never_release_inner_command_after_repeated_timeouts() {
+        for segments in [&[&[0x18][..], &[0x0b, 0xc0, 0, 0, 7]][..], &[&[0x18], &[0x0b, 0xc0, 0, 0], &[7]]] {
+            let mut splitter = StreamSplitter::new(StreamKind::Commands);
+            for segment in segments {
+                assert_eq!(splitter.handle_bytes(segment), []);
+                splitter.reject_buffer(Rejection::Timeout).unwrap();
+            }
+            assert_eq!(splitter.handle_bytes(&PACKET), [create_rejection(&PACKET, Rejection::LateRemainder)]);
+            assert_eq!(splitter.handle_bytes(&PACKET), create_packets(1));
+        }
     }
 
     #[test]
