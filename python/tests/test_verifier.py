@@ -21,8 +21,11 @@ def list_mutations(value):
     elif isinstance(value, str):
         yield value.upper(), set(value) <= set("0123456789abcdef")
         yield from ((value[:2] + " " + value[2:], False), ({value: None}, False))
+        yield value + "00", False
+        for index in range(0, len(value), 31):
+            yield value[:index] + ("1" if value[index] == "0" else "0") + value[index + 1 :], False
     elif isinstance(value, int) and not isinstance(value, bool):
-        yield from ((item, False) for item in (float(value), bool(value), str(value), value + 2**64))
+        yield from ((item, False) for item in (float(value), bool(value), str(value), value + 1, value + 2**64))
     keys = value if isinstance(value, dict) else range(len(value[:1])) if isinstance(value, list) else ()
     for key in keys:
         for child, is_equivalent in list_mutations(value[key]):

@@ -211,13 +211,16 @@ impl CenterClient {
     }
 
     /// Tests whether the root has anchored the index of `key` for a center that anchors a branch which nobody holds.
-    /// No validator can prove a status there, so `unavailable` is the specified answer.
+    /// No validator can prove a status there, so `unavailable` is the specified answer. An entry that was root-final
+    /// before that anchor must stay readable.
     fn is_under_withheld_anchor(&self, key: EntryKey) -> bool {
         let withholds_branch = self.context.scenario.faults.iter().any(|fault| {
             matches!(&fault.kind, orbital_scenario::FaultKind::CenterByzantine { nodes, .. } if nodes.contains(&self.center))
         });
         let head = self.get_client().get_session().get_head();
-        withholds_branch && head.state.chain.logs.get(&key.log).is_some_and(|log| key.index < log.get_size())
+        withholds_branch
+            && !self.context.observer.lock().has_root_final_proof(key)
+            && head.state.chain.logs.get(&key.log).is_some_and(|log| key.index < log.get_size())
     }
 
     /// Reports a submission that got no receipt since `start`, unless a fault of the scenario explains it.

@@ -26,3 +26,28 @@ impl SubmissionSigner {
         Ed25519Signature(raw_sign::<sha2::Sha512>(&self.secret_key, &message.0, &self.public_key).to_bytes())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_fixtures::TestFleet;
+    use orbital_protocol::{Hash, PrincipalId, Signer, StandardScheme};
+    use std::{collections::BTreeSet, sync::Arc};
+
+    /// Two signatures with one nonce commitment and different messages would reveal the key.
+    #[test]
+    fn never_reuse_nonce_across_messages_or_submitters() {
+        let context = CryptoContext { genesis_hash: Hash::default(), scheme: Arc::new(StandardScheme::default()) };
+        let (keys, mut commitments) = (SecretKeys::from_seed([1; 32]), BTreeSet::new());
+        for signer in [(); 3].map(|()| SubmissionSigner::new(&keys)) {
+            for sequence in 0..20 {
+                let submission =
+                    Submission { log: TestFleet::LOG, client: PrincipalId(1), sequence, entries: Vec::new() };
+                let signature = signer.sign_submission(&context, &submission);
+                assert!(context.verify_ed25519(&keys.get_ed25519_key(), &submission, &signature));
+                assert_eq!(signer.sign_submission(&context, &submission), signature);
+                assert!(commitments.insert(signature.0[..32].to_vec()));
+            }
+        }
+    }
+}

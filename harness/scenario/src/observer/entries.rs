@@ -134,6 +134,11 @@ impl Observer {
         }
     }
 
+    /// Returns whether a read has proven the entry root-final.
+    pub fn has_root_final_proof(&self, key: EntryKey) -> bool {
+        self.entries.get(&key).is_some_and(|entry| entry.root_final_time.is_some())
+    }
+
     /// Records that an honest validator that must hold a followed entry has no answer for it, or another leaf.
     pub fn observe_missing_entry(&mut self, now: MissionTime, key: EntryKey) {
         let promise = if self.scenario.does_center_fork(key.log.center) { Promise::P3 } else { Promise::P1 };
