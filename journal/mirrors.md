@@ -70,3 +70,22 @@ rows p99 was 22 ms without mirrors and 29 ms with them, and p50 was 7.9 and 6.6 
 - Two processes with one key that submitted equal entries got one entry between them, because RFC 8032 gave them equal
   bytes. A nonce in the submission would change frozen bytes, so each submitter salts its signature's nonce instead, and a
   retry must repeat the signature. A faulty validator can still confirm one entry to both: no tree covers signatures.
+
+## What an independent review found
+
+Each of these had a failing test before its fix.
+
+- **The last-copy rule counted only the own center.** After a rebuild all seven validators lack the log, so the rule held as
+  soon as the honest mirrors were unreachable: one faulty source installed 6,000 entries with destroyed signatures. Now a
+  quorum of every source center must state that it lacks the records. Asking only the assigned mirror was rejected, because
+  `mirror.centers` and earlier assignments put full copies anywhere.
+- **The audit of a data directory skipped `mirror-*` silently.** It now audits them. Failing on a mirror that ends before the
+  anchor was rejected: every running validator would fail now and then.
+- **Keys were read only from `control/`,** but the fully mirrored center has no control copy. A key that it had registered gave
+  `unknown-key` on an intact store. The tools and the archiver now read every stored log. The archiver had also uploaded
+  operations only when the root's sequence number changed, which can be before they are copied.
+- **The audit dropped every stored receipt that the log did not hold,** as if it were an orphaned branch's, so rewritten or
+  removed ground-final entries passed. Now some branch must hold each receipt.
+
+The salted nonce prefix was found sound: it stays secret, the message still enters the nonce, and the public key is derived
+from the signing scalar.

@@ -2,7 +2,7 @@
 
 use super::center_copy::CenterCopy;
 use anyhow::{Context, ensure};
-use orbital_audit::{LogReport, find_first_altered_entry};
+use orbital_audit::{Cause, LogReport, find_first_altered_entry};
 use orbital_client::Client;
 use orbital_config::{ClientProfile, ConfigFile};
 use orbital_protocol::{Genesis, NodeId, RootSnapshot};
@@ -55,19 +55,47 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         narrow_findings(&mut reports, &copy, location, &genesis)?;
     }
 
+    let mut mirror_reports = Vec::new();
+    for mirror in copy.open_mirrors(arguments.archive.as_deref())? {
+        mirror_reports.extend(mirror.audit_logs(&genesis, Some(head.clone()), |_, _| Ok(()))?.0);
+    }
+    let is_intact = is_intact && mirror_reports.iter().all(|report| report.finding.is_none() || is_lagging(report));
+    let unaudited_directories = Vec::from_iter(copy.find_control_directory());
+
     let root_height = head.head.header.height;
     if arguments.json {
-        let result = serde_json::json!({ "is_intact": is_intact, "root_height": root_height, "logs": reports });
+        let result = serde_json::json!({
+            "is_intact": is_intact,
+            "root_height": root_height,
+            "logs": reports,
+            "mirrored_logs": mirror_reports,
+            "unaudited_directories": unaudited_directories,
+        });
         println!("{result:#}");
     } else {
         println!("root head at height {root_height} verified from genesis");
         reports.iter().for_each(|report| println!("{report}"));
+        for report @ LogReport { log, entry_count, .. } in &mirror_reports {
+            match is_lagging(report) {
+                true => println!("mirror of {log}: {entry_count} entries intact; it ends before the newest anchor"),
+                false => println!("mirror of {report}"),
+            }
+        }
+        for path in &unaudited_directories {
+            println!("not audited: {}, whose proofs each reader verifies", path.display());
+        }
     }
     let is_narrow =
         reports.iter().flat_map(|report| &report.finding).all(|finding| finding.indexes.clone().count() == 1);
     ensure!(is_narrow, "the copy is altered; pass --reference with another validator's copy to name the exact entry");
     ensure!(is_intact, "the copy is altered or incomplete");
     Ok(())
+}
+
+/// A mirror follows its center asynchronously, so it may end before an anchor.
+fn is_lagging(report: &LogReport) -> bool {
+    let cause = report.finding.as_ref().map(|finding| &finding.cause);
+    matches!(cause, Some(Cause::Missing { .. })) && report.unverified_signature_count == 0
 }
 
 fn fetch_head(profile_path: &Path, center: NodeId) -> anyhow::Result<RootSnapshot> {

@@ -7,12 +7,17 @@ use orbital_protocol::{Genesis, LogId, LoggedOperation, NodeId, Receipt, RootSna
 use orbital_storage::archive::{LogArchive, ObjectStore};
 use orbital_storage::log::inspect_log;
 use orbital_storage::{Directory, LogReader, LogRecord, StorageError};
-use orbital_validator::{get_log_directory, read_matching_head, read_mirrored_operations, read_stored_state};
+use orbital_validator::{
+    get_control_directory, get_log_directory, get_mirror_directory, list_mirrored_centers, read_matching_head,
+    read_mirrored_operations, read_stored_state,
+};
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
 };
+
+const CONTROL_PAGE_LEAF_COUNT: usize = 256;
 
 pub struct CenterCopy {
     pub center: NodeId,
@@ -22,6 +27,8 @@ pub struct CenterCopy {
     pub heads: Vec<RootSnapshot>,
     /// The unverified newest receipt of each log that has one.
     pub receipts: BTreeMap<LogId, Receipt>,
+    /// The stored receipts that do not match their epoch's active branch, by epoch.
+    unmatched_receipts: Vec<(u32, Receipt)>,
     /// Unverified governance operations of other centers.
     pub operations: Vec<LoggedOperation>,
     /// `None` for an archive.
@@ -42,14 +49,13 @@ impl CenterCopy {
             "{location} is a node's directory; pass its data directory, {}",
             data_directory.display()
         );
-        let (logs, heads, receipts, operations) = Default::default();
-        let data_directory = is_store.then(|| location.into());
-        let mut copy = Self { center: NodeId::FIRST_CENTER, logs, heads, receipts, operations, data_directory };
+        let mut copy = Self::create_empty(NodeId::FIRST_CENTER);
         if is_store {
-            copy.open_store(Path::new(location), archive_location)?
+            copy.open_store(Path::new(location), archive_location.map(Path::new))?;
+            copy.add_local_operations(Path::new(location), archive_location.map(Path::new))?;
         } else {
-            copy.open_archive(location)?
-        };
+            copy.open_archive(location)?;
+        }
         let first_log = copy
             .logs
             .first()
@@ -63,6 +69,69 @@ impl CenterCopy {
             );
         }
         Ok(Self { center, ..copy })
+    }
+
+    fn create_empty(center: NodeId) -> Self {
+        let (logs, heads, receipts, unmatched_receipts, operations, data_directory) = Default::default();
+        Self { center, logs, heads, receipts, unmatched_receipts, operations, data_directory }
+    }
+
+    /// Opens the full copies of other centers in the data directory. They get this copy's governance operations.
+    pub fn open_mirrors(&self, archive_location: Option<&str>) -> anyhow::Result<Vec<Self>> {
+        let Some(data_directory) = &self.data_directory else { return Ok(Vec::new()) };
+        let mut mirrors = Vec::new();
+        for center in list_mirrored_centers(data_directory)? {
+            let path = get_mirror_directory(data_directory, center);
+            let archive = find_mirror_archive(archive_location.map(Path::new), center);
+            let mut mirror = Self { operations: self.operations.clone(), ..Self::create_empty(center) };
+            mirror.open_store(&path, archive.as_deref())?;
+            mirror.add_local_operations(&path, archive.as_deref())?;
+            mirrors.push(mirror);
+        }
+        Ok(mirrors)
+    }
+
+    /// Returns the directory of the control copies, whose proofs only their readers verify.
+    pub fn find_control_directory(&self) -> Option<PathBuf> {
+        self.data_directory.as_deref().map(get_control_directory).filter(|path| path.is_dir())
+    }
+
+    /// Adds the operations of every other log of the validator. `path` is its data directory, or one of its mirrors.
+    fn add_local_operations(&mut self, path: &Path, archive: Option<&Path>) -> anyhow::Result<()> {
+        let path = path.canonicalize()?;
+        let center = self.logs.first().map_or(self.center, |log| log.get_log_id().center);
+        let (data_directory, archive) = match path.parent() {
+            Some(parent) if get_mirror_directory(parent, center) == path => (parent, archive.and_then(Path::parent)),
+            _ => (&*path, archive),
+        };
+        self.operations.extend(read_mirrored_operations(data_directory)?);
+        let mut stores = vec![(data_directory.to_owned(), archive.map(Path::to_owned))];
+        for center in list_mirrored_centers(data_directory)? {
+            stores.push((get_mirror_directory(data_directory, center), find_mirror_archive(archive, center)));
+        }
+        for (store, archive) in stores.into_iter().filter(|(store, _)| *store != path) {
+            // A key that stays unknown is a finding of the audit.
+            if let Err(error) = self.add_indexed_operations(&store, archive.as_deref()) {
+                eprintln!("warning: cannot read the governance operations in {}: {error:#}", store.display());
+            }
+        }
+        Ok(())
+    }
+
+    fn add_indexed_operations(&mut self, store: &Path, archive: Option<&Path>) -> anyhow::Result<()> {
+        let mut copy = Self::create_empty(self.center);
+        copy.open_store(store, archive)?;
+        for log in &copy.logs {
+            let LogCopy::Store(reader) = log else { unreachable!("open_store opens no archive") };
+            let mut from_index = 0;
+            while let leaves @ [.., (last_index, _)] =
+                &reader.read_control_leaves(from_index, CONTROL_PAGE_LEAF_COUNT)?[..]
+            {
+                self.operations.extend(leaves.iter().filter_map(|(_, leaf)| LoggedOperation::from_leaf(leaf)));
+                from_index = last_index + 1;
+            }
+        }
+        Ok(())
     }
 
     /// Adds the governance operations of the copies at `locations`.
@@ -112,8 +181,9 @@ impl CenterCopy {
                     progress.inc(byte_count);
                     visit_records(log, records)
                 })?;
-            if report.finding.is_none() {
-                report.finding = self.audit_store(&auditor, log)?;
+            // A log that ends early is still served, so the rest of its store is checked too.
+            if report.finding.as_ref().is_none_or(|finding| matches!(finding.cause, Cause::Missing { .. })) {
+                report.finding = self.audit_store(&auditor, &report)?.or(report.finding);
             }
             reports.push(report);
         }
@@ -122,23 +192,37 @@ impl CenterCopy {
     }
 
     /// Audits what only a data directory holds: the indexes, and the branches that lost a fork.
-    fn audit_store(&self, auditor: &Auditor, log: LogId) -> anyhow::Result<Option<Finding>> {
+    fn audit_store(&self, auditor: &Auditor, report: &LogReport) -> anyhow::Result<Option<Finding>> {
+        let LogReport { log, root_final_count, .. } = *report;
         let (Some(data_directory), Some(LogCopy::Store(reader))) =
             (&self.data_directory, self.logs.get(log.epoch as usize))
         else {
             return Ok(None);
         };
         let inspection = inspect_log(&Directory::open(get_log_directory(data_directory, log))?, reader)?;
-        for branch in inspection.orphaned_branches {
-            if let Some(finding) = auditor.audit_orphaned_branch(branch)?.finding {
+        for branch in &inspection.orphaned_branches {
+            if let Some(finding) = auditor.audit_orphaned_branch(branch.clone())?.finding {
                 return Ok(Some(finding));
             }
         }
-        Ok(inspection.corrupt_indexes.map(|indexes| Finding { indexes, cause: Cause::StoredIndex }))
+        if let Some(indexes) = inspection.corrupt_indexes {
+            return Ok(Some(Finding { indexes, cause: Cause::StoredIndex }));
+        }
+        // `Cause::Missing` names the first removed entry more exactly.
+        let receipts =
+            self.unmatched_receipts.iter().filter(|(epoch, _)| *epoch == log.epoch && report.finding.is_none());
+        for (_, Receipt { checkpoint, .. }) in receipts {
+            if !inspection.orphaned_branches.iter().any(|branch| branch.holds_checkpoint(checkpoint).unwrap_or(false)) {
+                let indexes = root_final_count.min(checkpoint.size.saturating_sub(1))..checkpoint.size;
+                return Ok(Some(Finding { indexes, cause: Cause::Receipt { size: checkpoint.size } }));
+            }
+        }
+        Ok(None)
     }
 
-    fn open_store(&mut self, data_directory: &Path, archive_location: Option<&str>) -> anyhow::Result<()> {
-        let objects = archive_location.map(open_object_store).transpose()?;
+    fn open_store(&mut self, data_directory: &Path, archive_location: Option<&Path>) -> anyhow::Result<()> {
+        self.data_directory = Some(data_directory.into());
+        let objects = archive_location.map(|location| open_object_store(&location.to_string_lossy())).transpose()?;
         for epoch in (0..).take_while(|epoch| get_epoch_path(data_directory, *epoch).is_dir()) {
             // A running validator syncs its log before its heads and receipts, so those are read first.
             let log = LogId { center: NodeId::FIRST_CENTER, epoch };
@@ -149,13 +233,14 @@ impl CenterCopy {
                 break;
             };
             objects.iter().for_each(|objects| reader.attach_archive(LogArchive::new(objects.clone(), epoch)));
-            // The other receipts are those of orphaned branches. The audit finds damage to the tree by itself.
+            // The other receipts must be those of orphaned branches. The audit finds damage to the tree by itself.
             let is_held = |receipt: &Receipt| reader.holds_checkpoint(&receipt.checkpoint).unwrap_or(false);
-            let receipt = receipts.into_iter().flatten().filter(is_held).max_by_key(|receipt| receipt.checkpoint.size);
+            let (held, unmatched): (Vec<_>, _) = receipts.into_iter().flatten().partition(is_held);
+            self.unmatched_receipts.extend(unmatched.into_iter().map(|receipt| (epoch, receipt)));
+            let receipt = held.into_iter().max_by_key(|receipt| receipt.checkpoint.size);
             self.receipts.extend(receipt.map(|receipt| (reader.get_log_id(), receipt)));
             self.logs.push(LogCopy::Store(reader));
         }
-        self.operations = read_mirrored_operations(data_directory)?;
         Ok(())
     }
 
@@ -174,6 +259,12 @@ impl CenterCopy {
         }
         Ok(())
     }
+}
+
+/// An archive directory has no part for a mirror that was opened before the archive was configured.
+fn find_mirror_archive(archive: Option<&Path>, center: NodeId) -> Option<PathBuf> {
+    let (archive, path) = (archive?, get_mirror_directory(archive?, center));
+    (path.is_dir() || !archive.is_dir()).then_some(path)
 }
 
 /// The path depends on the epoch only.

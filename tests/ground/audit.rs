@@ -20,13 +20,17 @@ pub fn get_data_path(center: &TestCenter, number: u8) -> PathBuf {
 
 /// Returns the JSON report of the first log, or the error message if there is no report.
 pub fn audit_source(center: &TestCenter, arguments: &[&dyn AsRef<OsStr>]) -> Result<Value, String> {
+    Ok(run_audit(center, arguments)?["logs"][0].clone())
+}
+
+pub fn run_audit(center: &TestCenter, arguments: &[&dyn AsRef<OsStr>]) -> Result<Value, String> {
     let genesis_path = center.cluster.get_genesis_path();
     let output =
         run_orbital(&[&[&"audit" as &dyn AsRef<OsStr>, &"--json", &"--genesis", &genesis_path], arguments].concat());
     let report: Value =
         serde_json::from_slice(&output.stdout).map_err(|_| String::from_utf8_lossy(&output.stderr).into_owned())?;
     assert_eq!(report["is_intact"], output.status.success());
-    Ok(report["logs"][0].clone())
+    Ok(report)
 }
 
 /// Makes the first `size` entries root-final, and waits until every validator has stored that head.
@@ -99,6 +103,26 @@ async fn name_first_altered_entry() {
     orbital_validator::write_stored_head(&source, LOG, forged_head).unwrap();
     assert!(audit_source(&center, &[&source]).unwrap_err().contains("does not verify from this genesis"));
     assert!(audit_source(&center, &[&center.cluster.get_directory()]).unwrap_err().contains("holds no log"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_changed_or_removed_ground_final_entries() {
+    let mut center = TestCenter::create();
+    let records = Vec::from_iter((0..3).map(|index| LogRecord {
+        first_index: index,
+        time: MissionTime::ZERO,
+        signed: center.sign_submission(LOG, CLIENTS[0], index, 1, 0),
+    }));
+    let checkpoint = replace_log(&mut center, 1, &records).compute_checkpoint();
+    let (receipt, source) = (center.fleet.sign_receipt(checkpoint, 1..=5), get_data_path(&center, 1));
+    let mut altered_time = records.clone();
+    altered_time[2].time = MissionTime(1);
+    let cases = [(&records[..], Value::Null), (&altered_time, json!("receipt")), (&records[..2], json!("receipt"))];
+    for (records, expected) in cases {
+        replace_log(&mut center, 1, records);
+        orbital_validator::write_stored_state(&source, LOG, center.head.clone(), Some(&receipt)).unwrap();
+        assert_eq!(audit_source(&center, &[&source]).unwrap()["finding"]["cause"]["kind"], expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -34,7 +34,7 @@ impl TestCenter {
         Self::create_in_fleet(1)
     }
 
-    fn create_in_fleet(center_count: u16) -> Self {
+    pub fn create_in_fleet(center_count: u16) -> Self {
         orbital_config::initialize_logging();
         let mut options = ClusterOptions::new(4, center_count, Default::default(), true);
         options.spec.principals.truncate(3);

@@ -179,7 +179,13 @@ async fn set_losing_branch_aside_only_after_ruling_and_once_winner_is_available(
     center.head = center.fleet.finalize_block(&center.head, |state| state.apply_evidence(context, &evidence).unwrap());
     gateway.heads.send_replace(center.head.clone());
     wait_for_status(&center, 7, 9_999, None, Ok(EntryStatus::Orphaned)).await;
-    wait_for_status(&center, 7, 4500, None, Err(Refusal::Unavailable)).await;
+    // The validator is not ready until it has asked every peer for the winner. It never serves the losing entry.
+    let is_unavailable = async || match get_entry_status(&center, 7, 4500, None).await {
+        Err(Refusal::NotReady) => false,
+        Err(Refusal::Unavailable) => true,
+        status => panic!("entry 4500 is {status:?}"),
+    };
+    wait_until("entry 4500 is unavailable", is_unavailable).await;
     let has_alert =
         async || center.supervisor.read_log_tail(get_process_id(7)).contains("anchored entries are unavailable");
     wait_until("validator 7 raises an alert", has_alert).await;

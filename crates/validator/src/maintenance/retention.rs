@@ -25,8 +25,7 @@ pub(super) struct RetentionTask {
     /// The receipt whose records are being uploaded, and when to take a newer one.
     tail_receipt: Option<Arc<Receipt>>,
     next_tail_at: Instant,
-    /// The registry's `governance_sequence` when the operations of other centers were last uploaded.
-    uploaded_governance_sequence: u64,
+    uploaded_operation_count: usize,
 }
 
 impl RetentionTask {
@@ -43,7 +42,7 @@ impl RetentionTask {
             run_at: now,
             tail_receipt: None,
             next_tail_at: now,
-            uploaded_governance_sequence: 0,
+            uploaded_operation_count: 0,
         })
     }
 
@@ -88,10 +87,11 @@ impl RetentionTask {
         if archiver.upload_records(archived_head)? == ArchiveProgress::Unfinished {
             return Ok(true);
         }
-        let governance_sequence = snapshot.state.registry.governance_sequence;
-        if governance_sequence != self.uploaded_governance_sequence {
-            self.archive.add_operations(&crate::read_mirrored_operations(self.node.directory.get_path())?)?;
-            self.uploaded_governance_sequence = governance_sequence;
+        self.node.mirrors.operations.scan_logs(&self.node);
+        let operations = self.node.mirrors.operations.list_operations(self.uploaded_operation_count);
+        if !operations.is_empty() {
+            self.archive.add_operations(&operations)?;
+            self.uploaded_operation_count += operations.len();
         }
         if self.tail_receipt.is_none() && self.next_tail_at <= Instant::now() {
             (self.tail_receipt, self.next_tail_at) =

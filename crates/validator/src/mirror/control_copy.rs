@@ -13,7 +13,7 @@ use orbital_transfer::{ControlEffects, ControlFollower};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -56,6 +56,7 @@ impl ControlIndex {
                 self.offsets.insert(proof.index, offset);
                 if let Ok(leaf) = codec::decode::<Leaf>(&proof.leaf_bytes) {
                     self.commands.add_leaf(&node.verifier, &node.get_snapshot().state.registry, proof.index, &leaf);
+                    node.mirrors.operations.add_leaf(&leaf);
                 }
             }
         }
@@ -188,14 +189,16 @@ fn load_store(node: &Node, log: LogId) -> anyhow::Result<(ItemFile, ControlIndex
     Ok((file, index))
 }
 
-/// Returns the unverified governance operations that a validator has copied from other centers. It writes nothing.
+pub fn get_control_directory(data_directory: &Path) -> PathBuf {
+    data_directory.join(DIRECTORY_NAME)
+}
+
+/// Returns the unverified governance operations in a validator's control copies. It writes nothing.
 pub fn read_mirrored_operations(data_directory: &Path) -> anyhow::Result<Vec<LoggedOperation>> {
-    // A mirror's directory is inside the data directory of the validator that keeps it.
-    let Some(path) =
-        data_directory.ancestors().take(2).map(|path| path.join(DIRECTORY_NAME)).find(|path| path.is_dir())
-    else {
+    let path = get_control_directory(data_directory);
+    if !path.is_dir() {
         return Ok(Vec::new());
-    };
+    }
     let (directory, mut operations) = (Directory::open(&path)?, Vec::new());
     for file in std::fs::read_dir(&path)? {
         ItemFile::read_items(&directory, &file?.file_name().to_string_lossy(), |_, payload| {

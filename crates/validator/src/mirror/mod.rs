@@ -3,10 +3,11 @@
 //! A full copy is an [`Epoch`] without consensus, so it is scrubbed, archived and served like the center's own logs.
 
 mod control_copy;
+mod operations;
 
 pub(crate) use control_copy::ControlCopy;
 pub use control_copy::ControlItem;
-pub use control_copy::read_mirrored_operations;
+pub use control_copy::{get_control_directory, read_mirrored_operations};
 
 use crate::{
     epoch::Epoch,
@@ -23,6 +24,7 @@ use std::{
     time::Duration,
 };
 
+const DIRECTORY_PREFIX: &str = "mirror-";
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Returns where a validator keeps its mirror of `center`, below its data directory or its archive's location. The
@@ -32,13 +34,25 @@ pub fn get_mirror_directory(parent: &Path, center: NodeId) -> PathBuf {
 }
 
 fn get_mirror_directory_name(center: NodeId) -> String {
-    format!("mirror-{center}")
+    format!("{DIRECTORY_PREFIX}{center}")
+}
+
+/// Lists, in ascending order, the centers of which `data_directory` has a full copy.
+pub fn list_mirrored_centers(data_directory: &Path) -> std::io::Result<Vec<NodeId>> {
+    let mut centers = Vec::new();
+    for entry in std::fs::read_dir(data_directory)? {
+        let name = entry?.file_name();
+        centers.extend(name.to_str().and_then(|name| name.strip_prefix(DIRECTORY_PREFIX)?.parse::<NodeId>().ok()));
+    }
+    centers.sort();
+    Ok(centers)
 }
 
 #[derive(Default)]
 pub(crate) struct Mirrors {
     epochs: RwLock<BTreeMap<LogId, Arc<Epoch>>>,
     control_copies: RwLock<BTreeMap<LogId, Arc<ControlCopy>>>,
+    pub operations: operations::KnownOperations,
 }
 
 impl Mirrors {
