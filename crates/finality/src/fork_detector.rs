@@ -4,7 +4,8 @@ use orbital_merkle::{MerkleError, PrefixProof};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
-const MAX_HELD_COUNT: usize = 64;
+/// Twice the receipts that a gateway sends at the start of a connection, when the local log may be behind all of them.
+const MAX_HELD_COUNT: usize = 8192;
 
 /// Holds verified certificates until the local log is long enough to confirm or contradict them.
 #[derive(Default)]

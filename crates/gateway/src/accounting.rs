@@ -2,14 +2,14 @@
 
 use crate::ValidatorMessage;
 use crate::outbox::Outbox;
-use orbital_command::courier::{Event, Report, Share};
+use orbital_command::courier::{Event, Report, Share, interleave_shares};
 use orbital_protocol::*;
 use orbital_relay::{Records, Relay};
 use orbital_root::Item;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// A validator that connects gets this many receipts, those of the largest trees.
+/// A validator that connects gets this many receipts: from each source, those of the largest trees.
 const MAX_INITIAL_RECEIPT_COUNT: usize = 4096;
 
 pub struct Accounting {
@@ -87,16 +87,24 @@ impl Accounting {
     }
 }
 
-/// Lists the receipts that a validator of `center` must compare with its log when it connects.
+/// Lists the receipts that a validator of `center` must compare with its log when it connects. Those of reports are
+/// unverified, so sources are served round-robin, and only identical receipts count as duplicates.
 pub fn list_receipt_messages(relay: &Relay, center: NodeId) -> impl Iterator<Item = FromGateway> {
-    let receipts = relay.get_courier().list_receipts().filter(|receipt| {
+    let mut receipts = Vec::from_iter(relay.get_courier().list_receipts().filter(|(_, receipt)| {
         let log = receipt.checkpoint.log;
         log.center == center && relay.get_root_state().get_active_validators(log).is_some()
-    });
-    let receipts: BTreeMap<_, _> =
-        receipts.map(|receipt| ((receipt.checkpoint.size, receipt.checkpoint.root), receipt)).collect();
-    let receipts = receipts.into_values().rev().take(MAX_INITIAL_RECEIPT_COUNT);
-    receipts.map(|receipt| FromGateway::Certificate(CheckpointCertificate::Receipt(receipt.clone())))
+    }));
+    receipts.sort_by_key(|(_, receipt)| std::cmp::Reverse(receipt.checkpoint.size));
+    let (mut digests, mut messages) = (BTreeSet::new(), Vec::new());
+    for receipt in interleave_shares(receipts) {
+        if messages.len() == MAX_INITIAL_RECEIPT_COUNT {
+            break;
+        }
+        if digests.insert(Hash::compute(&codec::encode(receipt))) {
+            messages.push(FromGateway::Certificate(CheckpointCertificate::Receipt(receipt.clone())));
+        }
+    }
+    messages.into_iter()
 }
 
 /// Submits evidence if an anchor of the same size contradicts `receipt`. At other sizes the evidence needs hashes of the

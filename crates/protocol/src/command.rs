@@ -126,7 +126,8 @@ impl SignedCommand {
         operator.map(|(id, _)| id).ok_or(CommandError::MissingOperator)
     }
 
-    fn list_valid_signers<'a>(
+    /// Lists the principals of `registry` whose signatures are valid, in the order of `signatures`.
+    pub fn list_valid_signers<'a>(
         &'a self,
         context: &'a CryptoContext,
         registry: &'a Registry,

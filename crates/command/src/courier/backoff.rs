@@ -15,9 +15,15 @@ pub struct PassHistory {
 
 impl PassHistory {
     pub fn record_pass(&mut self, now: MissionTime) {
+        // After a step back of the clock, these passes would count as later than new data.
+        self.start_times.retain(|start| *start <= now);
         self.start_times.truncate(MAX_INTERVAL);
         self.start_times.push_front(now);
         self.pass_count += 1;
+    }
+
+    pub fn get_pass_count(&self) -> usize {
+        self.pass_count
     }
 
     /// Returns whether the current pass is the 1st, 2nd, 4th, 8th or 16th since `received_at`, or a later multiple.

@@ -19,7 +19,7 @@ pub struct Upload {
 pub struct BlobStore {
     max_bytes: u64,
     blobs: BTreeMap<BlobId, Blob>,
-    /// What a held command or the registry names, most important first, as far as it fits in `max_bytes`.
+    /// The registry's plan, then the images of held commands, most important first, as far as they fit in `max_bytes`.
     needed: Vec<BlobId>,
     /// Blobs that a client has uploaded ahead of their command.
     uploads: BTreeMap<BlobId, Upload>,
@@ -46,16 +46,19 @@ impl BlobStore {
         requests.filter(|(_, missing_count)| *missing_count > 0).collect()
     }
 
-    /// Deletes every blob that is neither in `candidates` nor an upload.
-    pub fn set_needed_blobs(&mut self, candidates: impl IntoIterator<Item = BlobId>) {
-        self.needed.clear();
+    /// Deletes every blob that is neither `plan`, nor among the first `images` that fit, nor an upload. The plan is not
+    /// charged, so that a satellite always has space for the largest images of two sets of signers.
+    pub fn set_needed_blobs(&mut self, plan: Option<BlobId>, images: impl IntoIterator<Item = BlobId>) {
+        self.needed = Vec::from_iter(plan);
         let mut free_bytes = self.max_bytes;
-        for id in candidates {
+        for id in images {
             if u64::from(id.size) <= free_bytes && !self.needed.contains(&id) {
                 free_bytes -= u64::from(id.size);
                 self.needed.push(id);
-                self.blobs.entry(id).or_insert_with(|| Blob::create_empty(id));
             }
+        }
+        for &id in &self.needed {
+            self.blobs.entry(id).or_insert_with(|| Blob::create_empty(id));
         }
         self.delete_obsolete_blobs();
     }

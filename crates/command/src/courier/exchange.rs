@@ -69,7 +69,11 @@ impl Courier {
         is_repetition_due: impl Fn(MissionTime) -> bool,
     ) -> Vec<(Rank, Item)> {
         let mut items = Vec::new();
-        for (id, store) in self.reports.iter().filter(|(id, _)| id.satellite == peer || !self.is_retired_peer(peer)) {
+        // Each pass starts at the next store, so that no satellite always comes after the end of the carriage budget.
+        let pass_index = self.pass_histories.get(&peer).map_or(0, |history| history.get_pass_count() - 1);
+        let mut stores = Vec::from_iter(&self.reports);
+        stores.rotate_left(pass_index % self.reports.len().max(1));
+        for (id, store) in stores.into_iter().filter(|(id, _)| id.satellite == peer || !self.is_retired_peer(peer)) {
             let is_own = id.satellite == self.config.node;
             let window = peer.is_satellite().then(|| store.compute_window(now));
             let requested_keys: BTreeSet<_> = store.list_requested_keys(now).collect();

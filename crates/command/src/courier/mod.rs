@@ -31,7 +31,7 @@ pub use chain::{ChainConfig, OutcomeChainState};
 pub use message::{ForwardedReport, Message, Tag};
 pub use report::{Report, ReportInclusion, ReportKey, get_required_center_count};
 pub use session::{SessionKind, Urgency};
-pub use shares::{Share, ShareUsage};
+pub use shares::{Share, ShareUsage, interleave_shares};
 pub use state::{CourierState, CourierStateV1};
 
 use crate::{Blob, HOUR_MS};
@@ -139,6 +139,8 @@ pub struct Courier {
     /// The commands that the store held when it last refused or evicted one.
     commands_at_overflow: Option<Vec<CommandId>>,
     blobs: BlobStore,
+    /// Caches the valid signers of held software loads.
+    load_signers: BTreeMap<CommandId, BTreeSet<PrincipalId>>,
     router: Router,
     sessions: BTreeMap<NodeId, Session>,
     pass_histories: BTreeMap<NodeId, PassHistory>,
@@ -174,6 +176,7 @@ impl Courier {
             chain_statuses: OnceLock::new(),
             commands_at_overflow: None,
             blobs: BlobStore::new(limits.blob_bytes, blobs, stored.uploads),
+            load_signers: BTreeMap::new(),
             router: Router::new(config.plan.clone()),
             sessions: BTreeMap::new(),
             pass_histories: BTreeMap::new(),
@@ -311,14 +314,16 @@ impl Courier {
         })
     }
 
-    /// Lists the receipts of all bundles and reports. See [`Event::Receipt`].
-    pub fn list_receipts(&self) -> impl Iterator<Item = &Receipt> {
+    /// Lists the receipts of all bundles and reports, each with the share of its source. See [`Event::Receipt`].
+    pub fn list_receipts(&self) -> impl Iterator<Item = (Share, &Receipt)> {
         let bundle_receipts = self.bundles.get_bundles().values().filter_map(|held| match &held.bundle.finality {
-            CommandFinality::GroundFinal(receipt) => Some(receipt),
+            CommandFinality::GroundFinal(receipt) => Some((held.get_share(), receipt)),
             CommandFinality::RootFinal(_) => None,
         });
-        let reports = self.reports.values().flat_map(|store| store.get_reports().values());
-        bundle_receipts.chain(reports.filter_map(|held| held.report.as_ref()?.get_receipt()))
+        bundle_receipts.chain(self.reports.iter().flat_map(|(id, store)| {
+            let share = if id.is_key_replaced { Share::Superseded } else { Share::Satellite(id.satellite) };
+            store.get_reports().values().filter_map(move |held| Some((share, held.report.as_ref()?.get_receipt()?)))
+        }))
     }
 
     /// Lists the images and the plan that this node needs and does not hold in full.

@@ -4,7 +4,7 @@ use super::bundles::HeldBundle;
 use super::report::get_required_center_count;
 use super::report_store::ReportStore;
 use super::reports::StoreId;
-use super::{Courier, Event, is_overdue};
+use super::{Courier, Event, interleave_shares, is_overdue};
 use crate::EXPIRY_GRACE_MS;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -19,6 +19,7 @@ impl Courier {
         }
         let has_clock_stepped_back = now < std::mem::replace(&mut self.last_maintenance, now);
         self.failure_counts.clear();
+        self.clamp_bundle_times(now);
         self.report_expiries(now);
         self.drop_expired_bundles(now);
         self.request_dropped_bundles(has_clock_stepped_back);
@@ -127,16 +128,36 @@ impl Courier {
         }
     }
 
+    /// After a step back of this node's clock, moves the arrival times of bundles to `now`, so that they become overdue.
+    fn clamp_bundle_times(&mut self, now: MissionTime) {
+        for (_, held) in self.bundles.get_bundles_mut().filter(|(_, held)| held.received_at > now) {
+            (held.received_at, self.is_dirty) = (now, true);
+        }
+    }
+
+    /// Selects images round-robin by set of signers. By operator, two signers would get two shares by swapping roles.
     pub(super) fn update_needed_blobs(&mut self, now: MissionTime) {
-        let node = self.config.node;
-        let mut loads: Vec<_> = (self.bundles.get_bundles().values())
-            .filter(|held| held.get_image().is_some() && now <= held.get_order().not_after)
-            .filter(|held| node.is_center() || held.get_order().satellite == node || is_overdue(now, held))
+        let (node, bundles) = (self.config.node, self.bundles.get_bundles());
+        let mut loads: Vec<_> = (bundles.iter())
+            .filter(|(_, held)| held.get_image().is_some() && now <= held.get_order().not_after)
+            .filter(|(_, held)| node.is_center() || held.get_order().satellite == node || is_overdue(now, held))
             .collect();
-        loads.sort_by_key(|held| (held.get_order().satellite != node, held.bundle.leaf.time, held.bundle.index));
-        let plan = Some(self.root.registry.contact_plan).filter(|plan| *plan != self.config.plan_id);
-        let candidates = plan.into_iter().chain(loads.into_iter().filter_map(HeldBundle::get_image));
-        self.blobs.set_needed_blobs(candidates.filter(|id| id.size <= MAX_BLOB_BYTES));
+        loads.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
+        self.load_signers.retain(|command, _| bundles.contains_key(command));
+        for (command, held) in &loads {
+            self.load_signers.entry(**command).or_insert_with(|| {
+                let signed = held.bundle.get_command().expect("a held bundle holds a command");
+                let signers = signed.list_valid_signers(self.config.verifier.get_context(), &self.root.registry);
+                signers.map(|(principal, _)| principal).collect()
+            });
+        }
+        let (own, carried): (Vec<_>, _) = loads.into_iter().partition(|(_, held)| held.get_order().satellite == node);
+        let loads = [own, carried].into_iter().flat_map(|loads| {
+            interleave_shares(loads.into_iter().map(|(command, held)| (&self.load_signers[command], held)))
+        });
+        let plan = Some(self.root.registry.contact_plan);
+        let plan = plan.filter(|plan| *plan != self.config.plan_id && plan.size <= MAX_BLOB_BYTES);
+        self.blobs.set_needed_blobs(plan, loads.filter_map(HeldBundle::get_image));
     }
 }
 

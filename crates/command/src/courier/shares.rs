@@ -49,3 +49,15 @@ impl ShareUsage {
         self.sizes.keys().copied().filter(|share| self.is_exhausted(*share))
     }
 }
+
+/// Orders `items` round-robin by their keys. Items of one key, and items of one round, keep their order.
+pub fn interleave_shares<Key: Ord, Item>(items: impl IntoIterator<Item = (Key, Item)>) -> Vec<Item> {
+    let (mut counts, mut ranked) = (BTreeMap::<Key, usize>::new(), Vec::new());
+    for (key, item) in items {
+        let count = counts.entry(key).or_default();
+        *count += 1;
+        ranked.push((*count, item));
+    }
+    ranked.sort_by_key(|(round, _)| *round);
+    ranked.into_iter().map(|(_, item)| item).collect()
+}

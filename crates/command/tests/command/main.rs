@@ -8,3 +8,4 @@ mod gate;
 mod ledger;
 mod restart;
 mod satellite;
+mod starvation;

@@ -57,6 +57,21 @@ fn detect_longer_branch_that_only_a_client_has_seen() {
 }
 
 #[test]
+fn keep_private_receipt_behind_public_receipts_while_catching_up() {
+    let (mut lagging, mut private, _) = create_fork();
+    private.commit_action(700, "load");
+    let (mut public, local_size) = (lagging.log.clone(), lagging.log.get_size());
+    public.fill_to_size(local_size + 4096);
+    let checkpoints = (1..4096).map(|offset| Checkpoint::read(&public, LOG, local_size + offset).unwrap());
+    let receipts: Vec<_> = checkpoints.map(|checkpoint| lagging.fleet.sign_receipt(checkpoint, 1..=5)).collect();
+    for receipt in private.receipt.into_iter().chain(receipts) {
+        lagging.nodes[4].machine.handle_certificate(&lagging.log, CheckpointCertificate::Receipt(receipt)).unwrap();
+    }
+    lagging.commit_action(800, "load");
+    find_evidence(&lagging);
+}
+
+#[test]
 fn never_show_losing_branch_as_final() {
     let (winner, mut loser, fork_index) = create_fork();
     let burn_index = loser.commit_entry(602, create_command(&loser.fleet, BURN_APID, 2));

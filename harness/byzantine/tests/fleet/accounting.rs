@@ -27,7 +27,7 @@ fn submit_routine(fleet: &mut VirtualFleet) -> CommandId {
 }
 
 /// Returns a bundle whose receipt, from five validators of the first center, is for a branch that no node stores.
-fn create_private_bundle(fleet: &mut VirtualFleet, filler_count: u64) -> CommandBundle {
+pub fn create_private_bundle(fleet: &mut VirtualFleet, filler_count: u64) -> CommandBundle {
     let (mut branch, order) = (fleet.ground.logs[&CENTERS[0]].clone(), fleet.create_order(TARGET, HOUSEKEEPING_APID));
     let command = fleet.keys.sign_command(order, &BOTH_OPERATORS[..1]);
     branch.fill_to_size(branch.get_size() + filler_count);
@@ -36,7 +36,7 @@ fn create_private_bundle(fleet: &mut VirtualFleet, filler_count: u64) -> Command
     TestFleet::create_bundle(&branch, index, CommandFinality::GroundFinal(receipt))
 }
 
-fn send_to_gateway(fleet: &mut VirtualFleet, center: NodeId, message: ToGateway) {
+pub fn send_to_gateway(fleet: &mut VirtualFleet, center: NodeId, message: ToGateway) {
     let now = fleet.now;
     fleet.get_gateway(center).handle_validator_message(now, TestFleet::LOG, ValidatorId(1), message);
 }
@@ -349,5 +349,5 @@ fn log_outcome_at_the_issuing_center_although_another_delivered_a_copy_first() {
     let copy = fleet.ground.log_entry(fleet.now, CENTERS[1], original.leaf.entry);
     fleet.ground.discarding_gateways.insert(CENTERS[1]);
     fleet.ground.release_bundle(copy);
-    fleet.run_until(12, |fleet| list_final_centers(fleet, order.compute_id()).contains(&CENTERS[0]));
+    fleet.run_until(12, |fleet| list_final_centers(fleet, order.compute_id()) == CENTERS.into());
 }

@@ -7,5 +7,6 @@ mod delivery;
 mod fleet;
 mod governance;
 mod ground;
+mod private_branch;
 mod recovery;
 mod restart;

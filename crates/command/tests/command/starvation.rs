@@ -1,0 +1,94 @@
+//! No signer, peer or corrected clock blocks the data of others.
+
+use crate::courier::{create_courier, run_pass};
+use crate::ledger::*;
+use orbital_command::courier::*;
+use orbital_contact_plan::{Contact, ContactPlan};
+use orbital_protocol::*;
+use std::sync::Arc;
+
+const GATEWAY: NodeId = NodeId::FIRST_CENTER;
+const START: MissionTime = MissionTime::ZERO;
+
+fn has_bundles(messages: &[Message]) -> bool {
+    messages.iter().any(|message| matches!(message, Message::Bundles { .. }))
+}
+
+#[test]
+fn request_image_although_one_pair_of_signers_has_filled_the_store() {
+    let [first, second] = BOTH_OPERATORS;
+    for (node, image_count) in [(TARGET, 2), (GATEWAY, 32)] {
+        let mut ledger = Ledger::new();
+        ledger.add_third_operator();
+        let plan = BlobId::from_bytes(b"plan").unwrap();
+        let proposers = ledger.head.state.registry.proposers.clone();
+        ledger.apply_governance(GovernanceAction::SetContactPlan { plan, proposers });
+        let mut courier = create_courier(&ledger, node, ContactPlan::default());
+        let mut insert_load = |nonce: u8, signers: [PrincipalId; 2]| {
+            let image = BlobId { digest: Hash::compute(&[nonce]), size: MAX_BLOB_BYTES };
+            let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(nonce.into()) };
+            let bundle = ledger.log_order(&order, &signers);
+            courier.insert_bundle(START, Source::Local, ledger.finalize_bundle(&bundle)).unwrap();
+            image
+        };
+        let images: Vec<_> = (0..40)
+            .map(|nonce| insert_load(nonce, if nonce % 2 == 0 { [first, second] } else { [second, first] }))
+            .collect();
+        let other_image = insert_load(40, [THIRD_OPERATOR, second]);
+        let requested = courier.list_missing_blobs();
+        assert!(requested.starts_with(&[plan, images[0], other_image]), "node {node}");
+        assert_eq!(requested.len(), 1 + image_count);
+    }
+}
+
+#[test]
+fn carry_outcome_although_satellites_with_lower_numbers_exhaust_the_budget() {
+    let mut ledger = Ledger::new();
+    let mut carrier = create_courier(&ledger, NodeId(4), ContactPlan::default());
+    let bytes = create_telecommand_packet(HOUSEKEEPING_APID, &[0; 4000]).unwrap();
+    let order = CommandOrder { action: CommandAction::Packet { bytes }, ..create_routine(0) };
+    let mut bundle = (*ledger.log_order(&order, &BOTH_OPERATORS)).clone();
+    bundle.inclusion.resize(110, Hash::default());
+    for satellite in [NodeId(1), NodeId(2), TARGET] {
+        let mut source = create_courier(&ledger, satellite, ContactPlan::default());
+        source.start_chain(START, ChainConfig { boot: BootId([0; 16]), is_disk_current: true }, Arc::default());
+        let signer = ledger.keys.create_signer(KeyOwner::Satellite(satellite));
+        let (command, kind) = (order.compute_id(), OutcomeKind::Executed);
+        source.record_admission(&bundle);
+        source.record_outcome(START, Outcome { command, center: GATEWAY, satellite, kind, time: START });
+        source.sign_links(START, &signer, Some(0));
+        let link = source.take_chain_state().list_unproven_links().last().unwrap().clone();
+        for sequence in 0..8 {
+            let signed = ChainLink { sequence, ..link.clone() }.sign(&ledger.keys.context, &*signer);
+            carrier.insert_report(START, Report::Link(signed)).unwrap();
+        }
+    }
+    let mut messages = (0..3).flat_map(|hour| run_pass(&mut carrier, from_hours(hour), GATEWAY));
+    assert!(messages.any(|message| {
+        matches!(message, Message::Reports(reports) if reports.iter().any(|sent| sent.report.get_satellite() == TARGET))
+    }));
+}
+
+#[test]
+fn send_new_command_in_first_one_way_pass_after_clock_correction() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    (9000..9020).for_each(|hour| gateway.open_session(from_hours(hour), TARGET, SessionKind::OneWayPass));
+    gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&create_burn(1))).unwrap();
+    gateway.open_session(from_hours(1), TARGET, SessionKind::OneWayPass);
+    assert!(has_bundles(gateway.poll_message(from_hours(1), TARGET, Urgency::Normal).as_slice()));
+}
+
+#[test]
+fn send_command_to_every_peer_12_hours_after_clock_correction() {
+    let create_contact = |index: u64| {
+        let start = from_hours(index * 4);
+        Contact { start, end: start.add_ms(480_000), sender: GATEWAY, receiver: TARGET, bytes_per_s: 2000 }
+    };
+    let mut ledger = Ledger::new();
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::new((1..10).map(create_contact)));
+    gateway.handle_timeout(from_hours(20));
+    gateway.insert_bundle(from_hours(20), Source::Local, ledger.finalize_order(&create_burn(1))).unwrap();
+    let results = [1, 12, 13].map(|hour| has_bundles(&run_pass(&mut gateway, from_hours(hour), NodeId(4))));
+    assert_eq!(results, [false, false, true]);
+}

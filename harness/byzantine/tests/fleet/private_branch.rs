@@ -1,0 +1,111 @@
+//! The receipt of a private branch goes through a gateway to an honest validator, which turns it into fork evidence.
+
+use crate::accounting::{create_private_bundle, send_to_gateway};
+use crate::fleet::*;
+use orbital_command::courier::{ForwardedReport, Message, Report};
+use orbital_finality::{Effect, Finality, RootKnowledge};
+use orbital_fixtures::{FillerLog, TestFleet};
+use orbital_gateway::WanMessage;
+use orbital_protocol::*;
+use std::sync::Arc;
+
+const LOG: LogId = TestFleet::LOG;
+const TARGET: NodeId = NodeId(3);
+
+/// An honest validator of the public branch.
+struct Validator {
+    machine: Finality,
+    log: FillerLog,
+}
+
+impl Validator {
+    fn new(fleet: &VirtualFleet) -> Self {
+        let knowledge = RootKnowledge::from_snapshot(Arc::new(fleet.keys.genesis.create_snapshot()));
+        let signer = fleet.keys.create_signer(KeyOwner::Validator(LOG, ValidatorId(7)));
+        let machine = Finality::new(fleet.keys.create_verifier(), signer, LOG, knowledge).unwrap();
+        Self { machine, log: FillerLog::default() }
+    }
+
+    fn commit_to_size(&mut self, fleet: &VirtualFleet, size: u64) {
+        self.log.fill_to_size(size);
+        let receipt = fleet.keys.sign_receipt(Checkpoint::read(&self.log, LOG, size).unwrap(), 3..=7);
+        self.machine.handle_commit(&self.log, fleet.now, size, MissionTime::ZERO, &[]).unwrap();
+        self.machine.handle_receipt(&self.log, fleet.now, receipt).unwrap();
+    }
+
+    /// Returns the number of receipts in `messages` that the validator rejects.
+    fn receive_receipts(&mut self, messages: impl IntoIterator<Item = FromGateway>) -> usize {
+        let mut rejected_count = 0;
+        for message in messages {
+            if let FromGateway::Certificate(receipt @ CheckpointCertificate::Receipt(_)) = message {
+                rejected_count += usize::from(self.machine.handle_certificate(&self.log, receipt).is_err());
+            }
+        }
+        rejected_count
+    }
+
+    fn take_evidence(&mut self) -> Option<ToGateway> {
+        self.machine.take_effects().into_iter().find_map(|effect| match effect {
+            Effect::SendToGateways(message @ ToGateway::Evidence(_)) => Some(message),
+            _ => None,
+        })
+    }
+}
+
+#[test]
+fn close_epoch_on_receipt_that_is_shorter_or_longer_than_the_public_log() {
+    for size_difference in [-700, -1, 1, 700] {
+        let mut fleet = VirtualFleet::start();
+        fleet.run_for(HOUR_MS);
+        let (bundle, mut validator) = (create_private_bundle(&mut fleet, 1000), Validator::new(&fleet));
+        let (receipt_size, now) = (bundle.get_checkpoint().size, fleet.now);
+        validator.commit_to_size(&fleet, receipt_size.saturating_add_signed(size_difference));
+        send_to_gateway(&mut fleet, CENTERS[1], ToGateway::Command(Box::new(bundle)));
+        let sent = fleet.get_gateway(CENTERS[1]).poll_effects(now).validator_messages;
+        let messages = sent.into_iter().filter(|sent| sent.center == Some(LOG.center)).map(|sent| sent.message);
+        assert_eq!(validator.receive_receipts(messages), 0);
+        if size_difference < 0 {
+            assert_eq!(validator.take_evidence(), None);
+            validator.commit_to_size(&fleet, receipt_size + 5);
+        }
+        send_to_gateway(&mut fleet, CENTERS[1], validator.take_evidence().unwrap());
+        let expected = EpochStatus::Forked { culprits: (3..=5).map(ValidatorId).collect() };
+        fleet.run_until(12, |fleet| fleet.ground.head.state.chain.logs[&LOG].status == expected);
+    }
+}
+
+#[test]
+fn send_receipt_to_connecting_validator_although_a_satellite_forges_receipts() {
+    // The first forgery has the genuine checkpoint, and the others have greater sizes.
+    for forgery_count in [1, 4200] {
+        let mut fleet = VirtualFleet::start();
+        fleet.run_for(HOUR_MS);
+        let bundle = create_private_bundle(&mut fleet, 1000);
+        let (command, receipt_size) = (bundle.get_command().unwrap().order.compute_id(), bundle.get_checkpoint().size);
+        send_to_gateway(&mut fleet, CENTERS[1], ToGateway::Command(Box::new(bundle)));
+        fleet.wait_for_outcome(TARGET, command, OutcomeKind::Executed);
+        fleet.run_for(HOUR_MS);
+        let mut links = fleet.ground.gateway_entries.iter().filter_map(|(_, entry)| entry.get_link());
+        let genuine = links.find(|signed| signed.link.get_copy().is_some()).unwrap().link.clone();
+        let (satellite, now) = (NodeId(4), fleet.now);
+        let signer = fleet.keys.create_signer(KeyOwner::Satellite(satellite));
+        let create_forgery = |index| {
+            let mut link = ChainLink { satellite, sequence: 1000 + index, ..genuine.clone() };
+            let ChainEvent::Outcome { outcome, copy: Some(copy) } = &mut link.event else { unreachable!() };
+            outcome.satellite = satellite;
+            copy.command.order.satellite = satellite;
+            outcome.command = copy.command.order.compute_id();
+            let receipt = &mut copy.ground_proof.as_mut().unwrap().receipt;
+            receipt.checkpoint.size += index;
+            receipt.signatures.truncate(1);
+            ForwardedReport { report: Report::Link(link.sign(&fleet.keys.context, &*signer)), lifetime_minutes: 60 }
+        };
+        let message = Message::Reports((0..forgery_count).map(create_forgery).collect());
+        let gateway = fleet.get_gateway(CENTERS[1]);
+        gateway.handle_wan_message(now, CENTERS[0], WanMessage::Relay(orbital_relay::Message::Courier(message)));
+        let (messages, mut validator) = (gateway.list_validator_messages(LOG.center), Validator::new(&fleet));
+        validator.commit_to_size(&fleet, receipt_size + 1);
+        assert_ne!(validator.receive_receipts(messages), 0);
+        assert!(validator.take_evidence().is_some(), "forgery_count {forgery_count}");
+    }
+}
