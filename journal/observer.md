@@ -57,3 +57,10 @@ random seeds have a check of their own for that.
 
 The private receipts of `hide` claim more than 2^48 entries. A smaller size would become fork evidence and end the attack
 after its first command.
+With `center-hide`, the other centers wait 6.31 / 8.52 h (p50 / p99) against a floor of 6.30 / 8.51 h.
+
+## What it found
+
+A burn ran after its satellite had signed `cancelled`. The WAN was partitioned, the other satellites were off, and a
+rollback of 3 hours erased the cancellation. The next pass was with a gateway that had never heard of it, and one gateway's
+briefing completes the catch-up. The observer has no allowance for this case.
