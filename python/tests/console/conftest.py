@@ -9,8 +9,12 @@ def page(request, tmp_path_factory):
     download_directory = tmp_path_factory.mktemp("downloads")
     with request.param(download_directory) as driver:
         driver.set_window_size(1400, 1100)
+        # Unlike window.pageErrors, this includes errors during a page load and those of earlier documents.
+        errors = []
+        driver.script.add_javascript_error_handler(lambda error: errors.append(error.text))
         yield Page(driver, download_directory)
         assert driver.execute_script("return window.pageErrors") == []
+        assert errors == []
 
 
 @pytest.fixture

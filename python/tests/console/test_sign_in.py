@@ -9,7 +9,10 @@ def test_sign_in_after_invalid_tokens_and_sign_out(deployment, operator, page):
     ):
         page.submit_text("token", text)
         page.expect_text("#login [role=alert]", expected)
-    page.submit_text("token", f" “{operator.create_token()}” ")
+    field = page.find_element("input[name=token]")
+    field.clear()
+    field.send_keys(f" “{operator.create_token()}” ")
+    page.click_button("Sign in")
     page.expect_text("#identity", "operator-1")
     page.expect_text("#centers", "accepting")
     page.click_button("Sign out")
