@@ -38,6 +38,16 @@ backtrace showed the block's own authorization.
 Three observer rules were refuted too: a late confirmation ends as `expired` inside its window; a gateway whose clock is
 past every window uplinks nothing, like one that is off; and a wiped satellite reports only after its rejoin is final.
 
+Seed 3170 was a defect of the simulator: its gateway client repeated a submission under a replaced key, which the process
+signs again. In seed 3894 four of seven satellites shared a clock 11 months ahead, and one restarted and refused a command
+as `expired`. That follows the gate's rule, so the check accepts it. Requiring a gateway's time for a refusal would prevent
+it, but a satellite without ground passes could then end no command after an outage.
+
+## Cost
+
+A seed takes about 2.4 CPU-seconds in a test build, measured over 1,000 seeds at a load average above 100 on 32 cores.
+The profile is flat, with SHA-256 first at 7%.
+
 ## Not covered
 
 The added center never starts, the revoked principal signs no command, and the replaced governance key signs no operation.

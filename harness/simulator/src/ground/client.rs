@@ -150,6 +150,7 @@ impl Ground {
             return self.abandon_session(context, id);
         }
         if id.branch == Branch::First {
+            tracing::debug!(now = %context.now, session = ?id, "a session has stalled");
             context.observer.observe_stalled_center(context.now, id.log.center);
         }
         Ok(())
@@ -221,7 +222,14 @@ impl Ground {
                 self.sessions.entry(id).or_default().in_flight = None;
                 return self.abandon_session(context, id);
             }
-            Outcome::Rejected(_) => return Ok(()),
+            Outcome::Rejected(rejection) => {
+                tracing::debug!(now = %context.now, session = ?id, ?validator, ?rejection, "a submission was rejected");
+                // As in its process, a gateway signs again with the key that is registered by then.
+                if matches!(rejection, Rejection::InvalidSignature) && id.client.get_gateway().is_some() {
+                    self.sessions.entry(id).or_default().in_flight = None;
+                }
+                return Ok(());
+            }
         };
         let Some((first_index, time)) = self.validators[&validator].get_log().find_submission(&submission) else {
             self.sessions.entry(id).or_default().in_flight = None;

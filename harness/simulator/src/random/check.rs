@@ -53,6 +53,7 @@ impl RandomRun {
         }
         let has_lost_disk = self.loses_disk_since(command.satellite, MissionTime::ZERO);
         let is_cancelled = command.cancel_time.is_some() || (has_lost_disk && operators.is_withdrawn(result.index));
+        let may_expire = self.has_confirmed_clock_error(command.satellite);
         let may_miss = self.may_miss_time(&command, result);
         // A fork voids the receipt with which a routine command was accepted.
         let is_revoked = self.is_retired(command.satellite)
@@ -61,9 +62,10 @@ impl RandomRun {
             let is_explained = match kind {
                 OutcomeKind::Accepted | OutcomeKind::Held => true,
                 OutcomeKind::Cancelled => is_cancelled,
+                OutcomeKind::Expired => may_expire,
                 OutcomeKind::Missed => may_miss,
                 OutcomeKind::Unauthorized => is_revoked,
-                OutcomeKind::EffectUnknown => is_cancelled || may_miss || is_revoked,
+                OutcomeKind::EffectUnknown => is_cancelled || may_expire || may_miss || is_revoked,
                 OutcomeKind::WrongIncarnation => has_lost_disk,
                 _ => false,
             };
@@ -90,6 +92,22 @@ impl RandomRun {
                     if *node == command.satellite)
         });
         is_late || has_fault || has_restart
+    }
+
+    /// Tests whether the clock of `satellite`, and those of a gateway or of two other satellites, pass the end of every
+    /// window. A gate that hears only those peers has no correct source of time.
+    fn has_confirmed_clock_error(&self, satellite: NodeId) -> bool {
+        let scenario = &self.scenario;
+        let passes_end = |node: &NodeId| {
+            scenario.get_fault_times().into_iter().any(|time| {
+                let offset_ms =
+                    scenario.compute_conditions(MissionTime(time.0.saturating_sub(1))).get_clock_offset_ms(*node);
+                time.0.saturating_add_signed(offset_ms) > scenario.duration.0
+            })
+        };
+        passes_end(&satellite)
+            && (scenario.fleet.get_centers().any(|center| passes_end(&center))
+                || scenario.fleet.get_satellites().filter(passes_end).count() > 2)
     }
 
     fn loses_disk_since(&self, satellite: NodeId, start: MissionTime) -> bool {
