@@ -111,6 +111,18 @@ impl ChainReport {
     pub fn is_complete(&self) -> bool {
         self.gaps.is_empty() && self.branches.is_empty() && self.unproven_periods.is_empty()
     }
+
+    /// The links of two branches alternate in chain order, so their overlapping periods are merged.
+    fn add_period(&mut self, period: UnprovenPeriod) {
+        if let Some(last) = self.unproven_periods.last_mut()
+            && [last.cause, period.cause] == [UnprovenCause::Branch; 2]
+            && last.from.max(period.from) <= last.until.min(period.until)
+        {
+            (last.from, last.until) = (last.from.min(period.from), last.until.max(period.until));
+        } else {
+            self.unproven_periods.push(period);
+        }
+    }
 }
 
 /// Checks the `points` of one satellite, in any order and with any repetitions, and reports the defects in `period`.
@@ -130,7 +142,7 @@ pub fn check_chain(points: impl IntoIterator<Item = ChainPoint>, period: RangeIn
         if let Some(cause) = find_discontinuity(previous, point)
             && let Some(unproven) = clip_period(previous_time, point.time, cause)
         {
-            report.unproven_periods.push(unproven);
+            report.add_period(unproven);
             report.gaps.extend(find_gap(previous, point));
         }
         previous = Some(point);

@@ -80,6 +80,16 @@ fn report_a_start_from_an_old_disk_whichever_links_survive() {
 }
 
 #[test]
+fn report_one_period_for_two_long_branches() {
+    let lost = append_boot(&[], 1, false, &[10, 20, 30, 40, 50]);
+    let restored = append_boot(&lost[..2], 2, false, &[60, 70, 80]);
+    let report = check_links(lost.iter().chain(&restored), &[create_head(&restored[4], 100)]);
+    let mut periods = list_periods(&report);
+    periods.retain(|(_, _, cause)| *cause == Branch);
+    assert!(matches!(periods[..], [(..=30, 80.., _)]), "{periods:?}");
+}
+
+#[test]
 fn accept_a_restart_with_a_monotonic_counter() {
     let chain = append_boot(&append_boot(&[], 1, true, &[20, 30]), 2, true, &[60]);
     assert!(check_links(&chain, &[create_head(&chain[2], 100)]).is_complete());
