@@ -52,6 +52,45 @@ them. That says nothing about an idle machine, but it is why a mirror's threads 
 quarter of the rate. `SCHED_IDLE` was not tried, because a saturated machine would then stop mirroring. In the last two
 rows p99 was 22 ms without mirrors and 29 ms with them, and p50 was 7.9 and 6.6 ms, so other work decided those figures.
 
+## A center destroyed on separate machines
+
+One run of a release build of `bb8e8b2` on 32 virtual machines: three centers with 2 cores per node, 80 ms apart over a
+tunneled network, and 31 satellites at speed 600. One [recorder](../docs/promise-check.md) per center sent 20,000 entries/s
+and a command per second throughout. After 67 s the eight machines of center 1001 were cut off within 0.3 s, so that none
+could feed the mirror after the last receipt, and then destroyed. Seven minutes later, most of it spent waiting for new
+machines, the center ran again by the four steps of `docs/mirrors.md`. Addresses did not change.
+
+| Index in epoch 0 | Meaning |
+|---|---|
+| 1,323,520 | the final anchor; all below are root-final and equal to what the recorder sent |
+| 1,339,364 | the end of the mirror, of the rebuilt validators' log and of their backup |
+| 1,343,256 | the end of the recorder's receipts: 105 submissions with 3,887 entries are lost, from the last 186 ms |
+
+The loss is four times the worst on one machine, probably because of the round trips.
+
+| Step; reads ran at center 1002 | From the mirror | After the rebuild |
+|---|---|---|
+| `log`, 1,339,364 entries | 12.8 s | 16.3 s |
+| `get --proof`, each accepted by `verify` | 2.3 s | 0.7 s |
+| `command status`; `command history` | 2.5 s; 13.2 s | 1.0 s; 5.6 s |
+| Search by packet digest | 5.1 s, marked incomplete | 0.5 s, complete |
+| `store backup`; `audit` of it and of a validator | not run | 6.9 s; 4.7 and 8.3 s, no finding |
+
+The two governance operations took 50 and 29 s. The rebuilt center fetched its own mirror of center 1003, 12 million
+entries, within 2 minutes; `orbital_center_mirrored_entries` read 0 until it had caught up. Epoch 0 kept 83 commands, all
+root-final. The 74 approved ones ended, 26 of them after the destruction, and none of the fleet's 801 executions was repeated.
+
+The fault file cannot declare a destroyed center, so the checker reported:
+
+| Rule | Violations | Cause |
+|---|---|---|
+| `acknowledged-is-stored`, `receipt-matches-log` | 105 each | the lost submissions |
+| `status-matches-root` | 14 | by the counts, 13 reads that returned `orphaned` without a fork, and one earlier read of a lost entry |
+| `subscription-has-no-gap` | 1 | a rewind, to the last entry known to be root-final |
+| `stored-was-sent`; `client-order` | 4; 2 | a mistake of the test: subcommands used the recorders' keys |
+
+The mistake showed that a shared key reorders a pipeline, where the documentation had said "safe but slow".
+
 ## Mistakes
 
 - The replicator dropped every receipt below its certified size unread, so it missed a shorter conflicting branch. The fork

@@ -22,7 +22,7 @@ Checking 56 million entries takes 19 s on 8 cores, and 115 million take 34 s.
 
 ## Runs
 
-All on 60 virtual machines, as in the docs page.
+Runs 1 to 9 used 60 virtual machines, and run 10 used 32, as in the docs page.
 
 | Run | Commit | Entries | Result |
 |---|---|---|---|
@@ -35,6 +35,7 @@ All on 60 virtual machines, as in the docs page.
 | 7: the faults of run 6, after the fix | `45b89ec` | 59.5 million, 578,120 orphaned | No violation; see [Run 7](#run-7-the-rewind-after-the-fix) |
 | 8: the faults of run 7, after the change to write-ahead log preallocation | `75f0cd0` | 59.4 million, 626,926 orphaned | `everything-settles` violated; see [Run 8](#run-8-a-subscription-that-stalled-after-its-rewind) |
 | 9: the faults of run 8, after the fix | `970223c` | 59.5 million, 633,726 orphaned | No violation; see [Run 9](#run-9-the-first-batch-after-the-rewind) |
+| 10: outcome chains, holds and lost satellite disks | `6f235f5` | 12.0 million | `outcome-is-logged` violated by a documented limit; see [Run 10](#run-10-lost-satellite-disks) |
 
 ## Findings
 
@@ -164,6 +165,39 @@ batch came 0.21 s after the rewind instead of 15.9 s, and the subscription reach
 waited up to 4.2 s for the next anchor, 26 s for the new epoch, and up to 1.8 s below the anchor just after the recovery
 had stopped the twins and restarted five validators; no rule bounds such gaps, so the regression test of the stall is
 `read_anchored_entry_from_the_last_validator_that_holds_it`.
+
+## Run 10: lost satellite disks
+
+| The recorder or checker had fallen behind the product | Change |
+|---|---|
+| Every retry was refused as a conflict, because submitters now salt their signatures | It repeats the signature, through `Submitter::sign_submission` |
+| All 201 timed commands of an earlier run were `missed`, so no chained command ran | Half get a long tolerance, and the checker enforces the tolerance |
+| Nobody answered a `held` command | It confirms them; cancelling all would leave the release untested |
+| A wiped satellite was excused from having any outcome | The new rule `outcome-is-root-final` excuses nobody |
+
+| At | Fault |
+|---|---|
+| 5 to 53 s | Power loss of two validators and a gateway; pauses of a validator and a gateway, 5 to 10 s each |
+| 56 s; 80 s | 8 satellites lose power for 10 s; 8 others are paused for 12 s |
+| 60, 99 and 151 s | A satellite starts from its disk of 25 s, which is 6, 12 and 21 mission hours old |
+| 70 s | A center split 3 to 4, for 7 s |
+| 80 and 88 s | A satellite starts from an empty disk |
+| 95 s; 113 s | A site loses the WAN for 15 s; a gateway and 7 satellites are cut off for 12 s |
+| 128 and 182 s | Power loss of a whole center, for 5 s |
+| 140 s | 15 satellites can only receive for 9 s, and then lose power for 10 s |
+| 165 s | A site is cut off for 10 s, and its gateway loses power |
+
+Each of the five satellites was killed as soon as its execution log grew, so that the link could not leave it. The checker
+ran once, with the two wiped satellites and the root outage declared. It reported the three restored satellites'
+executions under `outcome-is-logged`. No design can log a result that existed only on a lost disk; rule and declaration
+were left as they were. All five satellites rejoined with a new incarnation and reported the command as
+`wrong-incarnation`. So did 68 commands that never ran. No restored satellite held a command, so the recorder's
+cancellation of a hold was not exercised.
+
+A script compared each `executions.jsonl` with `command history --proof`. Every execution was listed, and `orbital verify`
+gave the same text and exit status for all 31 files. It also found a defect: one restore was shown as up to 15 overlapping
+`branch` periods, some of them equal, because the links of two branches alternate in chain order. They are now merged
+(`report_one_period_for_two_long_branches`).
 
 ## Mistakes in the test
 
