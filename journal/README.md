@@ -39,6 +39,7 @@ were not measured with it.
 | | [outcome-chains](outcome-chains.md) | Chained outcomes, kept until they are root-final at two centers |
 | | [command-history](command-history.md) | An index that evicts nothing, and proof that a list is complete |
 | | [link-encryption](link-encryption.md) | Nonces that survive a rollback, and peers with unknown keys |
+| | [courier-fairness](courier-fairness.md) | Fair order in the courier's and the gateway's bounded lists |
 | Clients | [client-trust](client-trust.md) | What a client verifies, and how many unproven answers it needs |
 | | [client-speed](client-speed.md) | Pacing, the choice of validator, and overload |
 | | [http-api](http-api.md) | A server that holds no author's key, and its search index |
@@ -48,6 +49,7 @@ were not measured with it.
 | | [server-freshness](server-freshness.md) | The HTTP server confirms its state before it answers |
 | | [operator-console](operator-console.md) | Paging on the server, the age of all data, and signing decoded bytes |
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
+| | [observer](observer.md) | How the observer judges executions, and which mutant each scenario catches |
 | | [real-process-runs](real-process-runs.md) | The same scenarios on real processes, and what they found |
 | | [promise-check](promise-check.md) | A separate recorder and checker of the guarantees, and its findings |
 | | [specification-review](specification-review.md) | The code against the specifications and libraries that it relies on |

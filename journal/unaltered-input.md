@@ -30,6 +30,9 @@ A packet one byte shorter than its length field took the first byte of the next 
 | Continue after the timeout | If the pause was the network's, the remainder is parsed as a new packet. The remainder of a time-tagged wrapper is a whole command, which would run at once. |
 | Release packets only when all received bytes are whole packets; after a timeout, reject what completes the timed-out packet | Chosen |
 
+A review found that the remainder can come in several writes, the first of which is a whole packet. Such a write is
+rejected too, and the connection is closed.
+
 The price is that a good command is rejected, with an event, when it arrives in one burst with a bad one.
 
 ## One flipped bit in the queue

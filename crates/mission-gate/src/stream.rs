@@ -24,6 +24,8 @@ pub(crate) enum Rejection {
     Timeout,
     #[error("these bytes end a packet that had timed out")]
     LateRemainder,
+    #[error("these packets may be a further part of a packet that had timed out")]
+    Ambiguous,
     #[error("the connection ended inside a packet")]
     Disconnected,
     #[error("{MAX_UNALIGNED_BYTES} bytes arrived without a pause at the end of a packet")]
@@ -74,6 +76,9 @@ impl StreamSplitter {
 
     pub fn handle_bytes(&mut self, bytes: &[u8]) -> Vec<Arrival> {
         self.buffer.extend_from_slice(bytes);
+        if self.is_inside_timed_out_packet() && !self.is_late_remainder() {
+            return Vec::from_iter(self.reject_buffer(Rejection::Ambiguous));
+        }
         let mut arrivals = Vec::new();
         let cause = loop {
             if self.kind == (StreamKind::Telemetry { has_zero_fill: true }) {
@@ -117,6 +122,14 @@ impl StreamSplitter {
         self.is_broken |=
             self.kind != StreamKind::Commands || !matches!(rejection, Rejection::Timeout | Rejection::LateRemainder);
         (!bytes.is_empty()).then_some(Arrival::Rejected(bytes, rejection))
+    }
+
+    fn is_inside_timed_out_packet(&self) -> bool {
+        let is_incomplete = |prefix: &Vec<u8>| {
+            !prefix.is_empty()
+                && Packet::parse_first(&[prefix, &self.buffer[..]].concat()) == Err(PacketError::Truncated)
+        };
+        self.timed_out_prefixes.iter().any(is_incomplete) && split_whole_packets(self.buffer.clone().freeze()).is_some()
     }
 
     fn release_packets(&mut self) -> Vec<Arrival> {
@@ -169,11 +182,15 @@ mod tests {
 
     #[test]
     fn never_complete_command_with_bytes_of_next_one() {
-        for stream in [PACKET[..7].to_vec(), [&PACKET[..7], &PACKET, &PACKET].concat()] {
+        // In the second case, the misaligned header claims more bytes than the next write has.
+        let ambiguous = vec![create_rejection(&PACKET, Rejection::Ambiguous)];
+        for (stream, expected) in
+            [(PACKET[..7].to_vec(), create_packets(1)), ([&PACKET[..7], &PACKET, &PACKET].concat(), ambiguous)]
+        {
             let mut splitter = StreamSplitter::new(StreamKind::Commands);
             assert_eq!(splitter.handle_bytes(&stream), []);
             assert_eq!(splitter.reject_buffer(Rejection::Timeout), Some(create_rejection(&stream, Rejection::Timeout)));
-            assert_eq!(splitter.handle_bytes(&PACKET), create_packets(1));
+            assert_eq!(splitter.handle_bytes(&PACKET), expected);
         }
     }
 
@@ -197,6 +214,15 @@ mod tests {
             assert_eq!(splitter.handle_bytes(&PACKET), [create_rejection(&PACKET, Rejection::LateRemainder)]);
             assert_eq!(splitter.handle_bytes(&PACKET), create_packets(1));
         }
+    }
+
+    #[test]
+    fn end_connection_at_packet_that_may_be_inside_timed_out_wrapper() {
+        let mut splitter = StreamSplitter::new(StreamKind::Commands);
+        assert_eq!(splitter.handle_bytes(&[0x18, 0x0b, 0xc0, 0x00, 0x00, 0x0f]), []);
+        splitter.reject_buffer(Rejection::Timeout).unwrap();
+        assert_eq!(splitter.handle_bytes(&PACKET), [create_rejection(&PACKET, Rejection::Ambiguous)]);
+        assert!(splitter.is_broken);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use super::format::{StreamKind, decode_records, get_record_bytes};
 use super::{LogReader, LogSyncer};
 use crate::StorageError;
 use crate::archive::{ArchiveHead, ArchiveTail, LogArchive, PART_BYTES, discard_corrupt, get_part_name};
-use orbital_protocol::{Checkpoint, LogView, MAX_SUBMISSION_BYTES, Receipt, RootSnapshot, RootVerifier};
+use orbital_protocol::{Checkpoint, EpochStatus, LogView, MAX_SUBMISSION_BYTES, Receipt, RootSnapshot, RootVerifier};
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
@@ -72,8 +72,10 @@ impl Archiver {
             return Ok(if is_head_current { ArchiveProgress::Finished } else { ArchiveProgress::MissingAnchor });
         }
         let (last_record_offset, end_offset) = self.locate_last_record(&anchor)?;
-        // The root has ruled against the tail's branch.
+        // The root has ruled against the tail's branch. To a log that merely lags behind the tail, other bytes are damage.
         if let Some(tail) = self.tail.as_ref().filter(|_| self.uploaded_offset < end_offset)
+            && (matches!(state.status, EpochStatus::Forked { .. })
+                || tail.receipt.checkpoint.size <= self.reader.get_size())
             && self.has_other_bytes(self.uploaded_offset..end_offset.min(tail.end_offset))?
             && !self.reader.holds_checkpoint(&tail.receipt.checkpoint)?
         {

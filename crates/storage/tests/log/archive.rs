@@ -242,3 +242,22 @@ fn replace_ground_final_tail_only_after_root_rules_against_it() {
     upload_branch(&winner, &create_snapshot(&winner, 50)).unwrap();
     assert!(read_records() == winner.records);
 }
+
+#[test]
+fn keep_tail_when_lagging_log_repairs_archive() {
+    let (fleet, store) = (TestFleet::create_stand_in(&FleetSpec::new(4, 1)), Arc::<MemoryStore>::default());
+    let model = Model::create_with_size(1, 3000);
+    let (log, snapshot) = (create_log(&FaultyDisk::new(0), &model), create_snapshot(&model, 1));
+    let receipt = fleet.sign_receipt(log.get_reader().compute_checkpoint(), 1..=5);
+    let mut archiver = open_archiver(&log, &store);
+    run_steps(|| archiver.upload_records(&snapshot)).unwrap();
+    run_steps(|| archiver.upload_tail(&receipt)).unwrap();
+    let expected = store.objects.lock().clone();
+    store.flip_bit(30);
+
+    let mut lagging_log = open_log(&FaultyDisk::new(0));
+    lagging_log.append_records(&model.records[..1], &[], |_| true).unwrap();
+    let mut archiver = open_archiver(&lagging_log, &store);
+    run_steps(|| archiver.upload_records(&snapshot)).unwrap();
+    assert!(*store.objects.lock() == expected);
+}

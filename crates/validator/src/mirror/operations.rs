@@ -1,17 +1,21 @@
 //! The governance entries of every log that this validator stores. Each archive needs them for its authors' keys.
 
 use crate::{epoch::Epoch, node::Node};
-use orbital_protocol::{Leaf, LogId, LoggedOperation};
+use orbital_protocol::{Leaf, LogId, LoggedOperation, PrincipalId, codec};
 use orbital_storage::StorageError;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
 const MAX_LEAF_COUNT_PER_SCAN: usize = 256;
+/// Any operator can log invalid operations. Beyond its share, an audit may need `--keys-from` for its valid ones.
+const MAX_BYTES_PER_CLIENT: usize = 1 << 20;
+const MIN_OPERATION_BYTES: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct KnownOperations {
     /// Unverified. It only grows.
     operations: Mutex<Vec<LoggedOperation>>,
+    bytes_by_client: Mutex<BTreeMap<PrincipalId, usize>>,
     /// The next index to scan, by log and by the number of branches that the log had set aside.
     cursors: Mutex<BTreeMap<(LogId, usize), u64>>,
 }
@@ -19,8 +23,10 @@ pub(crate) struct KnownOperations {
 impl KnownOperations {
     pub fn add_leaf(&self, leaf: &Leaf) {
         let Some(operation) = LoggedOperation::from_leaf(leaf) else { return };
-        let mut operations = self.operations.lock();
-        if !operations.contains(&operation) {
+        let (mut operations, mut bytes_by_client) = (self.operations.lock(), self.bytes_by_client.lock());
+        let byte_count = bytes_by_client.entry(leaf.client).or_default();
+        if *byte_count < MAX_BYTES_PER_CLIENT && !operations.contains(&operation) {
+            *byte_count += codec::get_encoded_size(leaf).max(MIN_OPERATION_BYTES);
             operations.push(operation);
         }
     }
@@ -51,5 +57,23 @@ impl KnownOperations {
             *cursor = index + 1;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_protocol::{Entry, GovernanceOperation, MissionTime, SignedGovernance};
+
+    #[test]
+    fn keep_other_clients_operations_during_flood() {
+        let known = KnownOperations::default();
+        for (client, sequence) in (0..5000).map(|sequence| (1, sequence)).chain([(2, 9000)]) {
+            let governance = SignedGovernance::create_unsigned(GovernanceOperation { sequence, actions: Vec::new() });
+            let (client, entry) = (PrincipalId(client), Entry::Governance(Box::new(governance)));
+            known.add_leaf(&Leaf { time: MissionTime::ZERO, client, sequence, position: 0, entry });
+        }
+        let last_operations = known.list_operations(MAX_BYTES_PER_CLIENT / MIN_OPERATION_BYTES);
+        assert!(last_operations.iter().map(|logged| logged.governance.operation.sequence).eq([9000]));
     }
 }
