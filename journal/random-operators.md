@@ -43,6 +43,11 @@ signs again. In seed 3894 four of seven satellites shared a clock 11 months ahea
 as `expired`. That follows the gate's rule, so the check accepts it. Requiring a gateway's time for a refusal would prevent
 it, but a satellite without ground passes could then end no command after an outage.
 
+Seed 5745 showed the stopped clock of seed 134 on a gateway, which then failed to uplink a cancellation; the first fix had
+covered only satellites. Seed 4606 broke P2: all four satellites finalized blocks over crosslinks while the only center was
+off, and then all lost their disks. No copy was left, which is outside what a readmission assumes. With crosslinks, a seed
+now wipes less than a quorum.
+
 ## Cost
 
 A seed takes about 2.4 CPU-seconds in a test build, measured over 1,000 seeds at a load average above 100 on 32 cores.

@@ -20,6 +20,7 @@ pub struct Radio {
     peer_keys: BTreeMap<NodeId, Option<X25519PublicKey>>,
     /// Absent unless a [`crate::Relay`] polls them.
     catch_up_links: Option<CatchUpLinks>,
+    uptime_ms: u64,
 }
 
 /// What all endpoints of one node have in common.
@@ -60,6 +61,7 @@ impl Radio {
             past_satellite_keys: BTreeMap::new(),
             peer_keys: BTreeMap::new(),
             catch_up_links: None,
+            uptime_ms: 0,
         }
     }
 
@@ -118,9 +120,13 @@ impl Radio {
         self.endpoint.handle_timeout(now);
     }
 
-    /// See [`Endpoint::add_stopped_time`].
-    pub fn add_stopped_time(&mut self, stopped_ms: u64) {
-        self.endpoint.add_stopped_time(stopped_ms);
+    /// Reports the mission time since the start by a monotonic clock. A clock that was reset to before the mission's start
+    /// always reads zero, which would otherwise stop the transmitter.
+    pub fn handle_uptime(&mut self, now: MissionTime, uptime_ms: u64) {
+        let elapsed_ms = uptime_ms.saturating_sub(std::mem::replace(&mut self.uptime_ms, uptime_ms));
+        if now == MissionTime::ZERO {
+            self.endpoint.add_stopped_time(elapsed_ms);
+        }
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

@@ -71,8 +71,6 @@ pub struct SatelliteNode {
     /// The clock's reading at the start.
     start_time: MissionTime,
     uptime_ms: Option<u64>,
-    /// The uptime that has passed since the last poll.
-    unpolled_ms: u64,
 }
 
 /// Changes whenever [`GateInputs`] or the courier's bundles do.
@@ -104,7 +102,7 @@ impl SatelliteNode {
             let _ = relay.get_courier_mut().insert_bundle(now, Source::Local, bundle.clone());
         }
         let reporter = Reporter::new(now, &mut relay, &gate, chain_state);
-        Self { relay, gate, votes, reporter, gate_revision: None, start_time: now, uptime_ms: None, unpolled_ms: 0 }
+        Self { relay, gate, votes, reporter, gate_revision: None, start_time: now, uptime_ms: None }
     }
 
     pub fn get_relay(&self) -> &Relay {
@@ -192,16 +190,11 @@ impl RadioNode for SatelliteNode {
 
 impl SatelliteMachine for SatelliteNode {
     fn handle_uptime(&mut self, uptime_ms: u64) {
-        self.unpolled_ms += uptime_ms.saturating_sub(self.uptime_ms.unwrap_or(0));
         self.uptime_ms = Some(uptime_ms);
     }
 
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects {
-        let elapsed_ms = std::mem::take(&mut self.unpolled_ms);
-        // A clock that was reset to before the mission's start always reads zero, which would stop the transmitter.
-        if now == MissionTime::ZERO {
-            self.relay.get_radio_mut().add_stopped_time(elapsed_ms);
-        }
+        self.relay.get_radio_mut().handle_uptime(now, self.uptime_ms.unwrap_or(0));
         self.relay.process_input(now);
         self.update_gate_clock(now);
         self.adopt_returned_outcomes();

@@ -11,7 +11,7 @@ use client_registry::ClientRegistryPublisher;
 use connections::{Link, WanFrame};
 use ledger_writer::LedgerWriter;
 use network::Network;
-use orbital_config::GatewayConfig;
+use orbital_config::{GatewayConfig, UptimeClock};
 use orbital_link::modem::FromModem;
 use orbital_net::Frame;
 use orbital_net::gateway::{GatewayRequest, GatewayResponse};
@@ -87,6 +87,7 @@ pub struct GatewayProcess<Node> {
     /// Sent after the next commit.
     replies: Vec<(oneshot::Sender<GatewayResponse>, GatewayResponse)>,
     ledger_writer: LedgerWriter,
+    uptime: UptimeClock,
     _runtime: tokio::runtime::Runtime,
 }
 
@@ -113,6 +114,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
         );
         tracing::info!(center = %config.center, "started");
         Ok(Self {
+            uptime: UptimeClock::start(host.clock),
             host,
             node,
             head,
@@ -128,6 +130,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
 
     /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
     pub fn run_iteration(&mut self) -> anyhow::Result<()> {
+        self.node.get_radio_mut().handle_uptime(self.host.clock.get_time(), self.uptime.get_uptime_ms());
         let GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events } =
             self.node.poll_effects(self.host.clock.get_time());
         self.host.commit_effects(writes, transmits, &events)?;

@@ -21,7 +21,9 @@ impl Space {
                 satellite.handle_uptime(uptime_ms);
                 let effects = satellite.poll_effects(now);
                 self.apply_satellite_effects(context, id, effects);
-            } else if let Some(effects) = host.get_gateway().map(|gateway| gateway.poll_effects(now)) {
+            } else if let Some(gateway) = host.get_gateway() {
+                gateway.get_radio_mut().handle_uptime(now, uptime_ms);
+                let effects = gateway.poll_effects(now);
                 self.apply_gateway_effects(context, id, effects);
             }
         }
@@ -99,11 +101,15 @@ impl Space {
             self.channel.send_datagram(context.now, id.node, peer, datagram);
         }
         let deadline = host.get_radio().and_then(|radio| radio.get_deadline());
-        let deadline = deadline.map(|deadline| match id.node.is_satellite() {
-            // A clock before the mission's start stands still, and the timers of a satellite's links do not.
-            true => context.now.add_ms(deadline.get_ms_since(context.get_local_time(id.node))),
-            false => context.convert_local_time(id.node, deadline),
-        });
+        let deadline = deadline.map(|deadline| context.convert_local_time(id.node, deadline));
+        // A clock before the mission's start stands still, and the timers of links and of the gate do not.
+        let is_clock_stopped = context.get_local_time(id.node).0 == 0;
+        let uptime_deadline =
+            host.get_radio().filter(|_| is_clock_stopped).and_then(|node| match id.node.is_satellite() {
+                true => node.get_deadline(),
+                false => node.get_radio_mut().get_deadline(),
+            });
+        let deadline = deadline.into_iter().chain(uptime_deadline.map(|delay| context.now.add_ms(delay.0))).min();
         host.timer.set_deadline(context, deadline, SpaceEvent::Timeout(id));
 
         let Some(relay) = host.get_relay().filter(|_| host.is_honest()) else { return };

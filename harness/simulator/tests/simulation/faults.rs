@@ -98,6 +98,15 @@ fn execute_and_report_while_satellite_clock_is_before_mission_start() {
 }
 
 #[test]
+fn uplink_while_gateway_clocks_are_before_mission_start() {
+    let fault = create_fault(FaultKind::ClockSkew { nodes: CENTERS.into(), offset_s: -1e7 }, 0.1, None);
+    let mut scenario = create_scenario(&[(2.0, CENTERS[0], 1)], vec![fault]);
+    (scenario.commands[0].kind, scenario.duration) = (CommandKind::Routine, convert_hours(3.0));
+    // The gate waits, because all its peers contradict its clock.
+    assert_eq!(list_statuses(&run_without_violation(&scenario)), [CommandStatus::Accepted]);
+}
+
+#[test]
 fn log_commands_of_center_once_it_is_back() {
     let report = run_with_fault(FaultKind::CenterDown { nodes: vec![CENTERS[1]] }, 2.0, Some(15.0));
     assert_eq!(list_statuses(&report), [Executed; 3]);
