@@ -115,3 +115,18 @@ In the first two cases the disk's time is written as zero, or a second start wou
 
 Rejected: requiring a two-way pass whenever the counter differs. A power loss between the increment and the write has the same
 symptom, and with the transmitter off it would leave only recovery commands.
+
+## A briefing from a gateway that could not know
+
+The observer found a burn that ran after `cancelled` (`scenarios/cancelled-burn`): a rollback of 3 hours erased the
+cancellation, and a partitioned gateway truthfully listed none. The wrong guess was that a gateway knows what the ground knows.
+
+| Evidence for a hazardous command | Result |
+|---|---|
+| Briefings that cover every center | On paper: one dead center costs every burn after an outage |
+| A briefing of the command's own gateway | On paper: needs a pass over one antenna, and that gateway may have lost its disk |
+| The gateway names the centers that it is connected to | On paper: validators do not resend a finished cancellation, so a wiped gateway is connected and unaware |
+| The gateway names the commands that a connected quorum has sent as open | Chosen: 10 bytes per command. It is never persisted, so a restart or an old disk asserts nothing |
+
+The cost: after an outage, two satellites no longer release a burn, and neither does a gateway while the burn's own center lacks
+a quorum. Without a WAN the burn needs a pass over its own center. A short restart still needs no briefing.

@@ -63,4 +63,4 @@ With `center-hide`, the other centers wait 6.31 / 8.52 h (p50 / p99) against a f
 
 A burn ran after its satellite had signed `cancelled`. The WAN was partitioned, the other satellites were off, and a
 rollback of 3 hours erased the cancellation. The next pass was with a gateway that had never heard of it, and one gateway's
-briefing completes the catch-up. The observer has no allowance for this case.
+briefing completed the catch-up ([the fix](gate-after-start.md)). The observer has no allowance for this case.

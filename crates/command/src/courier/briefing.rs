@@ -18,6 +18,8 @@ pub struct Briefing {
     /// [`BlockHeader::get_position`] of the sender's final head.
     pub head_position: (u32, u64),
     pub commands: CommandList,
+    /// Open root-final commands, each with a center whose cancellations the sender currently receives.
+    pub synchronized_commands: Vec<(NodeId, Tag)>,
 }
 
 /// Commands of a briefing's recipient.
@@ -44,7 +46,8 @@ impl Briefing {
     }
 
     /// Bounds the memory that a peer can occupy.
-    pub fn limit_size(self) -> Self {
+    pub fn limit_size(mut self) -> Self {
+        self.synchronized_commands.truncate(MAX_TAG_COUNT);
         let (CommandList::Cancelled(tags) | CommandList::Uncancelled(tags)) = &self.commands;
         if tags.len() <= MAX_TAG_COUNT { self } else { Self { commands: CommandList::Uncancelled(Vec::new()), ..self } }
     }
@@ -59,7 +62,8 @@ impl Courier {
             let uncancelled = self.list_open_commands(peer).filter(|command| !cancelled.contains(command));
             CommandList::Uncancelled(uncancelled.take(MAX_TAG_COUNT).map(create_tag).collect())
         };
-        Briefing { time: now, head_position, commands }
+        let synchronized_commands = self.list_synchronized_commands(peer).take(MAX_TAG_COUNT).collect();
+        Briefing { time: now, head_position, commands, synchronized_commands }
     }
 
     /// A cancellation counts unless its command is here and shows that its signers have no authority.

@@ -14,6 +14,7 @@ mod exchange;
 mod intake;
 mod message;
 mod monitor;
+mod open_commands;
 mod queue;
 mod report;
 mod report_store;
@@ -132,6 +133,7 @@ pub struct Courier {
     root: Arc<RootState>,
     bundles: BundleStore,
     deferred: DeferredBundles,
+    open_commands: open_commands::OpenCommands,
     reports: BTreeMap<StoreId, ReportStore>,
     /// Only a satellite has a chain.
     chain: Option<OutcomeChain>,
@@ -171,6 +173,7 @@ impl Courier {
             root,
             bundles: BundleStore::new(config.node, limits.bundle_bytes),
             deferred: DeferredBundles::default(),
+            open_commands: BTreeMap::new(),
             reports: stored.reports,
             chain: None,
             chain_statuses: OnceLock::new(),

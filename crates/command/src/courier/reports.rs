@@ -149,6 +149,16 @@ impl Courier {
 
     /// Stores a verified report, and retires the bundle of its outcome.
     pub(super) fn store_report(&mut self, now: MissionTime, id: StoreId, held: HeldReport) {
+        if let Some(outcome) = held.outcome.as_ref().filter(|outcome| outcome.kind.is_terminal()) {
+            self.remove_open_command(outcome.satellite, outcome.command);
+            // The outcome of a cancellation retires its bundle, and can arrive without that of the cancelled command.
+            if outcome.kind == OutcomeKind::Executed
+                && let Some(bundle) = self.bundles.get_bundles().get(&outcome.command)
+                && let Some(cancelled) = bundle.get_order().compute_cancelled_id()
+            {
+                self.remove_open_command(outcome.satellite, cancelled);
+            }
+        }
         let command = held.outcome.as_ref().map(|outcome| outcome.command);
         self.reports.entry(id).or_default().insert_report(held);
         if let Some(command) = command

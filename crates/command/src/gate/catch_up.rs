@@ -11,6 +11,8 @@ pub struct CatchUp {
     incomplete: BTreeMap<NodeId, Briefing>,
     /// The newest briefing of each peer whose head the satellite has reached.
     complete: BTreeMap<NodeId, Briefing>,
+    /// Pending commands for which [`Self::is_synchronized`] has held. A later partition does not undo a catch-up.
+    synchronized: BTreeSet<(NodeId, Tag)>,
 }
 
 impl CatchUp {
@@ -26,6 +28,24 @@ impl CatchUp {
     /// Returns whether a gateway, or enough satellites, know no cancellation of the command with `tag`.
     pub fn is_complete_for(&self, tag: Tag) -> bool {
         is_confirmed(self.complete.iter(), |briefing| briefing.excludes_cancellation(tag))
+    }
+
+    /// Returns whether a gateway that received the cancellations of `center` knew none of the command with `tag`.
+    pub fn is_synchronized(&self, center: NodeId, tag: Tag) -> bool {
+        self.synchronized.contains(&(center, tag))
+            || self.complete.iter().any(|(peer, briefing)| {
+                peer.is_center()
+                    && briefing.synchronized_commands.contains(&(center, tag))
+                    && briefing.excludes_cancellation(tag)
+            })
+    }
+
+    /// Keeps the results of [`Self::is_synchronized`] for `pending`, unless `next_briefing` of a gateway contradicts them.
+    pub fn retain_synchronized(&mut self, pending: Vec<(NodeId, Tag)>, next_briefing: &Briefing) {
+        let is_retained = |&(center, tag): &(NodeId, Tag)| {
+            self.is_synchronized(center, tag) && !next_briefing.lists_cancellation(tag)
+        };
+        self.synchronized = pending.into_iter().filter(is_retained).collect();
     }
 
     /// Returns whether a gateway, or enough satellites, list a cancellation of the command with `tag`.

@@ -148,7 +148,7 @@ impl Gate {
         let may_lack_cancellation = !self.is_restart()
             || self.state.records[&command].runnable_from <= boot_time
             || self.catch_up.is_reported_cancelled(tag);
-        get_issue_time(bundle) < boot_time && may_lack_cancellation && !self.catch_up.is_complete_for(tag)
+        get_issue_time(bundle) < boot_time && may_lack_cancellation && !self.is_caught_up_for(tag, bundle)
     }
 
     /// Returns whether peers roughly confirm the clock, and know no cancellation of any pending command.
@@ -156,18 +156,29 @@ impl Gate {
         let bounds = self.clock.get_bounds();
         self.clock.has_peer_time()
             && bounds.latest.get_ms_since(bounds.earliest) <= MAX_RESTART_GAP_MS
-            && self.list_pending_tags().all(|tag| self.catch_up.is_complete_for(tag))
+            && self.list_tagged_bundles().all(|(tag, bundle)| self.is_caught_up_for(tag, bundle))
     }
 
     /// Returns whether peers report a cancellation of a pending command, and no others exclude it.
     pub(super) fn lacks_reported_cancellation(&self) -> bool {
-        self.list_pending_tags()
-            .any(|tag| self.catch_up.is_reported_cancelled(tag) && !self.catch_up.is_complete_for(tag))
+        self.list_tagged_bundles()
+            .any(|(tag, bundle)| self.catch_up.is_reported_cancelled(tag) && !self.is_caught_up_for(tag, bundle))
     }
 
-    fn list_pending_tags(&self) -> impl Iterator<Item = Tag> {
-        let pending = self.state.records.iter().filter(|(_, record)| record.get_pending_bundle().is_some());
-        pending.map(|(command, _)| Tag::from_command(self.config.satellite, *command))
+    /// A peer may know no cancellation only because it is partitioned. For a root-final command from before this boot,
+    /// and so for every such hazardous one, the peer must be synchronized with the command's center.
+    fn is_caught_up_for(&self, tag: Tag, bundle: &CommandBundle) -> bool {
+        let needs_center = matches!(bundle.finality, CommandFinality::RootFinal(_))
+            && get_issue_time(bundle) < self.clock.get_boot_bounds().latest;
+        self.catch_up.is_complete_for(tag)
+            && (!needs_center || self.catch_up.is_synchronized(bundle.get_checkpoint().log.center, tag))
+    }
+
+    pub(super) fn list_tagged_bundles(&self) -> impl Iterator<Item = (Tag, &CommandBundle)> {
+        self.state.records.iter().filter_map(|(command, record)| {
+            let bundle: &CommandBundle = record.get_pending_bundle()?;
+            Some((Tag::from_command(self.config.satellite, *command), bundle))
+        })
     }
 
     /// Returns whether the disk was written shortly before this boot, which also shows that the clock has not jumped.

@@ -161,6 +161,11 @@ impl Gate {
         self.clock.handle_report(peer, briefing.time, is_fresh);
         self.has_had_one_way_pass |= !is_fresh;
         if is_fresh || briefing.time >= self.clock.get_boot_bounds().latest {
+            if peer.is_center() {
+                let pending =
+                    self.list_tagged_bundles().map(|(tag, bundle)| (bundle.get_checkpoint().log.center, tag)).collect();
+                self.catch_up.retain_synchronized(pending, &briefing);
+            }
             self.catch_up.insert_briefing(peer, briefing);
         }
         if self.lacks_reported_cancellation() {

@@ -92,7 +92,8 @@ fn hold_nothing_if_counter_proves_disk_current() {
     let mut satellite = TestSatellite::with_counter(Some(7));
     satellite.uplink_order(&create_burn(1));
     satellite.restart_gate_at(from_minutes(30));
-    satellite.open_ground_pass();
+    let synchronized_commands = vec![(GATEWAY, Tag::from_order(&create_burn(2)))];
+    satellite.receive_briefing(GATEWAY, Briefing { synchronized_commands, ..satellite.create_briefing() }, true);
     let burn = satellite.uplink_order(&create_burn(2));
     assert_eq!(satellite.list_outcomes(burn), [Executed]);
 }
@@ -148,16 +149,24 @@ fn execute_new_command_after_outage_without_any_reply() {
 fn execute_burn_after_outage_only_once_peers_exclude_its_cancellation() {
     let order = create_timed_burn(1, from_hours(10), None);
     let tag = Tag::from_order(&order);
-    let current = Briefing { time: from_hours(9), head_position: (0, 1), commands: CommandList::Cancelled(Vec::new()) };
-    let cases: [(&[NodeId], Briefing, bool, usize); 10] = [
-        (&[GATEWAY], Briefing { commands: CommandList::Uncancelled(vec![tag]), ..current }, true, 1),
+    let current = Briefing {
+        time: from_hours(9),
+        head_position: (0, 1),
+        commands: CommandList::Cancelled(Vec::new()),
+        synchronized_commands: vec![(GATEWAY, tag)],
+    };
+    let cases: [(&[NodeId], Briefing, bool, usize); 13] = [
+        (&[GATEWAY], Briefing { commands: CommandList::Uncancelled(vec![tag]), ..current.clone() }, true, 1),
         (&[GATEWAY], current.clone(), true, 1),
         (&[GATEWAY], current.clone(), false, 1),
-        (&[NodeId(1), NodeId(2)], current.clone(), true, 1),
+        (&[NodeId(1002)], current.clone(), true, 1),
+        (&[GATEWAY], Briefing { synchronized_commands: Vec::new(), ..current.clone() }, true, 0),
+        (&[NodeId(1002)], Briefing { synchronized_commands: vec![(NodeId(1002), tag)], ..current.clone() }, true, 0),
+        (&[NodeId(1), NodeId(2)], current.clone(), true, 0),
         (&[], current.clone(), true, 0),
         (&[NodeId(1)], current.clone(), true, 0),
-        (&[GATEWAY], Briefing { commands: CommandList::Cancelled(vec![tag]), ..current }, true, 0),
-        (&[GATEWAY], Briefing { commands: CommandList::Uncancelled(Vec::new()), ..current }, true, 0),
+        (&[GATEWAY], Briefing { commands: CommandList::Cancelled(vec![tag]), ..current.clone() }, true, 0),
+        (&[GATEWAY], Briefing { commands: CommandList::Uncancelled(Vec::new()), ..current.clone() }, true, 0),
         (&[GATEWAY], Briefing { head_position: (0, 2), ..current.clone() }, true, 0),
         (&[GATEWAY], Briefing { time: MissionTime(from_hours(9).0 - 1), ..current.clone() }, false, 0),
     ];

@@ -1,7 +1,7 @@
 //! A gate with a disk and a clock, and flight software that always succeeds.
 
 use crate::ledger::*;
-use orbital_command::courier::{Briefing, CommandList};
+use orbital_command::courier::{Briefing, CommandList, Tag};
 use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateError, GateInputs, GateState};
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -14,6 +14,8 @@ pub struct TestSatellite {
     pub disk: Vec<u8>,
     pub counter: Option<u64>,
     pub boot: BootId,
+    /// The center and tag of each bundle received.
+    received_commands: Vec<(NodeId, Tag)>,
     boot_time: MissionTime,
     /// The true time.
     pub now: MissionTime,
@@ -43,6 +45,7 @@ impl TestSatellite {
             counter,
             boot,
             boot_time: now,
+            received_commands: Vec::new(),
             now,
             clock_offset_ms: 0,
             is_suspended: false,
@@ -106,6 +109,7 @@ impl TestSatellite {
             time: self.now,
             head_position: self.ledger.head.head.header.get_position(),
             commands: CommandList::Cancelled(Vec::new()),
+            synchronized_commands: self.received_commands.clone(),
         }
     }
 
@@ -121,6 +125,8 @@ impl TestSatellite {
 
     pub fn receive_bundle(&mut self, bundle: &Arc<CommandBundle>) -> Result<(), GateError> {
         self.update_clock();
+        let center = bundle.get_checkpoint().log.center;
+        self.received_commands.extend(bundle.get_command().map(|command| (center, Tag::from_order(&command.order))));
         self.gate.handle_bundle(&self.ledger.head.state, bundle)
     }
 

@@ -163,6 +163,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             Input::WanMessage { .. } => {}
             Input::LinkClosed { link_id } => self.close_link(link_id),
             Input::ValidatorConnected { log, validator, link } => {
+                self.node.close_validator_session(log, validator);
                 let messages = self.node.list_validator_messages(log.center);
                 // The head may not be durable yet, which is harmless: it is final.
                 if messages.iter().all(|message| link.try_send_frame(Frame::encode_message(message))) {
@@ -171,6 +172,10 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             }
             Input::ValidatorMessage { log, validator, message } => {
                 self.node.handle_validator_message(now, log, validator, message);
+                // Messages can still be queued when their connection is dropped.
+                if !self.validators.contains_key(&(log, validator)) {
+                    self.node.close_validator_session(log, validator);
+                }
             }
             Input::ClientRequest { principal, request, reply } => {
                 let response = self.answer_request(now, principal, request);
@@ -241,7 +246,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
     fn send_validator_messages(&mut self, messages: Vec<ValidatorMessage>) {
         for ValidatorMessage { center, message } in messages {
             let frame = Frame::encode_message(&message);
-            self.validators.retain(|(log, _), link| {
+            self.retain_validators(|log, link| {
                 center.is_some_and(|center| center != log.center) || link.try_send_frame(frame.clone())
             });
         }
@@ -251,8 +256,14 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
         self.gateways.get(&peer).is_some_and(|link| link.id == link_id)
     }
 
+    fn retain_validators(&mut self, mut should_retain: impl FnMut(LogId, &Link) -> bool) {
+        for ((log, validator), _) in self.validators.extract_if(.., |(log, _), link| !should_retain(*log, link)) {
+            self.node.close_validator_session(log, validator);
+        }
+    }
+
     fn close_link(&mut self, link_id: u64) {
-        self.validators.retain(|_, link| link.id != link_id);
+        self.retain_validators(|_, link| link.id != link_id);
         if let Some((&peer, _)) = self.gateways.iter().find(|(_, link)| link.id == link_id) {
             self.close_wan_session(peer);
         }

@@ -347,7 +347,10 @@ impl VirtualFleet {
             running.ground_cursor += messages.len();
             running.needs_poll |= !messages.is_empty();
             for (log, message) in messages.iter().filter(|(log, _)| has_wan || log.center == *center) {
-                gateway.handle_validator_message(now, *log, ValidatorId(1), message.clone());
+                let sender_count = if matches!(message, ToGateway::Command(_)) { 5 } else { 1 };
+                for validator in (1..=sender_count).map(ValidatorId) {
+                    gateway.handle_validator_message(now, *log, validator, message.clone());
+                }
             }
         }
     }

@@ -154,7 +154,9 @@ impl Ground {
                 validator.start_process(context).with_context(|| format!("{id:?} cannot start"))?;
                 // A new ledger takes every peer to be connected.
                 self.peer_connections.retain(|&(first, second)| first != *id && second != *id);
-                self.gateway_connections.retain(|(other, _)| other != id);
+                for (_, gateway) in self.gateway_connections.extract_if(.., |(other, _)| other == id) {
+                    network::report_disconnection(context, *id, gateway);
+                }
             }
         }
         self.update_peer_connections(context)?;

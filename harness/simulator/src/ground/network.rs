@@ -9,6 +9,10 @@ use rand::RngExt;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+pub(super) fn report_disconnection(context: &mut Context, id: InstanceId, gateway: NodeId) {
+    context.schedule_after(0, SpaceEvent::ValidatorDisconnected { gateway, log: id.log, validator: id.number });
+}
+
 impl Ground {
     pub(super) fn update_peer_connections(&mut self, context: &mut Context) -> anyhow::Result<()> {
         let mut connections = BTreeSet::new();
@@ -59,6 +63,9 @@ impl Ground {
                     self.send_to_gateway(context, validator, gateway, &Arc::new(message));
                 }
             }
+        }
+        for &(id, gateway) in previous.difference(&self.gateway_connections) {
+            report_disconnection(context, id, gateway);
         }
         Ok(())
     }

@@ -29,6 +29,11 @@ pub(crate) enum SpaceEvent {
         session: u64,
         message: Box<WanMessage>,
     },
+    ValidatorDisconnected {
+        gateway: NodeId,
+        log: LogId,
+        validator: ValidatorId,
+    },
     ValidatorConnected {
         gateway: NodeId,
         center: NodeId,
@@ -128,6 +133,9 @@ impl Space {
                     context.schedule_delivery(gateway, center, GroundEvent::FromGateway { gateway, center, message });
                 }
             }),
+            SpaceEvent::ValidatorDisconnected { gateway, log, validator } => {
+                self.visit_gateway(gateway, |machine| machine.close_validator_session(log, validator));
+            }
             SpaceEvent::ToGateway { log, validator, gateway, message } => {
                 if context.are_centers_linked(log.center, gateway) {
                     let now = context.get_local_time(gateway);

@@ -41,3 +41,29 @@ fn log_every_command_that_a_center_hides() {
     // The center signs one command in each of 20 hours. The last secret ones may find no pass over its antenna.
     assert!((18..=20).contains(&report.recovered_command_count), "{}", report.recovered_command_count);
 }
+
+#[test]
+fn never_execute_cancelled_burn_after_rollback_and_briefing_of_partitioned_gateway() {
+    for has_wan in [true, false] {
+        let mut scenario = read_bundled_scenario("cancelled-burn");
+        scenario.ground.wan = has_wan;
+        scenario.faults.retain(|fault| has_wan || !matches!(fault.kind, FaultKind::WanPartition { .. }));
+        assert_eq!(run_without_violation(&scenario).commands[0].executed_s, None, "has_wan {has_wan}");
+    }
+}
+
+#[test]
+fn execute_burn_after_outage_only_if_briefing_gateway_reaches_its_center() {
+    // Center 1001 logs the burn, and the only pass after the outage is over center 1002.
+    for (split_index, is_execution_expected) in [(2, true), (1, false)] {
+        let mut scenario = read_bundled_scenario("cancelled-burn");
+        scenario.commands[0].cancel_time = None;
+        let sides = vec![CENTERS[..split_index].to_vec(), CENTERS[split_index..].to_vec()];
+        scenario.faults = vec![
+            create_fault(FaultKind::WanPartition { sides }, 5.0, Some(20.0)),
+            create_fault(FaultKind::SatelliteDown { nodes: vec![NodeId(4)] }, 10.0, Some(12.0)),
+        ];
+        let report = run_without_violation(&scenario);
+        assert_eq!(report.commands[0].executed_s.is_some(), is_execution_expected, "split_index {split_index}");
+    }
+}
