@@ -1,11 +1,18 @@
 //! Finds the entries of one log that concern a command, and the log's governance operations.
 //!
 //! Nothing is evicted. Each entry belongs to the *owner* that answers for it: the satellite that signed it, or else
-//! the client that logged it. An owner's repetitions take no memory, and an owner has a bounded share of each answer,
+//! the client that logged it. An owner's repetitions take no space, and an owner has a bounded share of each answer,
 //! so no owner can displace the entries of another.
 
+use crate::{SpillSet, SpillStorage};
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use orbital_protocol::*;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    io,
+    sync::Arc,
+};
 
 /// Of the entries that one owner has about one command in one [`SlotKind`], an answer holds this many of the oldest,
 /// and as many of the newest.
@@ -35,7 +42,7 @@ impl CommandHistory {
 type Fingerprint = [u8; 12];
 
 /// The index holds the first entry of each slot.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 struct Slot {
     command: Fingerprint,
     kind: SlotKind,
@@ -46,7 +53,7 @@ struct Slot {
 }
 
 /// Entries that failed verification are indexed too, since their key may be older or newer than the known registry.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 enum SlotKind {
     Order,
     AuthorizedOrder,
@@ -54,21 +61,33 @@ enum SlotKind {
     AuthorizedRequest,
     Uplink,
     Expiry,
-    /// The status is `None` if the signature did not verify.
-    Outcome(OutcomeKind, Option<KeyStatus>),
+    /// The number is a [`KeyStatus`], or `None` if the signature did not verify.
+    Outcome(OutcomeKind, Option<u8>),
 }
 
+/// The default value keeps everything in memory.
 #[derive(Default)]
 pub struct CommandIndex {
-    slots: BTreeMap<Slot, u64>,
+    /// Of several indexes for one slot, the least counts.
+    slots: SpillSet<(Slot, u64)>,
     /// Pairs of rank and index. The rank of an operation is 0 if its signatures verified, and otherwise counts the
     /// unverified operations of its author.
-    operations: BTreeSet<(u64, u64)>,
-    operation_hashes: HashSet<Hash>,
+    operations: SpillSet<(u64, u64)>,
+    operation_hashes: SpillSet<Hash>,
     unverified_operation_counts: HashMap<PrincipalId, u64>,
 }
 
 impl CommandIndex {
+    /// Creates an index that keeps all but a bounded part in `storage`.
+    pub fn new(storage: Arc<dyn SpillStorage>) -> Self {
+        Self {
+            slots: SpillSet::new(storage.clone()),
+            operations: SpillSet::new(storage.clone()),
+            operation_hashes: SpillSet::new(storage),
+            unverified_operation_counts: HashMap::new(),
+        }
+    }
+
     /// Adds the leaf at `index`. Calls must be in log order. `registry` is the newest that the caller knows.
     pub fn add_leaf(&mut self, verifier: &RootVerifier, registry: &Registry, index: u64, leaf: &Leaf) {
         let (context, author) = (verifier.get_context(), leaf.client);
@@ -88,19 +107,22 @@ impl CommandIndex {
     }
 
     /// Returns `None` if no entry concerns `command`.
-    pub fn get_history(&self, command: &CommandId) -> Option<CommandHistory> {
-        let first_slot = Slot { command: compute_fingerprint(command), kind: SlotKind::Order, owner: 0, variant: 0 };
+    pub fn get_history(&self, command: &CommandId) -> io::Result<Option<CommandHistory>> {
         let mut groups = BTreeMap::<_, Vec<u64>>::new();
-        for (slot, index) in self.slots.range(first_slot..).take_while(|(slot, _)| slot.command == first_slot.command) {
-            groups.entry((slot.kind, slot.owner)).or_default().push(*index);
+        for item in self.read_slots(command) {
+            let (slot, index) = item?;
+            let indexes = groups.entry((slot.kind, slot.owner)).or_default();
+            indexes.insert(indexes.partition_point(|other| *other < index), index);
+            if indexes.len() > 2 * MAX_EDGE_COUNT {
+                indexes.remove(MAX_EDGE_COUNT);
+            }
         }
         if groups.is_empty() {
-            return None;
+            return Ok(None);
         }
         let edge_count = (TARGET_ANSWER_SIZE / (2 * groups.len())).clamp(1, MAX_EDGE_COUNT);
         let mut selected = BTreeSet::new();
-        for ((kind, _), mut indexes) in groups {
-            indexes.sort_unstable();
+        for ((kind, _), indexes) in groups {
             let edges = indexes.iter().take(edge_count).chain(indexes.iter().rev().take(edge_count));
             selected.extend(edges.map(|index| (*index, kind)));
         }
@@ -113,13 +135,38 @@ impl CommandIndex {
                 SlotKind::Outcome(..) => history.outcome_indexes.push(index),
             }
         }
-        Some(history)
+        Ok(Some(history))
+    }
+
+    /// Returns whether the target of `order` has signed a terminal outcome for it, with a key that was not replaced.
+    pub(crate) fn has_terminal_outcome(&self, order: &CommandOrder) -> io::Result<bool> {
+        let is_terminal = |(slot, _): (Slot, u64)| match slot.kind {
+            SlotKind::Outcome(kind, Some(status)) => {
+                kind.is_terminal() && status != KeyStatus::Replaced as u8 && slot.owner == u32::from(order.satellite.0)
+            }
+            _ => false,
+        };
+        self.read_slots(&order.compute_id()).process_results(|mut slots| slots.any(is_terminal))
     }
 
     /// Lists the first copy of each governance entry. Verified ones come first, and the others by turns of their
     /// authors, so that one author's invalid entries do not delay a reader.
-    pub fn list_governance_indexes(&self) -> impl Iterator<Item = u64> {
-        self.operations.iter().map(|(_, index)| *index)
+    pub fn list_governance_indexes(&self, skip_count: usize, max_count: usize) -> io::Result<Vec<u64>> {
+        let indexes = self.operations.read_items_from((0, 0)).map_ok(|(_, index)| index);
+        indexes.process_results(|indexes| indexes.skip(skip_count).take(max_count).collect())
+    }
+
+    /// Lists the slots of `command`, each with the index of its first entry.
+    fn read_slots(&self, command: &CommandId) -> impl Iterator<Item = io::Result<(Slot, u64)>> {
+        let command = compute_fingerprint(command);
+        self.slots
+            .read_items_from((Slot { command, kind: SlotKind::Order, owner: 0, variant: 0 }, 0))
+            .take_while(move |item| !matches!(item, Ok((slot, _)) if slot.command != command))
+            .dedup_by(|left, right| matches!((left, right), (Ok(left), Ok(right)) if left.0 == right.0))
+    }
+
+    fn has_slot(&self, slot: Slot) -> io::Result<bool> {
+        Ok(self.slots.read_first_from((slot, 0))?.is_some_and(|(found, _)| found == slot))
     }
 
     fn add_command(
@@ -139,8 +186,8 @@ impl CommandIndex {
             owner: author.0,
             variant: signature_count,
         };
-        // Signatures are checked only to keep an invalid copy from masking a valid one.
-        if self.slots.contains_key(&slot) && is_authorized() {
+        // Signatures are checked only to keep an invalid copy from masking a valid one, which a read error cannot exclude.
+        if self.has_slot(slot).unwrap_or(true) && is_authorized() {
             slot.kind = SlotKind::AuthorizedOrder;
         }
         self.fill_slot(slot, index);
@@ -156,7 +203,7 @@ impl CommandIndex {
         let key_status = leaf.entry.verify_satellite_signature(verifier).ok();
         let slot = Slot {
             command: compute_fingerprint(&outcome.command),
-            kind: SlotKind::Outcome(outcome.kind, key_status),
+            kind: SlotKind::Outcome(outcome.kind, key_status.map(|status| status as u8)),
             owner: if key_status.is_some() { outcome.satellite.0.into() } else { leaf.client.0 },
             // It covers the signature, because a satellite signs a link again after a change of its key.
             variant: compute_variant(&leaf.entry),
@@ -172,21 +219,26 @@ impl CommandIndex {
         author: PrincipalId,
         governance: &SignedGovernance,
     ) {
-        let is_new = self.operation_hashes.insert(Hash::compute(&codec::encode(governance)));
-        if !is_new {
+        let hash = Hash::compute(&codec::encode(governance));
+        // After a read error an operation may be listed twice, which is harmless.
+        if self.operation_hashes.read_first_from(hash).is_ok_and(|found| found == Some(hash)) {
             return;
         }
+        self.operation_hashes.insert_item(hash);
         if governance.verify(context, &registry.governance_keys).is_ok() {
-            self.operations.insert((0, index));
+            self.operations.insert_item((0, index));
         } else {
             let operation_count = self.unverified_operation_counts.entry(author).or_default();
             *operation_count += 1;
-            self.operations.insert((*operation_count, index));
+            self.operations.insert_item((*operation_count, index));
         }
     }
 
     fn fill_slot(&mut self, slot: Slot, index: u64) {
-        self.slots.entry(slot).or_insert(index);
+        // After a read error this may add a repetition, which `read_slots` skips.
+        if !self.has_slot(slot).unwrap_or(false) {
+            self.slots.insert_item((slot, index));
+        }
     }
 }
 

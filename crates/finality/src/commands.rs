@@ -1,7 +1,7 @@
 //! Follows logged commands, and releases each one once it has the finality that its class needs.
 
-use crate::Prover;
-use orbital_merkle::{MerkleError, prove_inclusion};
+use crate::{CommandIndex, Prover, SpillSet, SpillStorage};
+use orbital_merkle::{MerkleError, SourceError, prove_inclusion};
 use orbital_protocol::*;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,8 +14,44 @@ const EXPIRED_DELIVERY_MS: u64 = 2 * 86_400_000;
 /// The clock may be ahead, so this many commands without a terminal outcome are kept after their delivery has ended.
 const MAX_EXPIRED_COUNT: usize = 65_536;
 
+/// A validator tracks this many commands of one submitting principal. Later ones are deferred until earlier ones end.
+pub const MAX_OPEN_COMMANDS_PER_AUTHOR: usize = 32_768;
+
+/// One submitting principal's part of the tracker.
+#[derive(Default)]
+struct AuthorShare {
+    /// Its open commands that have a class.
+    deliverable_indexes: BTreeSet<u64>,
+    /// Its expired or unauthorized open commands. In a full share, a new command evicts the oldest of them.
+    undeliverable_indexes: BTreeSet<u64>,
+    /// Its items in `deferred` from this index on are not tracked yet.
+    first_deferred_index: Option<u64>,
+}
+
+impl AuthorShare {
+    fn has_capacity(&self) -> bool {
+        self.deliverable_indexes.len() < MAX_OPEN_COMMANDS_PER_AUTHOR
+    }
+
+    fn set_class(&mut self, index: u64, class: Option<CommandClass>) {
+        self.remove_index(index);
+        if class.is_some() {
+            self.deliverable_indexes.insert(index);
+        } else {
+            self.undeliverable_indexes.insert(index);
+        }
+    }
+
+    fn remove_index(&mut self, index: u64) {
+        self.deliverable_indexes.remove(&index);
+        self.undeliverable_indexes.remove(&index);
+    }
+}
+
 /// A command entry that may still need delivery.
 struct OpenCommand {
+    id: CommandId,
+    author: PrincipalId,
     satellite: NodeId,
     delivery_end: MissionTime,
     /// `None` while its signatures do not authorize it, or it is expired.
@@ -26,25 +62,32 @@ struct OpenCommand {
 
 #[derive(Default)]
 pub(crate) struct CommandTracker {
-    /// By index. Only operators add to it, and each command leaves with its outcome or by [`MAX_EXPIRED_COUNT`].
+    /// By index. A command leaves with its outcome, by [`MAX_EXPIRED_COUNT`], or by eviction from its [`AuthorShare`].
     open: BTreeMap<u64, OpenCommand>,
-    /// Two indexes of `open`, so that an entry costs no scan of it. They may still name commands that have left.
+    /// Two indexes of `open`, so that an entry costs no scan of it.
     indexes_by_id: BTreeSet<(CommandId, u64)>,
     hazardous_indexes: BTreeSet<u64>,
-    /// The first routine command that waits for a receipt.
+    shares: BTreeMap<PrincipalId, AuthorShare>,
+    /// The author and index of each command that has exceeded its author's share.
+    deferred: SpillSet<(PrincipalId, u64)>,
+    /// The first command that waits for a receipt, or that was resumed after the last release.
     first_awaiting_index: Option<u64>,
     /// The latest `delivery_end` of an expired command.
     latest_expiry: Option<MissionTime>,
 }
 
 impl CommandTracker {
+    pub(crate) fn new(storage: Arc<dyn SpillStorage>) -> Self {
+        Self { deferred: SpillSet::new(storage), ..Self::default() }
+    }
+
     pub(crate) fn get_first_awaiting_index(&self) -> Option<u64> {
         self.first_awaiting_index
     }
 
     /// Returns the index of the first authorized hazardous command from `first_index` on.
     pub(crate) fn find_hazardous_index(&self, first_index: u64) -> Option<u64> {
-        self.hazardous_indexes.range(first_index..).copied().find(|index| self.open.contains_key(index))
+        self.hazardous_indexes.range(first_index..).next().copied()
     }
 
     pub(crate) fn add_entry(
@@ -53,40 +96,110 @@ impl CommandTracker {
         registry: &Registry,
         now: MissionTime,
         index: u64,
-        entry: &Entry,
+        leaf: &Leaf,
     ) {
+        let entry = &leaf.entry;
         match entry {
-            Entry::Command(command) => {
-                let CommandOrder { satellite, not_after, .. } = command.order;
-                let id = command.order.compute_id();
-                let delivery_end = not_after.add_ms(EXPIRED_DELIVERY_MS);
-                if !command.signatures.is_empty() {
-                    let is_expired = now > delivery_end;
-                    self.latest_expiry = self.latest_expiry.max(is_expired.then_some(delivery_end));
-                    let class =
-                        if is_expired { None } else { command.authorize(verifier.get_context(), registry).ok() };
-                    match class {
-                        Some(CommandClass::Routine) => _ = self.first_awaiting_index.get_or_insert(index),
-                        Some(CommandClass::Hazardous) => _ = self.hazardous_indexes.insert(index),
-                        None => {}
+            Entry::Command(command) if !command.signatures.is_empty() => {
+                let share = self.shares.entry(leaf.client).or_default();
+                if share.has_capacity() && share.first_deferred_index.is_none() {
+                    self.open_command(verifier.get_context(), registry, now, index, leaf.client, command);
+                } else {
+                    if share.first_deferred_index.is_none() {
+                        tracing::warn!(author = leaf.client.0, index, "deferring commands: too many are open");
+                        share.first_deferred_index = Some(index);
                     }
-                    self.indexes_by_id.insert((id, index));
-                    self.open.insert(index, OpenCommand { satellite, delivery_end, class, is_expired, released: None });
+                    self.deferred.insert_item((leaf.client, index));
                 }
             }
             _ if let Some(&Outcome { command: id, satellite, kind, .. }) = entry.get_outcome() => {
-                for (_, index) in self.indexes_by_id.range((id, 0)..=(id, u64::MAX)) {
+                for (_, index) in Vec::from_iter(self.indexes_by_id.range((id, 0)..=(id, u64::MAX)).copied()) {
                     // Another satellite's word must not stop the delivery.
                     if kind.is_terminal()
-                        && self.open.get(index).is_some_and(|open| open.satellite == satellite)
+                        && self.open.get(&index).is_some_and(|open| open.satellite == satellite)
                         && entry.verify_satellite_signature(verifier).is_ok_and(|status| status != KeyStatus::Replaced)
                     {
-                        self.open.remove(index);
+                        self.remove_command(index);
                     }
                 }
             }
             _ => {}
         }
+    }
+
+    /// Tracks the deferred commands that now fit in their authors' shares, in log order.
+    pub(crate) fn resume_deferred_commands(
+        &mut self,
+        view: &dyn LogView,
+        command_index: &CommandIndex,
+        context: &CryptoContext,
+        registry: &Registry,
+        now: MissionTime,
+    ) -> Result<(), MerkleError> {
+        for author in Vec::from_iter(self.shares.keys().copied()) {
+            while let Some(share) = self.shares.get_mut(&author).filter(|share| share.has_capacity())
+                && let Some(first_index) = share.first_deferred_index
+            {
+                let item = self
+                    .deferred
+                    .read_first_from((author, first_index))
+                    .map_err(|error| SourceError(error.to_string()))?;
+                let Some((_, index)) = item.filter(|(found, _)| *found == author) else {
+                    share.first_deferred_index = None;
+                    break;
+                };
+                if let Entry::Command(command) = view.read_leaf(index)?.entry
+// After a read error the command is delivered again, and its target does not run it twice.
+&& !command_index.has_terminal_outcome(&command.order).unwrap_or(false)
+                {
+                    self.open_command(context, registry, now, index, author, &command);
+                    // A hazardous command may be root-final already, so the next release must cover it too.
+                    self.await_release(index);
+                }
+                self.shares.entry(author).or_default().first_deferred_index = Some(index + 1);
+            }
+        }
+        Ok(())
+    }
+
+    fn open_command(
+        &mut self,
+        context: &CryptoContext,
+        registry: &Registry,
+        now: MissionTime,
+        index: u64,
+        author: PrincipalId,
+        command: &SignedCommand,
+    ) {
+        let share = self.shares.entry(author).or_default();
+        if share.deliverable_indexes.len() + share.undeliverable_indexes.len() >= MAX_OPEN_COMMANDS_PER_AUTHOR {
+            let evicted_index = *share.undeliverable_indexes.first().expect("the caller has checked has_capacity");
+            self.remove_command(evicted_index);
+        }
+        let CommandOrder { satellite, not_after, .. } = command.order;
+        let (id, delivery_end) = (command.order.compute_id(), not_after.add_ms(EXPIRED_DELIVERY_MS));
+        let is_expired = now > delivery_end;
+        self.latest_expiry = self.latest_expiry.max(is_expired.then_some(delivery_end));
+        let class = if is_expired { None } else { command.authorize(context, registry).ok() };
+        match class {
+            Some(CommandClass::Routine) => self.await_release(index),
+            Some(CommandClass::Hazardous) => _ = self.hazardous_indexes.insert(index),
+            None => {}
+        }
+        self.shares.entry(author).or_default().set_class(index, class);
+        self.indexes_by_id.insert((id, index));
+        self.open.insert(index, OpenCommand { id, author, satellite, delivery_end, class, is_expired, released: None });
+    }
+
+    fn await_release(&mut self, index: u64) {
+        self.first_awaiting_index = Some(self.first_awaiting_index.map_or(index, |first| first.min(index)));
+    }
+
+    fn remove_command(&mut self, index: u64) {
+        let command = self.open.remove(&index).expect("index names an open command");
+        self.shares.entry(command.author).or_default().remove_index(index);
+        self.indexes_by_id.remove(&(command.id, index));
+        self.hazardous_indexes.remove(&index);
     }
 
     /// Classifies the open commands again after a change of the registry.
@@ -99,6 +212,7 @@ impl CommandTracker {
         for (index, open) in self.open.iter_mut().filter(|(_, open)| !open.is_expired) {
             if let Entry::Command(command) = view.read_leaf(*index)?.entry {
                 open.class = command.authorize(context, registry).ok();
+                self.shares.entry(open.author).or_default().set_class(*index, open.class);
                 match open.class {
                     Some(CommandClass::Hazardous) => self.hazardous_indexes.insert(*index),
                     _ => self.hazardous_indexes.remove(index),
@@ -121,6 +235,7 @@ impl CommandTracker {
             command.is_expired = now > command.delivery_end;
             if command.is_expired {
                 (command.class, command.released) = (None, None);
+                self.shares.entry(command.author).or_default().set_class(*index, None);
                 self.hazardous_indexes.remove(index);
                 expired.push((command.delivery_end, *index));
             }
@@ -128,10 +243,8 @@ impl CommandTracker {
         expired.sort_unstable();
         self.latest_expiry = expired.last().map(|(delivery_end, _)| *delivery_end);
         for (_, index) in expired.iter().rev().skip(MAX_EXPIRED_COUNT) {
-            self.open.remove(index);
+            self.remove_command(*index);
         }
-        self.indexes_by_id.retain(|(_, index)| self.open.contains_key(index));
-        self.hazardous_indexes.retain(|index| self.open.contains_key(index));
     }
 
     /// Returns the bundles from `first_index` on that have become possible since the last call. `first_index` must not

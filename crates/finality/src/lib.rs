@@ -21,8 +21,11 @@ mod machine;
 mod operations;
 mod prover;
 mod schedule;
+mod spill_set;
 
 pub use command_index::{CommandHistory, CommandIndex};
+pub use commands::MAX_OPEN_COMMANDS_PER_AUTHOR;
 pub use machine::{BranchStatus, Effect, Finality, FinalityError, PeerMessage};
 pub use operations::PendingOperations;
 pub use prover::{Prover, ReadError, RootKnowledge};
+pub use spill_set::{SpillFile, SpillSet, SpillStorage};

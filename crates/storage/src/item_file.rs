@@ -65,19 +65,23 @@ impl ItemFile {
         Ok(offset)
     }
 
-    /// Atomically replaces the file by one with the items at `offsets`, in that order, and returns their new offsets.
-    pub fn retain_items(&mut self, offsets: impl Iterator<Item = u64>) -> Result<Vec<u64>, StorageError> {
-        let (mut items, mut new_offsets) =
-            (Self::open_at_start(&self.directory, &format!("{}.new", self.name))?, Vec::new());
+    /// Atomically replaces the file by one with the items at `offsets`, in that order. `record_offset` gets each
+    /// item's key and new offset, which is valid only if the call succeeds.
+    pub fn retain_items<K>(
+        &mut self,
+        offsets: impl Iterator<Item = (K, u64)>,
+        mut record_offset: impl FnMut(K, u64),
+    ) -> Result<(), StorageError> {
+        let mut items = Self::open_at_start(&self.directory, &format!("{}.new", self.name))?;
         items.file.set_length(0)?;
-        for offset in offsets {
+        for (key, offset) in offsets {
             let corruption = || StorageError::Corrupt { path: self.directory.get_path().join(&self.name), offset };
-            new_offsets.push(items.append_item(&self.read_item(offset)?.ok_or_else(corruption)?)?);
+            record_offset(key, items.append_item(&self.read_item(offset)?.ok_or_else(corruption)?)?);
         }
         items.file.sync_data()?;
         self.directory.rename_file(&items.name, &self.name)?;
         (self.file, self.end_offset) = (items.file, items.end_offset);
-        Ok(new_offsets)
+        Ok(())
     }
 
     fn open_at_start(directory: &Directory, name: &str) -> Result<Self, StorageError> {

@@ -34,8 +34,12 @@ fn retain_selected_items_and_append_after_them() {
     let directory = Directory::open(temporary.path()).unwrap();
     let mut items = open_items(&directory).0;
     let offsets = [b"ab", b"cd", b"ef"].map(|payload| items.append_item(payload).unwrap());
-    assert!(items.retain_items([offsets[0], 1].into_iter()).is_err());
-    assert_eq!(items.retain_items([offsets[2], offsets[0]].into_iter()).unwrap(), [0, 10]);
+    assert!(items.retain_items([offsets[0], 1].into_iter().enumerate(), |_, _| {}).is_err());
+    let mut new_offsets = Vec::new();
+    items
+        .retain_items([(2, offsets[2]), (0, offsets[0])].into_iter(), |key, offset| new_offsets.push((key, offset)))
+        .unwrap();
+    assert_eq!(new_offsets, [(2, 0), (0, 10)]);
     assert_eq!(items.append_item(b"gh").unwrap(), 20);
     assert_eq!(open_items(&directory).1, [b"ef", b"ab", b"gh"]);
 }

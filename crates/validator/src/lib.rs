@@ -22,6 +22,7 @@ mod listener;
 mod maintenance;
 mod mirror;
 mod node;
+mod spill;
 mod transfer;
 
 pub use consensus::{Heartbeat, Hello, PeerMessage};

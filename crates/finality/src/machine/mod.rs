@@ -5,7 +5,7 @@ mod branches;
 mod governance;
 
 use crate::{
-    CommandHistory, CommandIndex, PendingOperations, Prover, RootKnowledge,
+    CommandHistory, CommandIndex, PendingOperations, Prover, RootKnowledge, SpillStorage,
     anchor_pool::AnchorPool,
     commands::{BundleSource, CommandTracker},
     fork_detector::ForkDetector,
@@ -15,7 +15,7 @@ use anchoring::Round;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::MerkleError;
 use orbital_protocol::*;
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 /// Between the validators of one log, over an authenticated channel.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -125,6 +125,12 @@ impl Finality {
         })
     }
 
+    /// Bounds the memory of the command indexes by keeping the rest in `storage`. Call it before the first commit.
+    pub fn with_spill_storage(self, storage: Arc<dyn SpillStorage>) -> Self {
+        assert_eq!(self.size, 0, "the machine has already indexed entries");
+        Self { commands: CommandTracker::new(storage.clone()), command_index: CommandIndex::new(storage), ..self }
+    }
+
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.effects)
     }
@@ -146,13 +152,13 @@ impl Finality {
         self.anchors.get_anchored_size()
     }
 
-    pub fn get_command_history(&self, command: &CommandId) -> Option<CommandHistory> {
+    pub fn get_command_history(&self, command: &CommandId) -> io::Result<Option<CommandHistory>> {
         self.command_index.get_history(command)
     }
 
     /// See [`CommandIndex::list_governance_indexes`].
-    pub fn list_governance_indexes(&self) -> impl Iterator<Item = u64> {
-        self.command_index.list_governance_indexes()
+    pub fn list_governance_indexes(&self, skip_count: usize, max_count: usize) -> io::Result<Vec<u64>> {
+        self.command_index.list_governance_indexes(skip_count, max_count)
     }
 
     /// Reports that the log now has `size` entries, the last ordered at `last_entry_time`.
@@ -172,13 +178,13 @@ impl Finality {
             match &leaf.entry {
                 Entry::Closing => (self.closing_size, self.round) = (Some(index + 1), None),
                 Entry::Governance(governance) => self.add_governance(governance),
-                entry => {
+                _ => {
                     let registry = &prover.knowledge.snapshot.state.registry;
                     // An anchored entry comes from a replay or a catch-up, and other validators have proven it.
                     if *index >= prover.log_state.get_size() {
                         self.gateway_entries.add_leaf(*index, leaf);
                     }
-                    self.commands.add_entry(&self.verifier, registry, now, *index, entry);
+                    self.commands.add_entry(&self.verifier, registry, now, *index, leaf);
                 }
             }
         }
@@ -188,6 +194,14 @@ impl Finality {
             || self.commands.has_premature_expiry(now)
         {
             self.release_commands(view, now)?;
+        }
+        if !control_leaves.is_empty() {
+            let previous_index = self.commands.get_first_awaiting_index();
+            self.resume_deferred_commands(view, now);
+            if let Some(index) = self.commands.get_first_awaiting_index().filter(|index| Some(*index) != previous_index)
+            {
+                self.release_commands_from(view, now, index)?;
+            }
         }
         if control_leaves.iter().any(|(_, leaf)| matches!(leaf.entry, Entry::Command(_))) {
             self.plan_round(view)?;
@@ -384,7 +398,16 @@ impl Finality {
             let registry = &self.prover.knowledge.snapshot.state.registry;
             self.commands.reauthorize_commands(view, self.verifier.get_context(), registry)?;
         }
+        self.resume_deferred_commands(view, now);
         self.release_commands_from(view, now, 0)
+    }
+
+    /// A read error delays only the deferred commands, until the next commit or root head.
+    fn resume_deferred_commands(&mut self, view: &dyn LogView, now: MissionTime) {
+        let (context, registry) = (self.verifier.get_context(), &self.prover.knowledge.snapshot.state.registry);
+        if let Err(error) = self.commands.resume_deferred_commands(view, &self.command_index, context, registry, now) {
+            tracing::warn!(log = %self.log, %error, "cannot read a deferred command");
+        }
     }
 
     fn release_commands_from(

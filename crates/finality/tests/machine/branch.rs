@@ -1,5 +1,6 @@
 //! Seven finality machines that exchange their effects without delay.
 
+use crate::spill::MemoryStorage;
 use orbital_finality::*;
 use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_protocol::*;
@@ -32,7 +33,12 @@ impl Branch {
             let id = ValidatorId(number);
             let knowledge = RootKnowledge::from_snapshot(Arc::new(fleet.genesis.create_snapshot()));
             let signer = fleet.create_signer(KeyOwner::Validator(LOG, id));
-            Node { id, machine: Finality::new(fleet.create_verifier(), signer, LOG, knowledge).unwrap() }
+            Node {
+                id,
+                machine: Finality::new(fleet.create_verifier(), signer, LOG, knowledge)
+                    .unwrap()
+                    .with_spill_storage(Arc::new(MemoryStorage::default())),
+            }
         };
         Self {
             fleet: fleet.clone(),

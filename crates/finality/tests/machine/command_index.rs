@@ -1,9 +1,10 @@
 //! No operator, gateway or satellite can displace the entries about a command.
 
-use crate::branch::*;
+use crate::{branch::*, spill::MemoryStorage};
 use orbital_finality::{CommandHistory, CommandIndex};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
+use std::sync::Arc;
 
 const TARGET: NodeId = NodeId(1);
 const OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
@@ -20,7 +21,13 @@ struct IndexedLog {
 impl IndexedLog {
     fn new() -> Self {
         let (fleet, burn) = (create_fleet(), TestFleet::create_order(TARGET, BURN_APID, 0));
-        let mut log = Self { verifier: fleet.create_verifier(), fleet, index: CommandIndex::default(), size: 0, burn };
+        let mut log = Self {
+            verifier: fleet.create_verifier(),
+            fleet,
+            index: CommandIndex::new(Arc::new(MemoryStorage::default())),
+            size: 0,
+            burn,
+        };
         log.append_order(OPERATORS[0], log.burn.clone(), &OPERATORS);
         log
     }
@@ -46,7 +53,7 @@ impl IndexedLog {
     }
 
     fn get_burn_history(&self) -> CommandHistory {
-        let history = self.index.get_history(&self.burn.compute_id()).expect("the burn is indexed");
+        let history = self.index.get_history(&self.burn.compute_id()).unwrap().expect("the burn is indexed");
         assert!(history.clone().list_indexes().len() <= 32, "{history:?}");
         history
     }
@@ -62,7 +69,7 @@ fn keep_history_despite_invented_commands_and_outcomes() {
         log.append_outcome(Outcome { command, ..log.create_outcome(NodeId(2), OutcomeKind::Executed, 0) }, NodeId(2));
     }
     assert_eq!(log.get_burn_history().list_indexes(), [0]);
-    assert_eq!(log.index.get_history(&Hash::default()), None);
+    assert_eq!(log.index.get_history(&Hash::default()).unwrap(), None);
 }
 
 #[test]
@@ -116,7 +123,7 @@ fn list_governance_of_other_authors_before_flood() {
     let signed = Entry::Governance(Box::new(log.fleet.sign_governance(0, Vec::new())));
     let signed_index = log.append_entry(OPERATORS[0], signed.clone());
     log.append_entry(OPERATORS[0], signed);
-    assert_eq!(Vec::from_iter(log.index.list_governance_indexes().take(3)), [signed_index, 1, unverified_index]);
+    assert_eq!(log.index.list_governance_indexes(0, 3).unwrap(), [signed_index, 1, unverified_index]);
 }
 
 #[test]
@@ -146,6 +153,6 @@ fn keep_answer_within_half_of_a_response_when_many_clients_forge_outcomes() {
         }
     }
     let executed_index = log.append_outcome(log.create_outcome(TARGET, OutcomeKind::Executed, 5), TARGET);
-    let indexes = log.index.get_history(&log.burn.compute_id()).unwrap().list_indexes();
+    let indexes = log.index.get_history(&log.burn.compute_id()).unwrap().unwrap().list_indexes();
     assert!(indexes.len() <= 512 && indexes.contains(&executed_index), "index_count {}", indexes.len());
 }

@@ -76,7 +76,9 @@ fn read_control_copy(node: &Node, newest_log: LogId, request: Request) -> Result
         Request::FindCommand { command } => {
             let mut locations = Vec::new();
             for log in list_logs(newest_log) {
-                let history = get_copy(log)?.read_index(|index| index.commands.get_history(&command));
+                let history = get_copy(log)?
+                    .read_index(|index| index.commands.get_history(&command))
+                    .map_err(describe_storage_failure)?;
                 locations.extend(
                     history.unwrap_or_default().list_indexes().into_iter().map(|index| EntryLocation { log, index }),
                 );
@@ -84,16 +86,21 @@ fn read_control_copy(node: &Node, newest_log: LogId, request: Request) -> Result
             locations.truncate(MAX_LOCATION_COUNT as usize);
             Ok(Response::Locations(locations))
         }
-        Request::ListControlEntries { log, start_index, max_count } => Ok(get_copy(log)?.read_index(|index| {
-            let indexes = index.offsets.range(start_index..).take(max_count.min(MAX_LOCATION_COUNT) as usize);
-            Response::Locations(indexes.map(|(&index, _)| EntryLocation { log, index }).collect())
-        })),
-        Request::FindGovernance { log, skip_count } => Ok(get_copy(log)?.read_index(|index| {
-            let indexes = index.commands.list_governance_indexes().skip(skip_count as usize);
-            Response::Locations(
-                indexes.take(MAX_LOCATION_COUNT as usize).map(|index| EntryLocation { log, index }).collect(),
-            )
-        })),
+        Request::ListControlEntries { log, start_index, max_count } => {
+            let locations = get_copy(log)?.read_index(|index| {
+                let offsets = index.read_offsets(start_index).take(max_count.min(MAX_LOCATION_COUNT) as usize);
+                offsets.map(|item| item.map(|(index, _)| EntryLocation { log, index })).collect()
+            });
+            locations.map(Response::Locations).map_err(describe_storage_failure)
+        }
+        Request::FindGovernance { log, skip_count } => {
+            let indexes = get_copy(log)?
+                .read_index(|index| {
+                    index.commands.list_governance_indexes(skip_count as usize, MAX_LOCATION_COUNT as usize)
+                })
+                .map_err(describe_storage_failure)?;
+            Ok(Response::Locations(indexes.into_iter().map(|index| EntryLocation { log, index }).collect()))
+        }
         _ => Err(Refusal::NotFound),
     }
 }

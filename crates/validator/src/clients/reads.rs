@@ -229,14 +229,14 @@ async fn find_command(node: &Node, command: CommandId) -> Result<Response, Refus
 pub(super) async fn read_command_history(epoch: &Epoch, command: CommandId) -> Result<CommandHistory, Refusal> {
     let (sender, receiver) = oneshot::channel();
     queue_input(epoch, FinalityInput::FindCommand(command, sender))?;
-    receiver.await.map_err(|_| Refusal::NotReady)
+    receiver.await.map_err(|_| Refusal::NotReady)?.map_err(describe_storage_failure)
 }
 
 pub(super) async fn find_governance(epoch: Arc<Epoch>, skip_count: u32) -> Result<Response, Refusal> {
     let (reply, receiver) = oneshot::channel();
     let (skip_count, max_count) = (skip_count as usize, MAX_LOCATION_COUNT as usize);
     queue_input(&epoch, FinalityInput::FindGovernance { skip_count, max_count, reply })?;
-    let indexes = receiver.await.map_err(|_| Refusal::NotReady)?;
+    let indexes = receiver.await.map_err(|_| Refusal::NotReady)?.map_err(describe_storage_failure)?;
     Ok(Response::Locations(indexes.into_iter().map(|index| EntryLocation { log: epoch.log, index }).collect()))
 }
 

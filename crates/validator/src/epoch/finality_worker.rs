@@ -1,7 +1,7 @@
 //! Drives one [`Finality`] machine on its own thread, because its BLS operations and disk reads take milliseconds.
 
 use super::Epoch;
-use crate::{consensus::PeerMessage, node::Node, transfer::TransferInput};
+use crate::{consensus::PeerMessage, node::Node, spill::create_spill_storage, transfer::TransferInput};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use orbital_finality::{BranchStatus, CommandHistory, Effect, Finality, FinalityError};
 use orbital_protocol::{
@@ -11,6 +11,7 @@ use orbital_protocol::{
 use orbital_storage::{EntryLog, LogReader};
 use parking_lot::Mutex;
 use std::{
+    io,
     sync::{Arc, atomic::Ordering},
     thread::JoinHandle,
     time::Duration,
@@ -31,11 +32,11 @@ pub(crate) enum FinalityInput {
     Certificate(CheckpointCertificate),
     Evidence(Box<ForkEvidence>),
     Revocation(SignedGovernance),
-    FindCommand(CommandId, oneshot::Sender<CommandHistory>),
+    FindCommand(CommandId, oneshot::Sender<io::Result<CommandHistory>>),
     FindGovernance {
         skip_count: usize,
         max_count: usize,
-        reply: oneshot::Sender<Vec<u64>>,
+        reply: oneshot::Sender<io::Result<Vec<u64>>>,
     },
     /// Start again on another branch, and then drop the sender.
     Restart(LogStart, Sender<()>),
@@ -114,7 +115,8 @@ struct Worker {
 impl Worker {
     fn new(node: Arc<Node>, epoch: Arc<Epoch>, start: LogStart) -> Result<Self, FinalityError> {
         let knowledge = epoch.get_prover().get_knowledge().clone();
-        let machine = Finality::new(node.verifier.clone(), epoch.identity.keys.clone(), epoch.log, knowledge)?;
+        let machine = Finality::new(node.verifier.clone(), epoch.identity.keys.clone(), epoch.log, knowledge)?
+            .with_spill_storage(create_spill_storage(&node));
         Ok(Self { node, epoch, machine, start, replayed_size: Some(0) })
     }
 
@@ -198,11 +200,10 @@ impl Worker {
             // An incomplete history would deny a committed command.
             FinalityInput::FindCommand(..) | FinalityInput::FindGovernance { .. } if self.replayed_size.is_some() => {}
             FinalityInput::FindCommand(command, reply) => {
-                let _canceled = reply.send(self.machine.get_command_history(&command).unwrap_or_default());
+                let _canceled = reply.send(self.machine.get_command_history(&command).map(Option::unwrap_or_default));
             }
             FinalityInput::FindGovernance { skip_count, max_count, reply } => {
-                let _canceled =
-                    reply.send(self.machine.list_governance_indexes().skip(skip_count).take(max_count).collect());
+                let _canceled = reply.send(self.machine.list_governance_indexes(skip_count, max_count));
             }
         }
         Ok(())

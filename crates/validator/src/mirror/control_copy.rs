@@ -2,17 +2,19 @@
 
 use crate::{
     node::{Node, run_blocking},
+    spill::create_spill_storage,
     transfer::{SourceLinks, decode_reply, log_source_fault},
 };
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_finality::CommandIndex;
+use itertools::Itertools;
+use orbital_finality::{CommandIndex, SpillSet};
 use orbital_protocol::{EntryProof, Leaf, LogId, LoggedOperation, codec};
-use orbital_storage::{Directory, ItemFile, StorageError};
+use orbital_storage::{Directory, ItemFile};
 use orbital_transfer::{ControlEffects, ControlFollower};
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeMap,
+    io,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -37,10 +39,10 @@ pub enum ControlItem {
     FinalSize(u64),
 }
 
-#[derive(Default)]
 pub(crate) struct ControlIndex {
-    /// The offset of each entry's newest proof, by the entry's index.
-    pub offsets: BTreeMap<u64, u64>,
+    /// Pairs of an entry's index and the offset of a proof of it. The greatest offset is that of the newest proof.
+    offsets: SpillSet<(u64, u64)>,
+    entry_count: usize,
     pub commands: CommandIndex,
     final_size: u64,
     /// Includes the items that later ones have replaced.
@@ -48,12 +50,38 @@ pub(crate) struct ControlIndex {
 }
 
 impl ControlIndex {
+    fn new(node: &Node) -> Self {
+        let storage = create_spill_storage(node);
+        Self {
+            offsets: SpillSet::new(storage.clone()),
+            entry_count: 0,
+            commands: CommandIndex::new(storage),
+            final_size: 0,
+            item_count: 0,
+        }
+    }
+
+    /// Lists the index of each entry from `start_index` on, with the offset of its newest proof.
+    pub fn read_offsets(&self, start_index: u64) -> impl Iterator<Item = io::Result<(u64, u64)>> {
+        self.offsets.read_items_from((start_index, 0)).coalesce(|older, newer| match (&older, &newer) {
+            (Ok((older_index, _)), Ok((newer_index, _))) if older_index != newer_index => Err((older, newer)),
+            (Ok(_), _) => Ok(newer),
+            (Err(_), _) => Err((older, newer)),
+        })
+    }
+
     fn add_item(&mut self, node: &Node, offset: u64, item: &ControlItem) {
         self.item_count += 1;
         match item {
             ControlItem::FinalSize(size) => self.final_size = *size,
             ControlItem::Proof(proof) => {
-                self.offsets.insert(proof.index, offset);
+                // After a read error the entry counts as replaced, which at worst causes an early rewrite.
+                let is_new = self
+                    .offsets
+                    .read_first_from((proof.index, 0))
+                    .is_ok_and(|found| found.is_none_or(|(index, _)| index != proof.index));
+                self.entry_count += usize::from(is_new);
+                self.offsets.insert_item((proof.index, offset));
                 if let Ok(leaf) = codec::decode::<Leaf>(&proof.leaf_bytes) {
                     self.commands.add_leaf(&node.verifier, &node.get_snapshot().state.registry, proof.index, &leaf);
                     node.mirrors.operations.add_leaf(&leaf);
@@ -84,15 +112,26 @@ impl ControlCopy {
         self.complete_size.load(Ordering::Relaxed)
     }
 
-    /// May wait for the disk.
-    pub fn read_index<T>(&self, read: impl FnOnce(&ControlIndex) -> T) -> T {
-        read(&self.store.lock().1)
+    /// May wait for the disk. After an error the index is rebuilt.
+    pub fn read_index<T>(&self, read: impl FnOnce(&ControlIndex) -> io::Result<T>) -> io::Result<T> {
+        let result = read(&self.store.lock().1);
+        if result.is_err() {
+            self.damage_signal.notify_one();
+        }
+        result
     }
 
     /// Returns the proof as it was stored. A client evaluates it under its own root head.
     pub fn read_proof(&self, index: u64) -> anyhow::Result<Option<Box<EntryProof>>> {
         let (file, control_index) = &*self.store.lock();
-        let Some(&offset) = control_index.offsets.get(&index) else { return Ok(None) };
+        let offset = match control_index.read_offsets(index).next() {
+            Some(Ok((found_index, offset))) if found_index == index => offset,
+            Some(Err(error)) => {
+                self.damage_signal.notify_one();
+                return Err(error.into());
+            }
+            _ => return Ok(None),
+        };
         match file.read_item(offset)?.map(|payload| codec::decode_versioned(FORMAT_VERSION, &payload)) {
             Some(Ok(ControlItem::Proof(proof))) => Ok(Some(proof)),
             _ => {
@@ -121,7 +160,7 @@ impl ControlCopy {
 
     async fn follow_log(self: &Arc<Self>, node: &Arc<Node>) -> anyhow::Result<()> {
         let (mut snapshots, links) = (node.snapshot.subscribe(), SourceLinks::new(node.clone(), self.log));
-        let (head, stored_size) = (snapshots.borrow_and_update().clone(), self.read_index(|index| index.final_size));
+        let (head, stored_size) = (snapshots.borrow_and_update().clone(), self.store.lock().1.final_size);
         let mut follower =
             ControlFollower::new(node.verifier.clone(), head, self.log, stored_size, node.config.number.get_index());
         let (started_at, mut exchanges) = (Instant::now(), JoinSet::new());
@@ -145,7 +184,7 @@ impl ControlCopy {
                 let ControlEffects { requests, proofs, source_faults } = follower.poll_effects(now);
                 source_faults.iter().for_each(|(source, fault)| log_source_fault(copy.log, *source, fault));
                 copy.store_proofs(&node, proofs, follower.get_final_size())?;
-                Ok::<_, StorageError>((follower, requests))
+                anyhow::Ok((follower, requests))
             };
             let requests;
             (follower, requests) = run_blocking(run_step).await?;
@@ -160,12 +199,14 @@ impl ControlCopy {
         }
     }
 
-    fn store_proofs(&self, node: &Node, proofs: Vec<EntryProof>, final_size: u64) -> Result<(), StorageError> {
+    fn store_proofs(&self, node: &Node, proofs: Vec<EntryProof>, final_size: u64) -> anyhow::Result<()> {
         let (file, index) = &mut *self.store.lock();
-        if index.item_count > index.offsets.len() * 3 / 2 + MIN_REPLACED_ITEM_COUNT {
-            let new_offsets = file.retain_items(index.offsets.values().copied())?;
-            index.offsets.values_mut().zip(new_offsets).for_each(|(offset, new_offset)| *offset = new_offset);
-            (index.item_count, index.final_size) = (index.offsets.len(), 0);
+        if index.item_count > index.entry_count * 3 / 2 + MIN_REPLACED_ITEM_COUNT {
+            let mut new_offsets = SpillSet::new(create_spill_storage(node));
+            let record_offset = |entry_index, offset| new_offsets.insert_item((entry_index, offset));
+            // A read error leaves a shorter file without a `FinalSize`, so the remaining proofs are fetched again.
+            index.read_offsets(0).process_results(|offsets| file.retain_items(offsets, record_offset))??;
+            (index.offsets, index.item_count, index.final_size) = (new_offsets, index.entry_count, 0);
         }
         let size_item = (final_size > index.final_size).then_some(ControlItem::FinalSize(final_size));
         for item in proofs.into_iter().map(|proof| ControlItem::Proof(Box::new(proof))).chain(size_item) {
@@ -179,7 +220,7 @@ impl ControlCopy {
 fn load_store(node: &Node, log: LogId) -> anyhow::Result<(ItemFile, ControlIndex)> {
     let (directory, name) =
         (node.directory.open_subdirectory(DIRECTORY_NAME)?, format!("{}-{}", log.center, log.epoch));
-    let (mut index, mut result) = (ControlIndex::default(), Ok(()));
+    let (mut index, mut result) = (ControlIndex::new(node), Ok(()));
     let file =
         ItemFile::open(&directory, &name, |offset, payload| match codec::decode_versioned(FORMAT_VERSION, payload) {
             Ok(item) => index.add_item(node, offset, &item),

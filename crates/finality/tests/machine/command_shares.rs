@@ -1,0 +1,60 @@
+//! An operator who floods commands fills only its own share of the open commands.
+
+use crate::branch::*;
+use orbital_finality::{Effect, MAX_OPEN_COMMANDS_PER_AUTHOR};
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+
+const SHARE_SIZE: u64 = MAX_OPEN_COMMANDS_PER_AUTHOR as u64;
+const FLOODER: PrincipalId = FleetSpec::FIRST_OPERATOR;
+const OTHER_OPERATOR: PrincipalId = FleetSpec::SECOND_OPERATOR;
+
+fn create_order_leaf(fleet: &TestFleet, client: PrincipalId, signer: PrincipalId, nonce: u64) -> Leaf {
+    let command = fleet.sign_command(TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, nonce.into()), &[signer]);
+    Leaf { client, ..TestFleet::create_leaf(MissionTime::ZERO, Entry::Command(Box::new(command))) }
+}
+
+fn create_outcome_leaf(fleet: &TestFleet, nonce: u64) -> Leaf {
+    let (satellite, time) = (NodeId(1), MissionTime::ZERO);
+    let command = TestFleet::create_order(satellite, HOUSEKEEPING_APID, nonce.into()).compute_id();
+    let outcome = Outcome { command, center: LOG.center, satellite, kind: OutcomeKind::Executed, time };
+    let signed = outcome.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(satellite)));
+    TestFleet::create_leaf(time, Entry::Outcome(Box::new(signed)))
+}
+
+/// Commits `leaves` with a receipt, and returns the indexes of the commands that this releases.
+fn commit_leaves(branch: &mut Branch, leaves: impl IntoIterator<Item = Leaf>) -> Vec<u64> {
+    let leaves = Vec::from_iter(leaves.into_iter().map(|leaf| (branch.log.append_leaf(leaf.clone()), leaf)));
+    let (log, machine) = (&branch.log, &mut branch.nodes[0].machine);
+    let receipt = branch.fleet.sign_receipt(Checkpoint::read(log, LOG, log.get_size()).unwrap(), ALL);
+    machine.handle_commit(log, branch.now, log.get_size(), branch.now, &leaves).unwrap();
+    machine.handle_receipt(log, branch.now, receipt).unwrap();
+    let get_index = |effect| match effect {
+        Effect::SendToGateways(ToGateway::Command(bundle)) => Some(bundle.index),
+        _ => None,
+    };
+    machine.take_effects().into_iter().filter_map(get_index).collect()
+}
+
+#[test]
+fn defer_only_commands_of_flooder_until_earlier_ones_end() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &[1]);
+    let flood = (0..SHARE_SIZE + 20_000).map(|nonce| create_order_leaf(&fleet, FLOODER, FLOODER, nonce));
+    assert!(commit_leaves(&mut branch, flood).into_iter().eq(0..SHARE_SIZE));
+    let other_leaf = create_order_leaf(&fleet, OTHER_OPERATOR, OTHER_OPERATOR, 1_000_000);
+    assert_eq!(commit_leaves(&mut branch, [other_leaf]), [SHARE_SIZE + 20_000]);
+    // The first deferred command has ended too, so it is skipped.
+    let outcomes = [SHARE_SIZE, 0, 1].map(|nonce| create_outcome_leaf(&fleet, nonce));
+    assert_eq!(commit_leaves(&mut branch, outcomes), [SHARE_SIZE + 1, SHARE_SIZE + 2]);
+}
+
+#[test]
+fn release_valid_commands_despite_full_share_of_unauthorized_ones() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &[1]);
+    let valid_indexes = [0, SHARE_SIZE + 10];
+    let select_signer = |nonce| if valid_indexes.contains(&nonce) { FLOODER } else { PrincipalId(99) };
+    let flood = (0..SHARE_SIZE + 20).map(|nonce| create_order_leaf(&fleet, FLOODER, select_signer(nonce), nonce));
+    assert_eq!(commit_leaves(&mut branch, flood), valid_indexes);
+}
