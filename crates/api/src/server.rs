@@ -10,6 +10,9 @@ use orbital_config::{ClientProfile, ConfigError};
 use std::{collections::BTreeSet, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, watch};
 
+/// The memory for the orders of one submitting principal: about 100,000 small ones.
+const MAX_COMMAND_SHARE_BYTES: usize = 256 << 20;
+
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 512;
 const MAX_CONCURRENT_HISTORY_COUNT: usize = 4;
 const MAX_SUBSCRIPTION_COUNT: usize = 64;
@@ -75,7 +78,7 @@ impl Server {
         let client = Client::from_profile(&profile)?;
         let heads = HeadTracker::new(client.clone(), &centers, profile.data_directory.clone());
         let state = ServerState {
-            commands: client.follow_commands(),
+            commands: client.follow_commands_with_limit(MAX_COMMAND_SHARE_BYTES),
             client,
             clock,
             forecasts: ForecastCache::new(clock.convert_to_wall_duration(MAX_FORECAST_AGE).max(MIN_FORECAST_INTERVAL)),

@@ -1,6 +1,6 @@
 //! Groups the entries of all centers by command, and keeps each command's report until its inputs change.
 
-use crate::{CommandReport, FleetKeys, LoggedEntry};
+use crate::{CommandReport, FleetKeys, LoggedEntry, shares::PrincipalShares};
 use orbital_protocol::*;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -17,13 +17,35 @@ pub struct CommandCatalog {
     stale_commands: BTreeSet<CommandId>,
     /// The history under which `reports` were derived.
     registries: Option<RegistryHistory>,
+    shares: PrincipalShares,
+    evicted_principals: BTreeMap<LogId, BTreeSet<PrincipalId>>,
 }
 
 impl CommandCatalog {
+    /// Creates a catalog that keeps about `max_share_bytes` of the newest orders of each submitting principal, and as
+    /// much of its governance operations. The default catalog keeps all.
+    pub fn with_share_limit(max_share_bytes: usize) -> Self {
+        Self { shares: PrincipalShares::new(max_share_bytes), ..Self::default() }
+    }
+
+    /// Returns, for each log, the principals whose entries have been evicted. Reports lack what those entries say.
+    pub fn get_evicted_principals(&self) -> &BTreeMap<LogId, BTreeSet<PrincipalId>> {
+        &self.evicted_principals
+    }
+
     /// Adds an entry, or replaces the one at its location. Entries about neither a command nor governance are ignored.
     pub fn add_entry(&mut self, entry: LoggedEntry) {
         self.remove_entry(entry.location);
+        while let Some(location) = self.shares.find_excess_entry(&entry.leaf) {
+            self.evicted_principals.entry(location.log).or_default().insert(entry.leaf.client);
+            self.remove_entry(location);
+        }
+        self.shares.add_entry(&entry);
         self.operations.extend(LoggedOperation::from_leaf(&entry.leaf).map(|operation| (entry.location, operation)));
+        if matches!(entry.leaf.entry, Entry::Governance(_)) {
+            self.entries.insert(entry.location, entry);
+            return;
+        }
         let Some(id) = Self::get_command_id(&entry.leaf.entry) else { return };
         if let Some(target) = Self::get_target_id(&entry.leaf.entry).filter(|_| holds_order(&entry.leaf.entry, id)) {
             self.requests_by_target.entry(target).or_default().insert(id);
@@ -130,14 +152,33 @@ impl CommandCatalog {
     fn remove_entry(&mut self, location: EntryLocation) {
         self.operations.remove(&location);
         let Some(entry) = self.entries.remove(&location) else { return };
-        let id = Self::get_command_id(&entry.leaf.entry).expect("every stored entry names a command");
-        self.locations_by_command.entry(id).or_default().remove(&location);
+        self.shares.remove_entry(&entry);
+        let Some(id) = Self::get_command_id(&entry.leaf.entry) else { return };
         self.invalidate_report(id);
+        let locations = self.locations_by_command.entry(id).or_default();
+        locations.remove(&location);
+        if locations.is_empty() {
+            self.remove_command(id);
+        }
+    }
+
+    fn remove_command(&mut self, id: CommandId) {
+        self.locations_by_command.remove(&id);
+        self.reports.remove(&id);
+        self.stale_commands.remove(&id);
+        if let Some(target) = self.targets_by_request.remove(&id) {
+            let requests = self.requests_by_target.entry(target).or_default();
+            requests.remove(&id);
+            if requests.is_empty() {
+                self.requests_by_target.remove(&target);
+            }
+        }
     }
 
     fn invalidate_report(&mut self, command: CommandId) {
         self.stale_commands.insert(command);
-        self.stale_commands.extend(self.targets_by_request.get(&command));
+        let target = self.targets_by_request.get(&command);
+        self.stale_commands.extend(target.filter(|target| self.locations_by_command.contains_key(target)));
     }
 }
 

@@ -8,6 +8,7 @@ mod authorization;
 mod catalog;
 mod proof;
 mod report;
+mod shares;
 mod stage;
 mod statement;
 

@@ -11,7 +11,7 @@ use crate::{
 };
 use axum::{Json, extract::State};
 use futures::future::select_ok;
-use orbital_client::{CommandReport, CommandStage, UnreadLog};
+use orbital_client::{ClientError, CommandReport, CommandStage, UnreadLog};
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
 use serde::Serialize;
@@ -68,7 +68,7 @@ pub(super) async fn get_command_detail(
     Path(id): Path<CommandId>,
 ) -> ApiResult<Json<CommandDetail>> {
     let unread_centers = UnreadLog::list_centers(&state.commands.read_logs(READ_TIMEOUT).await);
-    let Some(mut report) = state.commands.lock_catalog().await.get_report(id).cloned() else {
+    let Some(mut report) = find_report(&state, id, &unread_centers).await? else {
         return Err(match unread_centers.first() {
             None => ApiError::from_not_found(format!("no center has logged command {id}")),
             Some(center) => ApiError::from_temporary_failure(format!(
@@ -77,9 +77,28 @@ pub(super) async fn get_command_detail(
         });
     };
     report.apply_time(state.clock.get_time());
-    report.unread_centers = unread_centers;
     let (votes, body) = tokio::join!(fetch_votes(&state, &report), add_forecast(&state, report.clone()));
     Ok(Json(CommandDetail { body, order_hex: codec::encode(&report.command.order), votes }))
+}
+
+/// After an eviction the server's catalog may lack entries about the command, so the validators are asked instead.
+async fn find_report(
+    state: &ServerState,
+    id: CommandId,
+    unread_centers: &[NodeId],
+) -> Result<Option<CommandReport>, ClientError> {
+    let catalog = state.commands.lock_catalog().await;
+    let read_center = state.centers.iter().find(|center| !unread_centers.contains(center));
+    let Some(center) = read_center.filter(|_| !catalog.get_evicted_principals().is_empty()) else {
+        let Some(mut report) = catalog.get_report(id).cloned() else { return Ok(None) };
+        report.unread_centers = unread_centers.to_vec();
+        return Ok(Some(report));
+    };
+    drop(catalog);
+    match state.client.get_command_report(*center, id).await {
+        Err(ClientError::CommandNotFound { .. }) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 /// Asks the gateway of the command's center, and after `GATEWAY_TIMEOUT` every gateway.

@@ -176,13 +176,21 @@ pub(super) async fn list_center_commands(
 async fn read_page(state: &ServerState, parameters: ListParameters) -> ApiResult<CommandPage> {
     let request = PageRequest::from_parameters(parameters).map_err(ApiError::from_invalid_request)?;
     let current_log = request.center.map(|center| state.client.get_session().get_current_log(center)).transpose()?;
-    let unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
+    let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
+    let catalog = state.commands.lock_catalog().await;
+    for (log, principals) in catalog.get_evicted_principals() {
+        let numbers = Vec::from_iter(principals.iter().map(|principal| principal.0));
+        let reason =
+            format!("principals {numbers:?} exceed their share of this server; their oldest entries are omitted");
+        unread_logs.push(UnreadLog { log: *log, reason, is_remainder_read: false });
+    }
+    unread_logs.sort_by_key(|unread| unread.log);
     let indexed_until = current_log.map(|current_log| {
         let first_unread = unread_logs.iter().find(|unread| unread.log.center == current_log.center);
         let log = first_unread.map_or(current_log, |unread| unread.log);
-        Position { epoch: log.epoch, index: state.commands.get_next_index(log) }
+        let has_evictions = catalog.get_evicted_principals().contains_key(&log);
+        Position { epoch: log.epoch, index: if has_evictions { 0 } else { state.commands.get_next_index(log) } }
     });
-    let catalog = state.commands.lock_catalog().await;
     let now = state.clock.get_time();
     let (mut reports, next_key, total_count) = tokio::task::block_in_place(|| request.select_page(&catalog, now));
     drop(catalog);

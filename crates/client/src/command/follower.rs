@@ -50,6 +50,14 @@ impl Client {
         CommandFollower { client: self.clone(), catalog: Arc::default(), logs: Arc::default() }
     }
 
+    /// Like [`Self::follow_commands`], for a long-running process: see [`CommandCatalog::with_share_limit`].
+    pub fn follow_commands_with_limit(&self, max_share_bytes: usize) -> CommandFollower {
+        CommandFollower {
+            catalog: Arc::new(CommandCatalog::with_share_limit(max_share_bytes).into()),
+            ..self.follow_commands()
+        }
+    }
+
     /// Returns a report for every command that `center` has logged, oldest first, and the logs of any center that
     /// could not be read, whose entries are missing from the result.
     pub async fn list_command_reports(&self, center: NodeId) -> Result<(Vec<CommandReport>, Vec<LogId>), ClientError> {

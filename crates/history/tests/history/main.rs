@@ -4,3 +4,4 @@ mod ledger;
 mod mutations;
 mod proofs;
 mod reports;
+mod shares;

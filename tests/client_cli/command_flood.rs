@@ -1,0 +1,79 @@
+//! Measures the memory of a validator and of `orbital serve` while one operator floods signed commands.
+
+use crate::{TestCluster, create_command, get_stdout};
+use orbital_client::Client;
+use orbital_config::{ClientProfile, ConfigFile, read_secret_keys};
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::{fs, ops::Range, path::Path};
+
+async fn log_commands(cluster: &TestCluster, operator: &str, nonces: Range<u32>) {
+    let directory = cluster.directory.path().join("cluster/clients").join(operator);
+    let keys = read_secret_keys(&directory.join("secret.key")).unwrap();
+    let client = Client::from_profile(&ClientProfile::read_file(&directory.join("profile.toml")).unwrap()).unwrap();
+    let create_entry = |nonce: u32| {
+        let mut command = SignedCommand::create_unsigned(create_order(nonce));
+        command.add_signature(client.get_session().get_context(), client.get_principal().unwrap(), &keys);
+        Entry::Command(Box::new(command))
+    };
+    let submitter = client.open_submitter(NodeId::FIRST_CENTER);
+    for batch in Vec::from_iter(nonces.map(create_entry)).chunks(200) {
+        submitter.submit_entries(batch.to_vec()).await.unwrap();
+    }
+}
+
+fn create_order(nonce: u32) -> CommandOrder {
+    TestFleet::create_order(NodeId(4), HOUSEKEEPING_APID, nonce.into())
+}
+
+/// Returns the anonymous resident memory of the first process in `directory` whose arguments contain `argument`.
+fn read_memory(directory: &Path, argument: &str) -> Option<String> {
+    fs::read_dir("/proc").ok()?.flatten().find_map(|process| {
+        let arguments =
+            fs::read_to_string(process.path().join("cmdline")).ok().filter(|text| text.contains(argument))?;
+        let is_in_directory = arguments.contains(directory.to_str()?)
+            || fs::read_link(process.path().join("cwd")).ok()?.starts_with(directory);
+        let status = fs::read_to_string(process.path().join("status")).ok().filter(|_| is_in_directory)?;
+        status.lines().find_map(|line| Some(line.strip_prefix("RssAnon:")?.trim().to_owned()))
+    })
+}
+
+#[test]
+#[ignore = "a benchmark; it needs curl and Linux"]
+fn measure_memory_under_flood() {
+    let (cluster, runtime) = (TestCluster::create_with_passes(1), tokio::runtime::Runtime::new().unwrap());
+    let directory = cluster.directory.path();
+    get_stdout(cluster.run_orbital("cluster up --only validator"));
+    runtime.block_on(log_commands(&cluster, "operator-2", 0..1));
+    let header = format!("Authorization: Bearer {}", get_stdout(cluster.run_orbital("token")).trim());
+    let mut server = create_command(directory, "serve --listen 127.0.0.1:0").stdout(Stdio::piped()).spawn().unwrap();
+    let banner = BufReader::new(server.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    let fetch_json = |path: &str| {
+        let url = format!("{}{path}", banner.rsplit(' ').next().unwrap());
+        let output = Command::new("curl").args(["--silent", "--header", &header, &url]).output().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()
+    };
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        for command_count in (50_000..=250_000).step_by(50_000) {
+            runtime.block_on(log_commands(&cluster, "operator-1", command_count - 49_999..command_count + 1));
+            let last_id = create_order(command_count).compute_id().to_string();
+            assert!((0..100).any(|_| fetch_json("/v1/commands?center=1001&limit=1")["items"][0]["id"] == last_id));
+            let memory = ["validator-1001-1", "serve"].map(|argument| read_memory(directory, argument));
+            println!("command_count {command_count}: validator and server {memory:?}");
+        }
+        let page = fetch_json("/v1/commands?order=ascending&limit=1");
+        assert_eq!(page["items"][0]["id"], create_order(0).compute_id().to_string());
+        assert!(page["is_complete"] == false && page["unread_logs"].to_string().contains("principals [1]"), "{page}");
+        let evicted_id = create_order(1).compute_id().to_string();
+        assert_eq!(fetch_json(&format!("/v1/commands/{evicted_id}"))["id"], evicted_id);
+    }));
+    server.kill().unwrap();
+    server.wait().unwrap();
+    result.unwrap();
+    for command_count in (400_000..=1_000_000).step_by(150_000) {
+        runtime.block_on(log_commands(&cluster, "operator-1", command_count - 149_999..command_count + 1));
+        println!("command_count {command_count}: validator {:?}", read_memory(directory, "validator-1001-1"));
+    }
+}
