@@ -27,8 +27,30 @@ cached a report for good at its first terminal outcome.
 | Fingerprints per segment, deduplicated at each query | About 8 bytes per entry by estimate, but replays are then read and verified at every lookup |
 | **No eviction; one slot per command, kind, owner and content** | Chosen. 140,000 entries added 7.3 MB, or 53 bytes each |
 
-Memory grows with the number of distinct entries, as the log does. A bound needs the index on disk, or a rate limit per
-principal at admission; neither is built.
+## Memory under a flood
+
+Without eviction, one operator could grow the index, the open commands and the HTTP server until memory ran out.
+
+| Option | Assessment |
+|---|---|
+| A rate limit at admission | Slows the growth, and does not bound it |
+| An embedded database | Its durability is of no use for data that each start rebuilds |
+| **Index, and offsets of mirrored proofs: sorted runs in unlinked files** | Chosen. The sets only grow, so there are no tombstones |
+| Spill the open commands too | Each new gateway connection would still build a bundle for every one |
+| **Open commands: a share per principal, and a spilled queue beyond it** | Chosen. No valid command is dropped |
+| **Server: evict the principal's own oldest orders** | Chosen. Refusing the newest would hide an honest operator's current commands once it had 100,000 |
+
+One operator logs signed commands at one center; a test build at a load average above 100; anonymous resident memory in MB.
+
+| Commands | 100,000 | 150,000 | 250,000 | 400,000 | 700,000 | 1,000,000 |
+|---|---|---|---|---|---|---|
+| The finality machine alone, with real files | 9.4 | | | 9.5 | 9.6 | 9.6 |
+| A validator process | 152 | 180 | 213 | 206 | 250 | 279 |
+| `orbital serve` | 253 | 355 | 366 | | | |
+
+The validator process still gained about 90 bytes per command after 250,000. The machine alone is flat, and the cause was not
+found. The machine took 28 µs per command over the first 100,000 and 200 µs over the last, since each insertion reads every
+run. Mirrors were not measured under a flood, and their list of governance operations for archives is still unbounded.
 
 ## The registry of a command's time
 
