@@ -47,8 +47,23 @@ fn wait_for_events(path: &Path, count: usize) -> Vec<Value> {
     read_text().lines().take(count).map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
+/// A satellite holds any command that was issued before its start.
+fn wait_for_satellite_starts(testbed: &mut Testbed) {
+    let start = EntryLocation { log: LogId { center: CENTERS[0], epoch: 0 }, index: 0 };
+    let mut subscription = testbed.get_client(CENTERS[0]).subscribe_entries(start);
+    let collect_satellites = async move {
+        let mut satellites = std::collections::BTreeSet::new();
+        while satellites.len() < 4 {
+            let leaves = subscription.receive_batch().await.into_iter().flat_map(|batch| batch.leaves);
+            satellites.extend(leaves.filter_map(|leaf| Some(leaf.entry.get_link()?.link.satellite)));
+        }
+    };
+    testbed.run_operation(collect_satellites, |_| {}).unwrap();
+}
+
 impl Gate {
-    fn start_gate(testbed: &Testbed, tables: &str) -> Self {
+    fn start_gate(testbed: &mut Testbed, tables: &str) -> Self {
+        wait_for_satellite_starts(testbed);
         let output_path = testbed.get_cluster().get_directory().join("gate.jsonl");
         let mut command = create_gate_command(testbed, GATE_PRINCIPAL, tables);
         command.stdout(std::fs::File::create(&output_path).unwrap());
@@ -132,7 +147,7 @@ fn forward_routine_commands_and_hold_hazardous_ones() {
     let refusal = create_gate_command(&testbed, "auditor", tables).output().unwrap();
     assert!(!refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("operator role"));
 
-    let gate = Gate::start_gate(&testbed, tables);
+    let gate = Gate::start_gate(&mut testbed, tables);
     let [udp, tcp, restricted] = [0, 1, 2].map(|index| get_address(gate.config.command_ports[index].input));
     let [routine, burn] = [HOUSEKEEPING_APID, BURN_APID].map(|apid| create_telecommand_packet(apid, &[1, 2]).unwrap());
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -192,7 +207,7 @@ fn pass_on_telemetry_and_log_every_digest_in_order() {
     let [input, output] = [&front_end, &consumer].map(|listener| listener.local_addr().unwrap());
     let table =
         format!("[[telemetry]]\nsatellite = 3\ninput.tcp_client = \"{input}\"\noutput.tcp_client = \"{output}\"");
-    let gate = Gate::start_gate(&testbed, &table);
+    let gate = Gate::start_gate(&mut testbed, &table);
     let (mut source, mut sink) = (front_end.accept().unwrap().0, consumer.accept().unwrap().0);
     // A consumer gets only the packets that arrive after the gate has seen its connection, so repeat one until then.
     let (marker, mut marker_count) = (create_telecommand_packet(301, &[1]).unwrap(), 0);
@@ -232,7 +247,7 @@ fn execute_burn_from_yamcs_after_approval() {
         command = [{ satellite = 1, input.udp = "127.0.0.1:0" }, { satellite = 2, input.tcp_server = "127.0.0.1:0" }]
         telemetry = [{ satellite = 1, input.udp = "127.0.0.1:0", output.tcp_server = "127.0.0.1:0" }]
     "#;
-    let gate = Gate::start_gate(&testbed, tables);
+    let gate = Gate::start_gate(&mut testbed, tables);
     let (commands, telemetry) = (&gate.config.command_ports, &gate.config.telemetry_ports[0]);
     let mut reservation = orbital_cluster::PortReservation::default();
     let http_port = reservation.allocate_port().unwrap();
