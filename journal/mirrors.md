@@ -52,6 +52,48 @@ them. That says nothing about an idle machine, but it is why a mirror's threads 
 quarter of the rate. `SCHED_IDLE` was not tried, because a saturated machine would then stop mirroring. In the last two
 rows p99 was 22 ms without mirrors and 29 ms with them, and p50 was 7.9 and 6.6 ms, so other work decided those figures.
 
+## The cost in latency
+
+The goal is at most 10% on the p99 of `six-centers`. **It is missed, and none of the changes below was kept.** All runs used
+release builds on otherwise idle virtual machines with 32 AMD EPYC cores, 42 validators and one disk. Each table is from
+one machine, and gives p99 in ms unless it says otherwise.
+
+Four alternating pairs of 30 s at `bb8e8b2` gave 25%:
+
+| Variant | Runs | Median | Validator CPU, s | Peak RSS, MB |
+|---|---|---|---|---|
+| `--no-mirror` | 32.1, 24.9, 27.6, 22.2 | 26.3 | 580 | 160 |
+| Mirrors | 33.7, 37.1, 28.3, 32.2 | 33.0 | 616 | 220 |
+
+Six rounds of 10 s at `d2bfa3a` with temporary switches, in random order within each round:
+
+| Variant | Runs | Median |
+|---|---|---|
+| `--no-mirror` | 19.2, 18.2, 17.9, 16.9, 21.9, 16.3 | 18.1 |
+| Mirrors | 24.2, 22.6, 20.1, 21.0, 22.1, 19.7 | 21.6 |
+| No sync of the mirror, which also leaves nothing to scrub | 22.2, 20.1, 19.4, 21.4, 21.5, 18.7 | 20.8 |
+| No scrubbing of the mirror, and no control copies | 20.8, 19.4, 19.0, 18.8, 19.1, 18.4 | 19.1 |
+| The mirror's `transfer` and `maintenance` under `SCHED_IDLE` | 21.8, 20.4, 18.9, 19.3, 21.3, 19.2 | 19.9 |
+| Polls every 60 ms, for smaller chunks | 73.3, 22.5, 20.2, 34.9, 20.6, 20.0 | 21.6 |
+| State files replaced with `RENAME_EXCHANGE` | 22.2, 19.5, 20.5, 20.7, 21.0, 19.8 | 20.6 |
+| The same with `--no-mirror` | 18.6, 17.5, 16.4, 16.1, 17.3, 16.6 | 17.0 |
+
+Five rounds of 30 s at `772e630`. The virtual CPUs waited 261 and 47 s for the host in the first two, and under 4 s in the others.
+
+| Variant | Runs | Median | Median p50 | Validator CPU, s |
+|---|---|---|---|---|
+| `--no-mirror` | 45.8, 21.0, 20.7, 19.8, 20.1 | 20.7 | 10.4 | 605 |
+| Mirrors | 33.5, 28.1, 23.8, 22.4, 21.9 | 23.8 | 12.1 | 637 |
+| All four threads of the mirror under `SCHED_BATCH` at nice 5 | 29.9, 26.5, 22.4, 22.6, 38.0 | 26.5 | 12.0 | 643 |
+
+- The first guess was that the mirror's syncs stall the write-ahead logs. But p50 rises by the same share as p99, and removing
+  the syncs saved 0.8 of 3.5 ms, which is within the spread. The validators keep 20 cores busy and issue about 40,000 writes/s
+  without mirrors, so any added work probably lengthens every commit.
+- `SCHED_IDLE` halved the cost. It was rejected because a saturated machine would stop mirroring, and could lose more than 5 s.
+- `SCHED_BATCH` keeps the thread's share and only ends preemption at wake-up. It showed no gain beyond the spread.
+- `RENAME_EXCHANGE` reuses the old copy's blocks, and removed a quarter of the disk's discards. Its medians are 1 ms lower
+  with and without mirrors, so it does not improve the ratio. It was not tested against crashes.
+
 ## A center destroyed on separate machines
 
 One run of a release build of `bb8e8b2` on 32 virtual machines: three centers with 2 cores per node, 80 ms apart over a
