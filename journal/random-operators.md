@@ -48,6 +48,9 @@ covered only satellites. Seed 4606 broke P2: all four satellites finalized block
 off, and then all lost their disks. No copy was left, which is outside what a readmission assumes. With crosslinks, a seed
 now wipes less than a quorum.
 
+In seed 7004 a gateway whose validators were off logged an outcome at a center that had been Byzantine earlier. The
+observer ignored that log even after the replacement of its validators, and now counts the new epoch.
+
 ## Cost
 
 A seed takes about 2.4 CPU-seconds in a test build, measured over 1,000 seeds at a load average above 100 on 32 cores.
