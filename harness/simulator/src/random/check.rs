@@ -38,9 +38,10 @@ impl RandomRun {
                 return Ok(());
             }
         }
-        // A Byzantine satellite signs anything, and a retired one gets no commands.
+        // A Byzantine satellite signs anything, and a retired one gets no commands, not even those that it has lost.
         if !self.scenario.is_node_honest(command.satellite)
-            || (self.is_retired(command.satellite) && outcomes.is_empty())
+            || (self.is_retired(command.satellite)
+                && (outcomes.is_empty() || self.loses_disk_since(command.satellite, command.submit_time)))
         {
             return Ok(());
         }
