@@ -86,6 +86,18 @@ Five rounds of 30 s at `772e630`. The virtual CPUs waited 261 and 47 s for the h
 | Mirrors | 33.5, 28.1, 23.8, 22.4, 21.9 | 23.8 | 12.1 | 637 |
 | All four threads of the mirror under `SCHED_BATCH` at nice 5 | 29.9, 26.5, 22.4, 22.6, 38.0 | 26.5 | 12.0 | 643 |
 
+Five more rounds of 10 s at `d2bfa3a` separated scrubbing from the control copies:
+
+| Variant | Runs | Median |
+|---|---|---|
+| `--no-mirror` | 17.2, 17.2, 16.7, 15.1, 15.8 | 16.7 |
+| Mirrors | 20.7, 20.5, 20.4, 19.8, 20.0 | 20.4 |
+| No scrubbing of the mirror | 19.6, 20.1, 20.2, 20.4, 20.3 | 20.2 |
+| No control copies | 37.2, 20.3, 19.0, 19.1, 19.1 | 19.1 |
+
+- No single cause was found. The control copies account for about a third of the cost, although the workload submits no
+  control entries, so their polls are the next thing to examine. Signature checks, serving chunks, the mirror's direct writes
+  and lock contention were not isolated.
 - The first guess was that the mirror's syncs stall the write-ahead logs. But p50 rises by the same share as p99, and removing
   the syncs saved 0.8 of 3.5 ms, which is within the spread. The validators keep 20 cores busy and issue about 40,000 writes/s
   without mirrors, so any added work probably lengthens every commit.
