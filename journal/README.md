@@ -50,6 +50,7 @@ were not measured with it.
 | | [operator-console](operator-console.md) | Paging on the server, the age of all data, and signing decoded bytes |
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
 | | [observer](observer.md) | How the observer judges executions, and which mutant each scenario catches |
+| | [random-operators](random-operators.md) | Simulated operators, explanations instead of exemptions, and what wider seeds found |
 | | [real-process-runs](real-process-runs.md) | The same scenarios on real processes, and what they found |
 | | [promise-check](promise-check.md) | A separate recorder and checker of the guarantees, and its findings |
 | | [specification-review](specification-review.md) | The code against the specifications and libraries that it relies on |

@@ -60,3 +60,15 @@ The profile is flat, with SHA-256 first at 7%.
 
 The added center never starts, the revoked principal signs no command, and the replaced governance key signs no operation.
 No command has a predecessor, is a recovery command, or expires within the run.
+
+## A forged time from the only gateway
+
+In seed 5352 an accepted burn ended as `missed` on a healthy satellite. The fleet's only gateway was Byzantine, and a trace
+showed briefings up to 14 minutes behind and centuries ahead. The gate could let that gateway's earlier, agreeing report outvote the new one.
+But the same two reports arrive when both clocks were wrong and the gateway's has been corrected, and the burn would then run
+at the wrong time. A miss is the safer failure, so the gate is unchanged. The check accepts `missed` if every gateway is
+Byzantine at the command's time and has had a pass with the target. The other 9,999 of the first 10,000 seeds passed without it.
+
+An independent reading agreed that this check had been wrong. It found the change for seed 4606 too wide: it also drops
+quorum-sized wipes in which a gateway holds the certificate and P2 must hold. Those wipes are still to be restored, with
+only the conflicts excused in which more than f wiped satellites had voted above the reported block.

@@ -64,7 +64,7 @@ impl RandomRun {
                 OutcomeKind::Accepted | OutcomeKind::Held => true,
                 OutcomeKind::Cancelled => is_cancelled,
                 OutcomeKind::Expired => may_expire,
-                OutcomeKind::Missed => may_miss,
+                OutcomeKind::Missed => may_miss || self.has_only_forged_times(&command),
                 OutcomeKind::Unauthorized => is_revoked,
                 OutcomeKind::EffectUnknown => is_cancelled || may_expire || may_miss || is_revoked,
                 OutcomeKind::WrongIncarnation => has_lost_disk,
@@ -93,6 +93,22 @@ impl RandomRun {
                     if *node == command.satellite)
         });
         is_late || has_fault || has_restart
+    }
+
+    /// Tests whether every gateway is Byzantine at a command's time, and has had a pass with its target since it became
+    /// so. The gate cannot tell a forged time from a corrected one.
+    fn has_only_forged_times(&self, command: &ScenarioCommand) -> bool {
+        let Some(execute_time) = command.execute_time else { return false };
+        self.scenario.fleet.get_centers().all(|center| {
+            self.scenario.faults.iter().any(|fault| {
+                matches!(&fault.kind, FaultKind::StationByzantine { nodes } if nodes.contains(&center))
+                    && fault.get_end().is_none_or(|end| end >= execute_time)
+                    && self.scenario.actual.get_contacts().iter().any(|contact| {
+                        (contact.sender, contact.receiver) == (center, command.satellite)
+                            && contact.start.max(fault.get_start()) <= contact.end.min(execute_time)
+                    })
+            })
+        })
     }
 
     /// Tests whether the clock of `satellite`, and those of a gateway or of two other satellites, pass the end of every

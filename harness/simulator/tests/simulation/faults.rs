@@ -173,3 +173,9 @@ fn keep_promises_on_random_seeds() {
     let job_count = std::thread::available_parallelism().unwrap();
     assert_eq!(RandomRun::check_seeds(0..24, job_count, |seed, error| println!("seed {seed}: {error:#}")), 0);
 }
+
+#[test]
+fn keep_promises_when_only_gateway_forges_time() {
+    let job_count = std::num::NonZeroUsize::MIN;
+    assert_eq!(RandomRun::check_seeds(5352..5353, job_count, |_, error| println!("{error:#}")), 0);
+}
