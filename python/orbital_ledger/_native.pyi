@@ -1,4 +1,4 @@
-"""The Rust verifier and encoders, from crates/python. Structured arguments and results are JSON text."""
+"""The Rust verifier and encoders, from crates/client/python. Structured arguments and results are JSON text."""
 
 from typing import Self, final
 

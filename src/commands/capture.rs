@@ -1,6 +1,6 @@
 //! The layout options of a CCSDS capture file.
 
-use orbital_ccsds::{CaptureError, CaptureLayout, CaptureReader, CaptureSummary};
+use orbital_protocol::ccsds::{CaptureError, CaptureLayout, CaptureReader, CaptureSummary};
 use std::{fs::File, io::BufReader, path::Path};
 
 #[derive(clap::Args)]

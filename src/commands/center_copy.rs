@@ -1,11 +1,11 @@
 //! Opens the logs of one center in a validator's data directory or in an archive, without writing.
 
 use anyhow::{Context, ensure};
-use orbital_archive::{RetryPolicy, open_with_retry_policy};
 use orbital_audit::{Auditor, Cause, Finding, LogCopy, LogReport};
 use orbital_protocol::{Genesis, LogId, LoggedOperation, NodeId, Receipt, RootSnapshot, StandardScheme};
 use orbital_storage::archive::{LogArchive, ObjectStore};
 use orbital_storage::log::inspect_log;
+use orbital_storage::object_stores::{RetryPolicy, open_with_retry_policy};
 use orbital_storage::{Directory, LogReader, LogRecord, StorageError};
 use orbital_validator::{
     get_control_directory, get_log_directory, get_mirror_directory, list_mirrored_centers, read_matching_head,

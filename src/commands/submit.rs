@@ -5,7 +5,7 @@ use super::client_session::ClientArguments;
 use super::input::{parse_hash, parse_hex_bytes, parse_satellite, read_input_file};
 use super::progress::create_progress_bar;
 use anyhow::{Context, ensure};
-use orbital_ccsds::CaptureLayout;
+use orbital_protocol::ccsds::CaptureLayout;
 use orbital_protocol::{Entry, EntryStatus, Hash, NodeId};
 use serde_json::json;
 use std::collections::VecDeque;

@@ -1,7 +1,7 @@
 //! `orbital telemetry`: tools for CCSDS capture files.
 
 use super::capture::{LayoutArguments, describe_capture_error, open_capture, warn_of_truncation};
-use orbital_ccsds::{CaptureError, CaptureLayout, CaptureSummary};
+use orbital_protocol::ccsds::{CaptureError, CaptureLayout, CaptureSummary};
 use std::path::{Path, PathBuf};
 
 const MAX_SUGGESTED_PREFIX_BYTES: u16 = 32;

@@ -1,10 +1,10 @@
 //! `orbital mission-gate` in front of a running cluster.
 
 use crate::{CENTERS, create_scenario, lock_machine, start_testbed};
-use orbital_ccsds::CaptureReader;
 use orbital_client::{CommandStage, EntryLocation};
 use orbital_cluster::{ChildProcess, wait_until};
 use orbital_mission_gate::{Endpoint, GateConfig};
+use orbital_protocol::ccsds::CaptureReader;
 use orbital_protocol::{
     BURN_APID, Entry, HOUSEKEEPING_APID, Hash, LogId, NodeId, OutcomeKind, create_telecommand_packet,
 };

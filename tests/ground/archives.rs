@@ -96,7 +96,8 @@ async fn back_up_running_validator_and_restore_it() {
     center.kill_process(2);
     assert!(run_store(&center, 2, "restore", &location).unwrap_err().contains("is not empty"));
     center.cluster.wipe_data(get_process_id(2)).unwrap();
-    let (objects, name) = (orbital_archive::open_object_store(&location).unwrap(), "epoch-0/records-00000000");
+    let (objects, name) =
+        (orbital_storage::object_stores::open_object_store(&location).unwrap(), "epoch-0/records-00000000");
     let part = objects.read_object(name, None).unwrap().unwrap();
     assert_eq!(objects.read_object(name, Some(1 << 20..2 << 20)).unwrap(), Some(Vec::new()));
     objects.write_object(name, part[..part.len() - 9].to_vec()).unwrap();
@@ -140,7 +141,7 @@ async fn back_up_ground_final_entries_and_write_damaged_objects_again() {
         report["entry_count"].clone()
     };
     wait_until("the validator has synced its log", async || back_up_entries() == 500).await;
-    let objects = orbital_archive::open_object_store(&location).unwrap();
+    let objects = orbital_storage::object_stores::open_object_store(&location).unwrap();
     for name in ["records-00000000", "head", "tail", "owner", "governance"].map(|name| format!("epoch-0/{name}")) {
         objects.write_object(&name, vec![7; 20]).unwrap();
         assert_eq!(back_up_entries(), 500, "{name}");

@@ -71,7 +71,10 @@ fn store_control_items_as_known_bytes() {
 fn store_archive_objects_as_known_bytes() {
     let directory = tempfile::tempdir().unwrap();
     let Sample { fleet, log, operation, .. } = create_sample(directory.path());
-    let archive = LogArchive::new(orbital_archive::open_object_store(directory.path().to_str().unwrap()).unwrap(), 0);
+    let archive = LogArchive::new(
+        orbital_storage::object_stores::open_object_store(directory.path().to_str().unwrap()).unwrap(),
+        0,
+    );
     let mut archiver = Archiver::open(log.get_reader(), archive.clone(), &fleet.create_verifier()).unwrap();
     let (receipt, operations) = (fleet.sign_receipt(log.get_reader().compute_checkpoint(), 1..=5), [operation]);
     archiver.upload_records(&fleet.genesis.create_snapshot()).unwrap();

@@ -88,7 +88,8 @@ async fn archive_governance_operations_of_the_mirrored_center() {
     let _gateway = TestGateway::start(&center);
     let location = center.cluster.get_directory().join("archive");
     fs::create_dir(&location).unwrap();
-    let archive = LogArchive::new(orbital_archive::open_object_store(location.to_str().unwrap()).unwrap(), 0);
+    let archive =
+        LogArchive::new(orbital_storage::object_stores::open_object_store(location.to_str().unwrap()).unwrap(), 0);
     start_mirror(&mut center, |config| config.archive = Some(ArchiveConfig { location, retained_bytes: 1 << 20 }));
     let mut connection = center.connect_client(FleetSpec::FIRST_OPERATOR, 1).await;
     connection.submit_signed(&sign_governance_submission(&center, LOG)).await.unwrap();

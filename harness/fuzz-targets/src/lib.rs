@@ -36,7 +36,10 @@ pub const TARGETS: &[Target] = &[
     define_target("plan-text", |bytes| drop(orbital_contact_plan::ContactPlan::parse(&String::from_utf8_lossy(bytes)))),
     define_target("plan-binary", |bytes| drop(orbital_contact_plan::ContactPlan::decode(bytes))),
     define_target("ccsds-capture", |bytes| {
-        drop(orbital_ccsds::CaptureReader::new(bytes, Default::default()).and_then(|reader| reader.read_summary()))
+        drop(
+            orbital_protocol::ccsds::CaptureReader::new(bytes, Default::default())
+                .and_then(|reader| reader.read_summary()),
+        )
     }),
     define_target("access-token", |bytes| {
         drop(String::from_utf8_lossy(bytes).parse::<orbital_protocol::AccessToken>())

@@ -127,7 +127,7 @@ fn check_packet(bytes: &[u8]) -> anyhow::Result<()> {
         bytes.is_empty() || !is_hex_text,
         "it is hexadecimal text; pass that with --packet, or convert it to binary"
     );
-    let packet_size = orbital_ccsds::Packet::parse_first(bytes)?.get_bytes().len();
+    let packet_size = orbital_protocol::ccsds::Packet::parse_first(bytes)?.get_bytes().len();
     ensure!(packet_size == bytes.len(), "its length field gives {packet_size} bytes, but it has {}", bytes.len());
     Ok(())
 }

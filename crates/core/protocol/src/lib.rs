@@ -1,0 +1,82 @@
+//! Keys, entries, certificates, root state and proof verification, without I/O.
+//!
+//! Everything that is hashed, signed, stored or sent has one canonical encoding ([`codec`]). Trust starts at a
+//! [`Genesis`]: a [`RootVerifier`] follows committee changes from there and checks root heads, and an [`EntryProof`]
+//! ties one entry to such a head.
+
+mod anchor;
+mod batch_proof;
+mod bitmap;
+mod block;
+pub mod ccsds;
+mod chain;
+mod chain_check;
+mod checkpoint;
+pub mod codec;
+mod command;
+mod crypto;
+mod ed25519;
+mod entry;
+mod evidence;
+mod extension;
+mod fleet;
+mod gateway_message;
+mod genesis;
+mod governance;
+mod governance_queue;
+mod hazard;
+mod identifier;
+mod note;
+mod order;
+mod parameters;
+mod proof;
+mod readmission;
+mod registry;
+mod registry_history;
+mod snapshot;
+mod standard_scheme;
+mod state;
+mod time;
+mod token;
+mod vote;
+
+pub use anchor::*;
+pub use batch_proof::*;
+pub use bitmap::*;
+pub use block::*;
+pub use chain::*;
+pub use chain_check::*;
+pub use checkpoint::*;
+pub use codec::Hashed;
+pub use command::*;
+pub use crypto::*;
+pub use entry::*;
+pub use evidence::*;
+pub use extension::RegistryExtensions;
+pub use fleet::*;
+pub use gateway_message::*;
+pub use genesis::*;
+pub use governance::*;
+pub use governance_queue::*;
+pub use hazard::*;
+pub use identifier::*;
+pub use note::*;
+pub use orbital_merkle::Hash;
+pub use order::*;
+pub use parameters::*;
+pub use proof::*;
+pub use readmission::*;
+pub use registry::*;
+pub use registry_history::*;
+pub use snapshot::*;
+pub use standard_scheme::*;
+pub use state::*;
+pub use time::*;
+pub use token::*;
+pub use vote::*;
+
+/// The derive macros that the types of this crate share.
+mod derive {
+    pub use borsh::{BorshDeserialize, BorshSerialize};
+    pub use serde::{Deserialize, Serialize};
+}

@@ -1,0 +1,35 @@
+//! Durable state of a node. `docs/storage.md` specifies the formats and the recovery rules.
+//!
+//! | Type | Holds |
+//! |---|---|
+//! | [`StateStore`] | one small value in three checksummed copies, replaced atomically |
+//! | [`Wal`] | consensus records in preallocated, recycled files with group commit |
+//! | [`EntryLog`] | the committed submissions of one center and epoch, with their Merkle tree and indexes |
+//! | [`ItemFile`] | checksummed items that can be fetched again |
+//!
+//! Their I/O goes through the [`disk::Disk`] trait, so that tests can inject faults. [`durable_file`] writes plain files.
+
+pub mod archive;
+mod checksum;
+mod directory;
+pub mod disk;
+pub mod durable_file;
+mod error;
+mod item_file;
+mod lock;
+pub mod log;
+#[cfg(feature = "object-stores")]
+pub mod object_stores;
+mod state_store;
+pub mod wal;
+
+pub use directory::Directory;
+pub use error::{RecordError, StorageError};
+pub use item_file::ItemFile;
+pub use lock::DirectoryLock;
+pub use log::{AppendedBatch, DurablePosition, EntryLog, LogOptions, LogReader, LogRecord, LogSyncer};
+pub use state_store::{StateCopies, StateStore, StoredState};
+pub use wal::{Wal, WalOptions, WalRecord, WalRecovery};
+
+/// Version of every disk format of this crate.
+pub const FORMAT_VERSION: u8 = 1;
