@@ -1,32 +1,17 @@
-//! `orbital plan`: tools for contact plan files.
+//! `orbital plan inspect`.
 
-use anyhow::Context;
-use orbital_contact_plan::{
-    FinalityEstimate, PlanFile, PlanFormat, WaitSummary, estimate_finality, parse_utc_timestamp,
-};
+use super::loader::PlanOptions;
+use orbital_contact_plan::{FinalityEstimate, PlanFile, PlanFormat, WaitSummary, estimate_finality};
 use orbital_protocol::NodeId;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-/// Inspect contact plans.
+/// Summarize a plan, and the root finality that it allows.
 #[derive(clap::Args)]
 pub struct Arguments {
-    #[command(subcommand)]
-    command: Command,
-}
-
-#[derive(clap::Subcommand)]
-enum Command {
-    /// Summarize an ION ionrc or HDTN JSON plan, and the root finality that it allows.
-    Inspect(InspectArguments),
-}
-
-#[derive(clap::Args)]
-struct InspectArguments {
     file: PathBuf,
-    /// The UTC time that `+0` stands for, as yyyy/mm/dd-hh:mm:ss or RFC 3339. Needed only with absolute times.
-    #[arg(long, value_parser = parse_utc_timestamp)]
-    epoch: Option<i64>,
+    #[command(flatten)]
+    plan_options: PlanOptions,
     /// The node numbers of the ground centers; all other nodes are satellites. Default: the numbers from 1001.
     #[arg(long, value_delimiter = ',')]
     centers: Vec<u64>,
@@ -47,9 +32,7 @@ struct Summary {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Command::Inspect(arguments) = arguments.command;
-    let text = orbital_config::read_text(&arguments.file)?;
-    let file = PlanFile::parse(&text, arguments.epoch).with_context(|| arguments.file.display().to_string())?;
+    let file = arguments.plan_options.create_loader()?.read_file(&arguments.file)?;
     let summary = summarize_plan(&file, &arguments.centers)?;
     for warning in &summary.warnings {
         eprintln!("warning: {warning}");
