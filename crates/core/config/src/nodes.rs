@@ -4,6 +4,7 @@
 //! address, so an entry may point at a proxy, and a missing entry removes that link.
 
 use crate::{ClockConfig, ConfigError, ConfigFile, FormatVersion, MissionClock};
+pub use orbital_protocol::ledger::ValidatorAddress;
 use orbital_protocol::{Genesis, NodeId, SecretKeys, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -52,15 +53,6 @@ impl NodeFiles {
             [&mut self.genesis, &mut self.key, &mut self.data_directory, &mut self.clock, &mut self.log_directory];
         paths.into_iter().chain(&mut self.next_key).collect()
     }
-}
-
-/// The TCP address at which validator `number` of `center` is reached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ValidatorAddress {
-    pub center: NodeId,
-    pub number: ValidatorId,
-    pub address: SocketAddr,
 }
 
 /// The TCP address at which the gateway of `center` is reached.

@@ -26,6 +26,7 @@ mod governance;
 mod governance_queue;
 mod hazard;
 mod identifier;
+pub mod ledger;
 mod note;
 mod order;
 mod parameters;

@@ -1,18 +1,19 @@
-//! The messages of [`crate::Service::Ledger`]: between a client and a validator.
+//! The messages between a client and a validator.
 //!
 //! Everything is pipelined, and answers may arrive in any order. A client trusts no answer that it cannot verify: it
 //! acts on a [`Refusal`] only by retrying, unless more validators than can be faulty agree on it.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_merkle::{PrefixProof, RangeProof};
-use orbital_protocol::{
+use crate::{
     CheckpointCertificate, CommandId, Ed25519Signature, EntryProof, ForkEvidence, Hash, LogId, MissionTime, NodeId,
     PrincipalId, RecordProof, Registry, RootUpdate, SignedGovernance, SignedSubmission, ValidatorId,
 };
-use serde::Serialize;
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_merkle::{PrefixProof, RangeProof};
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-pub use orbital_protocol::EntryLocation;
+pub use crate::EntryLocation;
 
 /// The most leaves in one [`EntryBatch`].
 pub const MAX_BATCH_ENTRY_COUNT: u32 = 16_384;
@@ -22,6 +23,15 @@ pub const MAX_BATCH_BYTES: usize = 1 << 20;
 pub const MAX_WAIT_MS: u32 = 5_000;
 /// The most locations in one [`Response::Locations`].
 pub const MAX_LOCATION_COUNT: u32 = 1_024;
+
+/// The TCP address at which validator `number` of `center` is reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorAddress {
+    pub center: NodeId,
+    pub number: ValidatorId,
+    pub address: SocketAddr,
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ClientMessage {
