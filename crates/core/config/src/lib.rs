@@ -21,6 +21,7 @@ mod files;
 mod keys;
 mod logging;
 mod nodes;
+mod utc;
 
 pub use clock::{ClockConfig, MissionClock, UptimeClock, get_unix_time};
 pub use error::ConfigError;
@@ -31,3 +32,4 @@ pub use nodes::{
     ArchiveConfig, ClientProfile, EmulatorConfig, GatewayAddress, GatewayConfig, LinkConditions, MirrorConfig,
     NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, ValidatorAddress, ValidatorConfig,
 };
+pub use utc::{UtcScale, format_duration};
