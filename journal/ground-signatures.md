@@ -65,3 +65,9 @@ manifest requires 5.1.1. `cargo install --git` and a set `RUSTFLAGS` ignore `.ca
 ## Not done
 
 aws-lc-rs signs in 10 µs instead of 21. Only the validator's consensus thread uses it, because it would add a large C library to the satellite's build.
+
+## Removed
+
+The tables and the AVX-512 backend were both removed again. They gained 0.4 ms and 4%, but put hand-written curve arithmetic
+and a backend with a known past defect on the path that decides whether a signature is valid. Commit 05a83c2 has both.
+Checkpoint notes, which need the cofactorless equation, are verified by ed25519-dalek.

@@ -15,7 +15,6 @@ mod checkpoint;
 pub mod codec;
 mod command;
 mod crypto;
-mod ed25519;
 mod entry;
 mod evidence;
 mod extension;

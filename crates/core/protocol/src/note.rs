@@ -5,6 +5,7 @@
 
 use crate::*;
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
+use ed25519_dalek::{Verifier, VerifyingKey};
 
 /// The signature type of Ed25519 in c2sp.org/signed-note.
 const ED25519_TYPE: u8 = 1;
@@ -32,7 +33,8 @@ impl CheckpointNote {
 
     /// Accepts only what cofactorless verifiers accept, since one failing signature makes them reject the whole note.
     pub fn verify_signature(&self, key: &Ed25519PublicKey, signature: &Ed25519Signature) -> bool {
-        ed25519::verify_cofactorless(key, self.text.as_bytes(), signature)
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        VerifyingKey::from_bytes(&key.0).is_ok_and(|key| key.verify(self.text.as_bytes(), &signature).is_ok())
     }
 
     /// Returns the text, an empty line, and one line per signature.

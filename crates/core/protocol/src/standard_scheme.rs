@@ -1,6 +1,6 @@
 //! The production signature scheme: Ed25519 under ZIP 215, BLS12-381 with minimal signatures, and X25519.
 
-use crate::{codec::hash_value, crypto::*, ed25519::Ed25519Verifier};
+use crate::{codec::hash_value, crypto::*};
 use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
 use ed25519_zebra as ed25519;
 use orbital_merkle::Hash;
@@ -84,7 +84,6 @@ impl Signer for SecretKeys {
 pub struct StandardScheme {
     /// Decompression and the subgroup check cost more than adding 21 keys.
     bls_keys: RwLock<HashMap<BlsPublicKey, bls::PublicKey>>,
-    ed25519: Ed25519Verifier,
 }
 
 impl StandardScheme {
@@ -138,7 +137,19 @@ impl StandardScheme {
 
 impl SignatureScheme for StandardScheme {
     fn verify_ed25519(&self, claims: &[Ed25519Claim]) -> bool {
-        self.ed25519.verify_claims(claims)
+        let create_item = |claim: &Ed25519Claim| {
+            let signature = ed25519::Signature::from_bytes(&claim.signature.0);
+            ed25519::batch::Item::from((claim.key.0.into(), signature, &claim.message.0))
+        };
+        match claims {
+            [] => true,
+            [claim] => create_item(claim).verify_single().is_ok(),
+            _ => {
+                let mut verifier = ed25519::batch::Verifier::new();
+                claims.iter().for_each(|claim| verifier.queue(create_item(claim)));
+                verifier.verify(rand::rng()).is_ok()
+            }
+        }
     }
 
     fn verify_bls(&self, claims: &[BlsClaim]) -> bool {
