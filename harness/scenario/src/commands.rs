@@ -2,6 +2,7 @@
 
 use crate::FleetSize;
 use crate::scenario::validate_seconds;
+use orbital_contact_plan::table::{Column, Row, Table, parse_integer};
 use orbital_protocol::{MissionTime, NodeId};
 use std::fmt;
 
@@ -53,75 +54,22 @@ impl ScenarioCommand {
     }
 }
 
-/// Parses the rows of `commands.csv`. Columns are found by name in any order and case, other columns, empty rows
-/// and title rows are ignored, and the delimiter is a comma, a semicolon or a tab, as spreadsheets save it.
+/// Parses the rows of `commands.csv`, a [`Table`]. Other columns are ignored.
 pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioCommand>, String> {
-    let time_column = normalize_name(COLUMNS[0]);
-    let header_line = text.lines().find(|line| {
-        let line = normalize_name(line);
-        line.contains(&time_column) && line.contains(COLUMNS[2])
-    });
-    let header_line = header_line.unwrap_or_default();
-    let delimiter =
-        *[b';', b'\t', b','].iter().max_by_key(|&&byte| header_line.matches(byte as char).count()).unwrap_or(&b',');
-    let mut builder = csv::ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
-    let mut records: Vec<csv::StringRecord> =
-        builder.from_reader(text.as_bytes()).records().collect::<Result<_, _>>().map_err(|error| error.to_string())?;
-    records.retain(|record| record.iter().any(|field| !field.is_empty()));
-
-    let expected_header = COLUMNS.join(",");
-    let header_index =
-        records.iter().position(|record| record.iter().any(|name| normalize_name(name) == time_column)).unwrap_or(0);
-    let header =
-        records.get(header_index).ok_or_else(|| format!("the file is empty; expected the header {expected_header}"))?;
-    let find_column = |column: &str| header.iter().position(|name| normalize_name(name) == normalize_name(column));
-    let optional_indexes = OPTIONAL_COLUMNS.map(find_column);
-    let mut indexes = [0; COLUMNS.len()];
-    for (index, column) in indexes.iter_mut().zip(COLUMNS) {
-        *index = find_column(column)
-            .ok_or_else(|| format!("the header has no column {column}; expected {expected_header}"))?;
-    }
-    let parse_record = |record: &csv::StringRecord| {
-        let fields = indexes.map(|index| record.get(index).unwrap_or_default());
-        let optional_fields =
-            optional_indexes.map(|index| index.and_then(|index| record.get(index)).unwrap_or_default());
-        parse_command(fields, optional_fields, delimiter != b',', fleet).map_err(|reason| {
-            // A record's position precedes the blank lines that the reader skipped.
-            let offset = record.position().map_or(0, |position| position.byte() as usize);
-            let start = text.len() - text[offset..].trim_start_matches(['\r', '\n']).len();
-            format!("line {}: {reason}", text[..start].matches('\n').count() + 1)
-        })
-    };
-    // Sorting a whole sheet moves the header below its rows, which must not be skipped as titles.
-    let is_kind = |field: &str| parse_kind(field).is_ok();
-    if records[..header_index].iter().any(|record| record.get(indexes[3]).is_some_and(is_kind)) {
-        return Err(format!("a command precedes the header {expected_header}; move the header above all commands"));
-    }
-    records[header_index + 1..].iter().map(parse_record).collect()
+    let add_expectation = |reason: &str| format!("{reason}; expected the header {}", COLUMNS.join(","));
+    let table = Table::parse(text, &COLUMNS[..1]).ok_or_else(|| {
+        add_expectation(if text.trim().is_empty() { "the file is empty" } else { "the header has no column submit_s" })
+    })?;
+    let [submit_s, center, satellite, kind] =
+        COLUMNS.map(|name| table.require_column(&[name]).map_err(|reason| add_expectation(&reason)));
+    let [execute_s, cancel_s] = OPTIONAL_COLUMNS.map(|name| table.find_column(&[name]));
+    let columns = [submit_s?, center?, satellite?, kind?, execute_s?, cancel_s?];
+    table.parse_rows(|row| parse_command(row, columns, fleet))
 }
 
-/// Maps `Submit S`, `submit (s)` and `submit_s` to one name.
-fn normalize_name(name: &str) -> String {
-    name.to_lowercase().matches(char::is_alphanumeric).collect()
-}
-
-/// With a semicolon or tab as the delimiter, the locale is unknown: `1.500` and `1,500` are each 1.5 or 1500.
-fn parse_time(column: &str, field: &str, has_decimal_comma: bool) -> Result<MissionTime, String> {
-    let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
-    if let Some((left, right)) = field.split_once(['.', ',']).filter(|_| has_decimal_comma)
-        && (1..=3).contains(&left.len())
-        && !left.starts_with('0')
-        && right.len() == 3
-        && is_digits(left)
-        && is_digits(right)
-    {
-        return Err(format!("{column} `{field}` is ambiguous; write {left}{right}, or {field}0 for a fraction"));
-    }
-    let digits = if has_decimal_comma { field.replace(',', ".") } else { field.to_owned() };
-    let seconds = (digits.parse())
-        .map_err(|_| format!("{column} `{field}` is not a number of seconds without units or digit grouping"))?;
-    validate_seconds(column, seconds)?;
+fn parse_time(row: &Row, column: Column) -> Result<MissionTime, String> {
+    let seconds = row.parse_number(column)?;
+    validate_seconds(column.name, seconds)?;
     Ok(MissionTime::from_fractional_seconds(seconds))
 }
 
@@ -130,37 +78,32 @@ fn parse_kind(field: &str) -> Result<CommandKind, String> {
         .ok_or_else(|| format!("kind `{field}` is not burn, key-rotation, software-load or routine"))
 }
 
-fn parse_command(
-    fields: [&str; 4],
-    optional_fields: [&str; 2],
-    has_decimal_comma: bool,
-    fleet: FleetSize,
-) -> Result<ScenarioCommand, String> {
-    let [submit_s, center, satellite, kind] = fields;
-    let submit_time = parse_time("submit_s", submit_s, has_decimal_comma)?;
-    let parse_later_time = |column: &str, field: &str| {
-        if field.is_empty() {
+fn parse_command(row: &Row, columns: [Column; 6], fleet: FleetSize) -> Result<ScenarioCommand, String> {
+    let [submit_s, center, satellite, kind, execute_s, cancel_s] = columns;
+    let submit_time = parse_time(row, submit_s)?;
+    let parse_later_time = |column: Column| {
+        if row.get_field(column).is_empty() {
             return Ok(None);
         }
-        match parse_time(column, field, has_decimal_comma)? {
+        match parse_time(row, column)? {
             time if time < submit_time => Err(format!(
-                "{column} {field} is before submit_s {submit_s}; all times count from the start of the run"
+                "{} {} is before submit_s {}; all times count from the start of the run",
+                column.name,
+                row.get_field(column),
+                row.get_field(submit_s)
             )),
             time => Ok(Some(time)),
         }
     };
-    let [execute_s, cancel_s] = optional_fields;
-    let (execute_time, cancel_time) =
-        (parse_later_time("execute_s", execute_s)?, parse_later_time("cancel_s", cancel_s)?);
-    let parse_node = |column: &str, field: &str| {
-        // A column with an empty cell is exported as floating point by pandas.
-        let digits = field.strip_suffix(".0").unwrap_or(field);
-        digits.parse().map(NodeId).map_err(|_| format!("{column} `{field}` is not a node number"))
+    let (execute_time, cancel_time) = (parse_later_time(execute_s)?, parse_later_time(cancel_s)?);
+    let parse_node = |column: Column| {
+        let field = row.get_field(column);
+        parse_integer(field).map(NodeId).ok_or_else(|| format!("{} `{field}` is not a node number", column.name))
     };
-    let (center, satellite) = (parse_node("center", center)?, parse_node("satellite", satellite)?);
+    let (center, satellite) = (parse_node(center)?, parse_node(satellite)?);
     fleet.check_center(center)?;
     fleet.check_satellite(satellite)?;
-    let kind = parse_kind(kind)?;
+    let kind = parse_kind(row.get_field(kind))?;
     Ok(ScenarioCommand { submit_time, center, satellite, kind, execute_time, cancel_time })
 }
 

@@ -1,8 +1,8 @@
 //! `scenario.toml` and the files that it names.
 
 use crate::{Fault, ScenarioCommand, format_commands, parse_commands};
-use orbital_config::{ConfigError, LinkConditions, read_text, read_toml, write_text};
-use orbital_contact_plan::ContactPlan;
+use orbital_config::{ConfigError, LinkConditions, read_node_names, read_text, read_toml, write_text};
+use orbital_contact_plan::{ContactPlan, PlanContext, PlanError, PlanFile, parse_timestamp};
 use orbital_protocol::{MAX_CENTER_COUNT, MissionTime, NodeId, compute_quorum_size};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
@@ -99,6 +99,10 @@ struct ScenarioFile {
     seed: u64,
     plan: PathBuf,
     actual: Option<PathBuf>,
+    /// The UTC time of second 0, for plans with UTC times.
+    epoch: Option<toml::Value>,
+    /// A table of the names that the plans use.
+    names: Option<PathBuf>,
     commands: Option<PathBuf>,
     #[serde(default)]
     link: LinkConditions,
@@ -149,9 +153,19 @@ impl Scenario {
         let resolve_path = |relative: &Path| {
             path.parent().unwrap_or(Path::new("")).join(relative.to_string_lossy().replace('\\', "/"))
         };
-        let plan = read_plan(&resolve_path(&file.plan), fleet)?;
+        // The epoch is a TOML date-time or a string.
+        let epoch = file.epoch.as_ref().map(|epoch| match epoch {
+            toml::Value::Datetime(time) => parse_timestamp(&time.to_string()),
+            other => parse_timestamp(other.as_str().unwrap_or_default()),
+        });
+        let names = file.names.as_deref().map(|names| read_node_names(&resolve_path(names))).transpose()?;
+        let mut context = PlanContext {
+            epoch: epoch.transpose().map_err(|reason| ConfigError::from_reason(path, format!("epoch: {reason}")))?,
+            names: names.unwrap_or_default(),
+        };
+        let plan = read_plan(&resolve_path(&file.plan), fleet, &mut context)?;
         let actual = match &file.actual {
-            Some(actual) => read_plan(&resolve_path(actual), fleet)?,
+            Some(actual) => read_plan(&resolve_path(actual), fleet, &mut context)?,
             None => plan.clone(),
         };
         let commands = match file.commands.as_deref().map(resolve_path) {
@@ -185,6 +199,8 @@ impl Scenario {
             seed: self.seed,
             plan: write_file("plan.ionrc", self.plan.format_ionrc())?,
             actual: Some(write_file("actual.ionrc", self.actual.format_ionrc())?),
+            epoch: None,
+            names: None,
             commands: Some(write_file("commands.csv", format_commands(&self.commands))?),
             link: self.link,
             ground: self.ground,
@@ -196,8 +212,15 @@ impl Scenario {
     }
 }
 
-fn read_plan(path: &Path, fleet: FleetSize) -> Result<ContactPlan, ConfigError> {
-    let plan = ContactPlan::parse(&read_text(path)?).map_err(|error| ConfigError::from_reason(path, error))?;
+/// Without an epoch, `context` takes the one that the file declares.
+fn read_plan(path: &Path, fleet: FleetSize, context: &mut PlanContext) -> Result<ContactPlan, ConfigError> {
+    let file = PlanFile::parse_in_context(&read_text(path)?, context)
+        .map_err(|error| ConfigError::from_reason(path, error))?;
+    if file.has_unpinned_times {
+        return Err(ConfigError::from_reason(path, PlanError::MissingEpoch));
+    }
+    context.epoch = file.epoch;
+    let plan = ContactPlan::from_file(&file).map_err(|error| ConfigError::from_reason(path, error))?;
     let result = plan.collect_nodes().into_iter().try_for_each(|node| fleet.check_node(node));
     result.map_err(|reason| ConfigError::from_reason(path, format!("a contact names an unknown node: {reason}")))?;
     Ok(plan)

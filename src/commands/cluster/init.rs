@@ -2,9 +2,11 @@
 
 use super::resolve_host;
 use crate::commands::input::parse_role;
+use crate::commands::plan::loader::NameOptions;
+use anyhow::Context;
 use orbital_cluster::{ClusterOptions, create_cluster};
-use orbital_config::{ClockConfig, LinkConditions, MissionClock, read_contact_plan};
-use orbital_contact_plan::ContactPlan;
+use orbital_config::{ClockConfig, LinkConditions, MissionClock};
+use orbital_contact_plan::{ContactPlan, parse_timestamp};
 use orbital_protocol::NodeId;
 use orbital_protocol::{Hash, MAX_CENTER_COUNT, Role, RoutineRule};
 use std::net::IpAddr;
@@ -40,6 +42,8 @@ pub struct InitArguments {
     /// The contact plan that the nodes are told [default: random passes every 1.5 to 6 hours].
     #[arg(long)]
     plan: Option<PathBuf>,
+    #[command(flatten)]
+    name_options: NameOptions,
     /// The length of the default plan.
     #[arg(long, default_value_t = 60, conflicts_with = "plan")]
     plan_days: u16,
@@ -73,6 +77,9 @@ pub struct InitArguments {
     /// The Unix time of mission time zero, in milliseconds [default: now].
     #[arg(long)]
     mission_start_unix_ms: Option<u64>,
+    /// The same in UTC, as in 2031-05-04T12:00:00Z.
+    #[arg(long, value_name = "UTC", value_parser = parse_timestamp, conflicts_with = "mission_start_unix_ms")]
+    mission_start: Option<jiff::Timestamp>,
 }
 
 fn parse_principal(text: &str) -> Result<(String, Vec<Role>), String> {
@@ -88,18 +95,22 @@ fn parse_placement(text: &str) -> Result<(String, IpAddr), String> {
 
 pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow::Result<()> {
     let InitArguments { satellite_count, center_count, speed, no_wan, .. } = arguments;
-    let plan =
-        arguments.plan.as_deref().map_or_else(|| generate_plan(&arguments), |path| Ok(read_contact_plan(path)?))?;
+    let mut clock = ClockConfig::start_after(Duration::ZERO, speed);
+    let mission_start_unix_ms = arguments.mission_start.map(|start| u64::try_from(start.as_millisecond()));
+    let mission_start_unix_ms = mission_start_unix_ms.transpose().context("--mission-start is before 1970")?;
+    let mission_start_unix_ms =
+        mission_start_unix_ms.or(arguments.mission_start_unix_ms).filter(|&time_ms| time_ms > 0);
+    clock.origin_unix_ms = mission_start_unix_ms.unwrap_or(clock.origin_unix_ms);
+    let mut loader = arguments.name_options.create_fleet_loader(clock.origin_unix_ms)?;
+    let plan = arguments.plan.as_deref().map_or_else(|| generate_plan(&arguments), |path| loader.read_plan(path))?;
     if arguments.plan.is_some() {
-        let mut clock = ClockConfig::start_after(Duration::ZERO, speed);
-        clock.origin_unix_ms = arguments.mission_start_unix_ms.unwrap_or(clock.origin_unix_ms);
         let satellites = Vec::from_iter((1..=satellite_count).map(NodeId));
         let centers = Vec::from_iter((NodeId::FIRST_CENTER.0..).take(center_count.into()).map(NodeId));
         plan.check_usability(&satellites, &centers, !no_wan, MissionClock::new(clock, 0).get_time())?;
     }
     let plan_hours = plan.get_last_end().unwrap_or_default().to_fractional_seconds() / 3600.0;
     let mut options = ClusterOptions {
-        actual: arguments.actual.as_deref().map(read_contact_plan).transpose()?,
+        actual: arguments.actual.as_deref().map(|path| loader.read_plan(path)).transpose()?,
         link: LinkConditions { delay_ms: arguments.link_delay_ms, loss: arguments.link_loss, bit_error_rate: 0.0 },
         speed,
         hosts: arguments.hosts,
@@ -121,7 +132,7 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     }
     options.spec.governance_key_count = arguments.governor_count;
     options.spec.governance_threshold = arguments.governance_threshold;
-    options.spec.mission_start_unix_ms = arguments.mission_start_unix_ms.unwrap_or(0);
+    options.spec.mission_start_unix_ms = clock.origin_unix_ms;
     if let Some(text) = arguments.insecure_key_seed {
         options.key_seed = Hash::compute(text.as_bytes()).0;
     }

@@ -1,8 +1,8 @@
 //! The command-line form of each governance action.
 
-use crate::commands::{client_session::ClientSession, input::parse_role};
+use crate::commands::{client_session::ClientSession, input::parse_role, plan::loader::NameOptions};
 use anyhow::Context;
-use orbital_config::{read_contact_plan, read_public_keys};
+use orbital_config::read_public_keys;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
 use std::path::PathBuf;
@@ -46,7 +46,11 @@ pub enum ActionArguments {
     /// Replace the hazard table with a TOML file of [[routine]] and [[recovery]] rules.
     SetHazardTable { file: PathBuf },
     /// Upload a contact plan to the gateways, and make it the fleet's.
-    SetContactPlan { file: PathBuf },
+    SetContactPlan {
+        file: PathBuf,
+        #[command(flatten)]
+        name_options: NameOptions,
+    },
     /// Replace the governance keys.
     SetGovernanceKeys {
         #[arg(long)]
@@ -103,7 +107,11 @@ impl ActionArguments {
             }
             Self::CloseEpoch { id, epoch } => GovernanceAction::CloseEpoch { log: LogId { center: id, epoch } },
             Self::SetHazardTable { ref file } => return super::hazard_file::read_hazard_actions(file, registry),
-            Self::SetContactPlan { ref file } => upload_plan(session, registry, &read_contact_plan(file)?).await?,
+            Self::SetContactPlan { ref file, ref name_options } => {
+                let mut loader =
+                    name_options.create_fleet_loader(session.profile.read_clock()?.get_origin_unix_ms())?;
+                upload_plan(session, registry, &loader.read_plan(file)?).await?
+            }
             Self::SetGovernanceKeys { threshold, ref keys } => {
                 let keys = read_validators(keys)?.members.iter().map(|keys| keys.ed25519).collect();
                 GovernanceAction::SetGovernanceKeys { keys: GovernanceKeys { threshold, keys } }

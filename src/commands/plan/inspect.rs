@@ -1,6 +1,7 @@
 //! `orbital plan inspect`.
 
 use super::loader::PlanOptions;
+use anyhow::Context;
 use orbital_contact_plan::{FinalityEstimate, PlanFile, PlanFormat, WaitSummary, estimate_finality};
 use orbital_protocol::NodeId;
 use std::collections::BTreeSet;
@@ -32,7 +33,9 @@ struct Summary {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let file = arguments.plan_options.create_loader()?.read_file(&arguments.file)?;
+    let (loader, text) = (arguments.plan_options.create_loader()?, orbital_config::read_text(&arguments.file)?);
+    let file = PlanFile::parse_in_context(&text, loader.get_context())
+        .with_context(|| arguments.file.display().to_string())?;
     let summary = summarize_plan(&file, &arguments.centers)?;
     for warning in &summary.warnings {
         eprintln!("warning: {warning}");

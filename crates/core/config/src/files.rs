@@ -1,7 +1,7 @@
 //! Reading and writing of text, TOML, genesis and contact plan files.
 
 use crate::ConfigError;
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, NodeNames};
 use orbital_protocol::{Genesis, StandardScheme};
 use orbital_storage::durable_file::replace_file;
 use serde::de::DeserializeOwned;
@@ -97,6 +97,11 @@ pub fn read_contact_plan(path: &Path) -> Result<ContactPlan, ConfigError> {
         eprintln!("warning: {}: {warning}", path.display());
     }
     Ok(plan)
+}
+
+/// Reads a table that [`NodeNames::parse_table`] accepts.
+pub fn read_node_names(path: &Path) -> Result<NodeNames, ConfigError> {
+    NodeNames::parse_table(&read_text(path)?).map_err(|reason| ConfigError::from_reason(path, reason))
 }
 
 #[cfg(test)]

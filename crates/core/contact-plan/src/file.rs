@@ -1,6 +1,7 @@
 //! A plan file as written, before it is restricted to a fleet's node numbers.
 
-use crate::{hdtn, ionrc};
+use crate::{MissionTime, NodeNames, hdtn, ionrc, pass_list};
+use jiff::Timestamp;
 use std::collections::BTreeSet;
 
 /// The latest time that a plan may name, about 31,000 years. It keeps all arithmetic on times in range.
@@ -11,6 +12,22 @@ pub(crate) const MAX_TIME_MS: u64 = 1_000_000_000_000_000;
 pub enum PlanFormat {
     Ionrc,
     HdtnJson,
+    Csv,
+}
+
+/// What a reader or writer knows besides the plan.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct PlanContext {
+    /// The UTC time of mission time 0.
+    pub epoch: Option<Timestamp>,
+    pub names: NodeNames,
+}
+
+impl PlanContext {
+    /// Returns `time` in RFC 3339, or `None` without an epoch.
+    pub fn format_utc(&self, time: MissionTime) -> Option<String> {
+        Some(self.epoch?.checked_add(std::time::Duration::from_millis(time.0)).ok()?.to_string())
+    }
 }
 
 /// One directed, scheduled entry of a plan file.
@@ -29,6 +46,12 @@ pub struct ScheduledContact {
 pub struct PlanFile {
     pub format: PlanFormat,
     pub contacts: Vec<ScheduledContact>,
+    /// Those of `contacts` that a pass list marks as fixed.
+    pub fixed_contacts: Vec<ScheduledContact>,
+    /// The UTC time of time 0: that of the [`PlanContext`], or else the one that the file declares.
+    pub epoch: Option<Timestamp>,
+    /// The names that a pass list gives beside node numbers.
+    pub names: NodeNames,
     /// The file has absolute times and no epoch was given, so they were read as time since the Unix epoch.
     pub has_unpinned_times: bool,
     /// One message for each line or contact that was left out as invalid.
@@ -39,6 +62,10 @@ pub struct PlanFile {
 pub enum ParseError {
     #[error("line {line_number}: {reason}")]
     Line { line_number: usize, reason: String },
+    #[error("{0}")]
+    PassList(String),
+    #[error("epoch {0} s is out of range")]
+    Epoch(i64),
     #[error("contacts[{index}]: {reason}")]
     JsonContact { index: usize, reason: String },
     #[error("invalid HDTN JSON: {0}")]
@@ -53,16 +80,28 @@ impl From<serde_json::Error> for ParseError {
 }
 
 impl PlanFile {
-    /// Parses ION `ionrc` text or HDTN JSON; the first character decides which.
-    ///
-    /// `epoch_unix_s` is the moment that `+0` and mission time 0 stand for. It matters only if the file has
-    /// absolute times.
+    pub(crate) fn new(format: PlanFormat, epoch: Option<Timestamp>) -> Self {
+        let (contacts, fixed_contacts, names, warnings) = Default::default();
+        Self { format, contacts, fixed_contacts, epoch, names, has_unpinned_times: false, warnings }
+    }
+
+    /// Does what [`Self::parse_in_context`] does, without names. `epoch_unix_s` is the UTC time of mission time 0.
     pub fn parse(text: &str, epoch_unix_s: Option<i64>) -> Result<Self, ParseError> {
+        let epoch = epoch_unix_s.map(|seconds| Timestamp::from_second(seconds).map_err(|_| ParseError::Epoch(seconds)));
+        Self::parse_in_context(text, &PlanContext { epoch: epoch.transpose()?, ..PlanContext::default() })
+    }
+
+    /// Parses ION `ionrc` text, HDTN JSON or a CSV pass list. The content decides which.
+    pub fn parse_in_context(text: &str, context: &PlanContext) -> Result<Self, ParseError> {
         let text = text.trim_start_matches('\u{feff}');
         if text.trim_start().starts_with(['{', '[']) {
-            hdtn::parse_json(text)
-        } else {
-            ionrc::parse(text, epoch_unix_s)
+            return Ok(Self { epoch: context.epoch, ..hdtn::parse_json(text)? });
+        }
+        // A comment of an `ionrc` file may look like a header.
+        let has_contact_command = text.lines().any(|line| line.split_whitespace().take(2).eq(["a", "contact"]));
+        match (!has_contact_command).then(|| pass_list::find_table(text)).flatten() {
+            Some(table) => pass_list::parse_table(&table, context).map_err(ParseError::PassList),
+            None => ionrc::parse(text, context),
         }
     }
 
@@ -79,13 +118,77 @@ impl PlanFile {
     }
 }
 
-/// Parses `yyyy/mm/dd-hh:mm:ss` (ION, UTC) or RFC 3339 into Unix seconds.
-pub fn parse_utc_timestamp(text: &str) -> Result<i64, String> {
-    jiff::civil::DateTime::strptime("%Y/%m/%d-%H:%M:%S", text)
-        .and_then(|date_time| jiff::tz::Offset::UTC.to_timestamp(date_time))
-        .or_else(|ion_error| text.parse::<jiff::Timestamp>().map_err(|_| ion_error))
-        .map(|timestamp| timestamp.as_second())
-        .map_err(|error| format!("timestamp `{text}` is neither yyyy/mm/dd-hh:mm:ss nor RFC 3339: {error}"))
+/// A time as a file writes it.
+#[derive(Clone, Copy)]
+pub(crate) enum FileTime {
+    /// Milliseconds from the epoch that the file declares, or else from mission time 0.
+    Relative(i64),
+    Utc(Timestamp),
+}
+
+/// Converts the times of a file to mission time, and collects its contacts.
+pub(crate) struct PlanBuilder {
+    pub file: PlanFile,
+    pub declared_epoch: Option<Timestamp>,
+    expired_count: usize,
+}
+
+impl PlanBuilder {
+    pub fn new(format: PlanFormat, context: &PlanContext, declared_epoch: Option<Timestamp>) -> Self {
+        Self { file: PlanFile::new(format, context.epoch.or(declared_epoch)), declared_epoch, expired_count: 0 }
+    }
+
+    /// Returns the milliseconds from the epoch, which are negative before it.
+    pub fn convert_time(&mut self, time: FileTime) -> i64 {
+        match time {
+            FileTime::Relative(offset_ms) => {
+                offset_ms + self.declared_epoch.map_or(0, |epoch| self.convert_timestamp(epoch))
+            }
+            FileTime::Utc(timestamp) => {
+                self.file.has_unpinned_times |= self.file.epoch.is_none();
+                self.convert_timestamp(timestamp)
+            }
+        }
+    }
+
+    fn convert_timestamp(&self, timestamp: Timestamp) -> i64 {
+        timestamp.as_millisecond() - self.file.epoch.unwrap_or_default().as_millisecond()
+    }
+
+    /// Adds the part of a contact that follows the epoch.
+    pub fn add_contact(
+        &mut self,
+        [start_ms, end_ms]: [i64; 2],
+        [sender, receiver]: [u64; 2],
+        bytes_per_s: f64,
+        is_fixed: bool,
+    ) -> Result<(), String> {
+        check_interval(start_ms, end_ms)?;
+        if start_ms < 0 && end_ms <= 0 {
+            self.expired_count += 1;
+            return Ok(());
+        }
+        let [start_ms, end_ms] = [start_ms, end_ms].map(|time_ms| time_ms.max(0).cast_unsigned());
+        let contact = ScheduledContact { start_ms, end_ms, sender, receiver, bytes_per_s }.validate_rate()?;
+        self.file.contacts.push(contact);
+        self.file.fixed_contacts.extend(is_fixed.then_some(contact));
+        Ok(())
+    }
+
+    pub fn finish_file(mut self) -> PlanFile {
+        if self.expired_count > 0 {
+            let (count, epoch) = (self.expired_count, self.file.epoch.unwrap_or_default());
+            self.file.warnings.push(format!("{count} contacts are left out: they end before the epoch, {epoch}"));
+        }
+        self.file
+    }
+}
+
+pub(crate) fn check_interval(start_ms: i64, end_ms: i64) -> Result<(), String> {
+    if end_ms < start_ms {
+        return Err(format!("the contact ends {} s before its start", (start_ms - end_ms) as f64 / 1000.0));
+    }
+    Ok(())
 }
 
 pub(crate) fn convert_to_milliseconds(seconds: f64) -> Result<u64, String> {
@@ -98,11 +201,7 @@ pub(crate) fn convert_to_milliseconds(seconds: f64) -> Result<u64, String> {
 }
 
 impl ScheduledContact {
-    pub(crate) fn validate(self) -> Result<Self, String> {
-        if self.end_ms < self.start_ms {
-            let [start_s, end_s] = [self.start_ms, self.end_ms].map(|time_ms| time_ms as f64 / 1000.0);
-            return Err(format!("the contact ends at {end_s} s, before its start at {start_s} s"));
-        }
+    pub(crate) fn validate_rate(self) -> Result<Self, String> {
         if self.bytes_per_s < 0.0 || self.bytes_per_s.is_nan() {
             return Err(format!("rate {} bytes/s is negative or not a number", self.bytes_per_s));
         }

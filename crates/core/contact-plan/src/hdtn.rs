@@ -43,7 +43,7 @@ pub(crate) fn parse_json(text: &str) -> Result<PlanFile, ParseError> {
             contacts.push(convert_contact(contact).map_err(|reason| ParseError::JsonContact { index, reason })?);
         }
     }
-    Ok(PlanFile { format: PlanFormat::HdtnJson, contacts, has_unpinned_times: false, warnings })
+    Ok(PlanFile { contacts, warnings, ..PlanFile::new(PlanFormat::HdtnJson, None) })
 }
 
 fn convert_contact(contact: &JsonContact) -> Result<ScheduledContact, String> {
@@ -56,5 +56,5 @@ fn convert_contact(contact: &JsonContact) -> Result<ScheduledContact, String> {
         receiver: contact.dest,
         bytes_per_s: if bits_per_s == 0.0 { f64::INFINITY } else { bits_per_s / 8.0 },
     }
-    .validate()
+    .validate_rate()
 }

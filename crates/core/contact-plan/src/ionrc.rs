@@ -3,56 +3,76 @@
 //! Several tools read this format with different rules. Input that they would read differently is refused.
 
 use crate::file::{
-    MAX_TIME_MS, ParseError, PlanFile, PlanFormat, ScheduledContact, convert_to_milliseconds, parse_utc_timestamp,
+    FileTime, MAX_TIME_MS, ParseError, PlanBuilder, PlanContext, PlanFile, PlanFormat, check_interval,
+    convert_to_milliseconds,
 };
+use crate::{NodeNames, parse_timestamp};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-/// The sender, the receiver, the start in milliseconds and the position in the file.
-type ContactKey = (u64, u64, u64, usize);
+/// Starts the comment that declares the UTC time of `+0`. An `@` command would do so too, but few tools read one.
+pub(crate) const EPOCH_COMMENT: &str = "# orbital-epoch";
 
-pub(crate) fn parse(text: &str, epoch_unix_s: Option<i64>) -> Result<PlanFile, ParseError> {
-    let mut parser = Parser { epoch_unix_s, ..Parser::default() };
-    let mut warnings = Vec::new();
-    for (index, line) in text.lines().enumerate() {
+/// The sender, the receiver, the start in milliseconds and the line number.
+type ContactKey = (u64, u64, i64, usize);
+
+pub(crate) fn parse(text: &str, context: &PlanContext) -> Result<PlanFile, ParseError> {
+    let declared_epoch = text.lines().find_map(parse_epoch_comment).and_then(Result::ok);
+    let mut builder = PlanBuilder::new(PlanFormat::Ionrc, context, declared_epoch);
+    let reference_ms = builder.convert_time(FileTime::Relative(0));
+    let mut parser = Parser { builder, names: &context.names, reference_ms, contacts: BTreeMap::new(), line_number: 0 };
+    for (line, line_number) in text.lines().zip(1..) {
+        let create_error = |reason| ParseError::Line { line_number, reason };
+        // Concatenated files each declare their own epoch.
+        if let Some(epoch) = parse_epoch_comment(line) {
+            parser.builder.declared_epoch = Some(epoch.map_err(create_error)?);
+            parser.reset_reference_time();
+        }
         let command = line.split_once('#').map_or(line, |(command, _comment)| command);
         let tokens: Vec<&str> = command.split_whitespace().collect();
         // ION reads no line after the quit command.
         if tokens.first() == Some(&"q") {
             break;
         }
-        parser.apply_command(&tokens).map_err(|reason| ParseError::Line { line_number: index + 1, reason })?;
-        if let Some(command) = parser.skipped_command.take() {
-            warnings.push(format!("line {} is skipped: `{command}` is not an ionrc command", index + 1));
-        }
+        parser.line_number = line_number;
+        parser.apply_command(&tokens).map_err(create_error)?;
     }
     let mut contacts = Vec::from_iter(parser.contacts);
-    contacts.sort_unstable_by_key(|((.., position), _)| *position);
-    let contacts = contacts.into_iter().map(|(_, contact)| contact).collect();
-    Ok(PlanFile { format: PlanFormat::Ionrc, contacts, has_unpinned_times: parser.has_unpinned_times, warnings })
+    contacts.sort_unstable_by_key(|((.., line_number), _)| *line_number);
+    for ((sender, receiver, start_ms, line_number), (end_ms, bytes_per_s)) in contacts {
+        (parser.builder.add_contact([start_ms, end_ms], [sender, receiver], bytes_per_s, false))
+            .map_err(|reason| ParseError::Line { line_number, reason })?;
+    }
+    Ok(parser.builder.finish_file())
 }
 
-#[derive(Default)]
-struct Parser {
-    epoch_unix_s: Option<i64>,
+fn parse_epoch_comment(line: &str) -> Option<Result<jiff::Timestamp, String>> {
+    line.trim_start().strip_prefix(EPOCH_COMMENT).map(|time| parse_timestamp(time.trim()))
+}
+
+struct Parser<'a> {
+    builder: PlanBuilder,
+    names: &'a NodeNames,
     /// The time that `+0` stands for. `@` commands move it.
-    reference_ms: u64,
-    contacts: BTreeMap<ContactKey, ScheduledContact>,
-    added_count: usize,
-    /// The start of the current line, if it looks like a misspelled change to the contacts.
-    skipped_command: Option<String>,
-    has_unpinned_times: bool,
+    reference_ms: i64,
+    /// The end in milliseconds and the rate of each contact.
+    contacts: BTreeMap<ContactKey, (i64, f64)>,
+    line_number: usize,
 }
 
-impl Parser {
+impl Parser<'_> {
+    fn reset_reference_time(&mut self) {
+        self.reference_ms = self.builder.convert_time(FileTime::Relative(0));
+    }
+
     fn apply_command(&mut self, tokens: &[&str]) -> Result<(), String> {
         match tokens {
             ["a", "contact", fields @ ..] => self.add_contact(fields)?,
             ["c", "contact", start, sender, receiver, rate, confidence @ ..] => {
                 check_confidence(confidence)?;
                 let (keys, rate) = (self.parse_selector(start, sender, receiver)?, parse_decimal("rate", rate)?);
-                for (_, contact) in self.contacts.range_mut(keys) {
-                    contact.bytes_per_s = rate;
+                for (_, (_, bytes_per_s)) in self.contacts.range_mut(keys) {
+                    *bytes_per_s = rate;
                 }
             }
             // A hypothetical contact and a node registration, which `add_contact` skips.
@@ -66,13 +86,20 @@ impl Parser {
             ["a" | "d", "range", ..] => {}
             [command @ ("a" | "c" | "d" | "A" | "C" | "D"), rest @ ..] => {
                 let subject = rest.first().unwrap_or(&"");
-                self.skipped_command = Some(format!("{command} {subject:.40}"));
+                self.builder.file.warnings.push(format!(
+                    "line {} is skipped: `{command} {subject:.40}` is not an ionrc command",
+                    self.line_number
+                ));
             }
-            ["@", "0"] => self.reference_ms = 0,
+            ["@", "0"] => self.reset_reference_time(),
             ["@", time] => self.reference_ms = self.parse_time(time)?,
             [first, ..] if first.starts_with('@') => return Err("expected `@ TIME`".into()),
             // Every ION command is one character. The others (ranges, node management) schedule no contact.
-            [first, ..] if first.len() > 1 => return Err(format!("`{first:.40}` is not an ionrc command")),
+            [first, ..] if first.len() > 1 => {
+                return Err(format!(
+                    "`{first:.40}` is not an ionrc command, and no CSV header has start_utc or start_s"
+                ));
+            }
             _ => {}
         }
         Ok(())
@@ -84,16 +111,10 @@ impl Parser {
             ["-1", _, _, _, ..] | ["0", "0", _, _, ..] => Ok(()),
             [start, end, sender, receiver, rate, confidence @ ..] => {
                 check_confidence(confidence)?;
-                let contact = ScheduledContact {
-                    start_ms: self.parse_time(start)?,
-                    end_ms: self.parse_time(end)?,
-                    sender: parse_node(sender)?,
-                    receiver: parse_node(receiver)?,
-                    bytes_per_s: parse_decimal("rate", rate)?,
-                };
-                let key = (contact.sender, contact.receiver, contact.start_ms, self.added_count);
-                self.contacts.insert(key, contact.validate()?);
-                self.added_count += 1;
+                let (start_ms, end_ms) = (self.parse_time(start)?, self.parse_time(end)?);
+                check_interval(start_ms, end_ms)?;
+                let key = (self.parse_node(sender)?, self.parse_node(receiver)?, start_ms, self.line_number);
+                self.contacts.insert(key, (end_ms, parse_decimal("rate", rate)?));
                 Ok(())
             }
             _ => {
@@ -110,36 +131,40 @@ impl Parser {
         receiver: &str,
     ) -> Result<RangeInclusive<ContactKey>, String> {
         let start_ms = if start == "*" { None } else { Some(self.parse_time(start)?) };
-        let (sender, receiver) = (parse_node(sender)?, parse_node(receiver)?);
-        Ok((sender, receiver, start_ms.unwrap_or(0), 0)..=(sender, receiver, start_ms.unwrap_or(u64::MAX), usize::MAX))
+        let (sender, receiver) = (self.parse_node(sender)?, self.parse_node(receiver)?);
+        Ok((sender, receiver, start_ms.unwrap_or(i64::MIN), 0)
+            ..=(sender, receiver, start_ms.unwrap_or(i64::MAX), usize::MAX))
     }
 
-    fn parse_time(&mut self, token: &str) -> Result<u64, String> {
+    fn parse_time(&mut self, token: &str) -> Result<i64, String> {
         if let Some(offset) = token.strip_prefix('+') {
-            let time_ms = self.reference_ms + convert_to_milliseconds(parse_decimal("relative time", offset)?)?;
-            return if time_ms <= MAX_TIME_MS { Ok(time_ms) } else { Err(format!("time `{token}` is out of range")) };
+            let offset_ms = convert_to_milliseconds(parse_decimal("relative time", offset)?)?;
+            return Some(self.reference_ms + offset_ms.cast_signed())
+                .filter(|&time_ms| time_ms <= MAX_TIME_MS.cast_signed())
+                .ok_or_else(|| format!("time `{token}` is out of range"));
         }
-        if !token.contains('/') {
+        if !token.contains(['/', ':']) {
             return Err(format!("time `{token}` is neither +SECONDS nor yyyy/mm/dd-hh:mm:ss"));
         }
-        let seconds = parse_utc_timestamp(token)?.saturating_sub(self.epoch_unix_s.unwrap_or(0));
-        if seconds < 0 {
-            return Err(format!("time `{token}` is {} s before the epoch", seconds.unsigned_abs()));
-        }
-        self.has_unpinned_times |= self.epoch_unix_s.is_none();
-        convert_to_milliseconds(seconds as f64)
+        Ok(self.builder.convert_time(FileTime::Utc(parse_timestamp(token)?)))
+    }
+
+    fn parse_node(&self, token: &str) -> Result<u64, String> {
+        let named_node = if self.names.is_empty() { None } else { self.names.find_node(token)? };
+        named_node.map_or_else(|| parse_node_number(token), |node| Ok(node.0.into()))
     }
 }
 
 /// Parses `NODE`, or `ALLOCATOR.NODE`, which ION packs into the high and low 32 bits.
-fn parse_node(token: &str) -> Result<u64, String> {
+fn parse_node_number(token: &str) -> Result<u64, String> {
     token.split('.').try_for_each(|part| check_not_octal("node number", part))?;
     let parse_half = |text: &str| text.parse::<u32>().ok().map(u64::from);
     let number = match token.split_once('.') {
         Some((allocator, node)) => parse_half(allocator).zip(parse_half(node)).map(|(high, low)| high << 32 | low),
         None => token.parse().ok(),
     };
-    number.ok_or_else(|| format!("node number `{token}` is neither an unsigned integer nor ALLOCATOR.NODE"))
+    number
+        .ok_or_else(|| format!("node `{token:.40}` is not an unsigned integer, ALLOCATOR.NODE or a name from --names"))
 }
 
 fn parse_decimal(name: &str, token: &str) -> Result<f64, String> {

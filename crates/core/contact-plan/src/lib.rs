@@ -1,6 +1,6 @@
 //! Contact plans: the schedule of which node can transmit to which, when, and how fast.
 //!
-//! - [`PlanFile`] is an ION `ionrc` or HDTN JSON file as written, with arbitrary node numbers.
+//! - [`PlanFile`] is an ION `ionrc` file, HDTN JSON or a CSV pass list as written, with arbitrary node numbers.
 //! - [`ContactPlan`] is a fleet's plan in canonical form. Genesis names the digest of its encoding.
 //! - [`Topology`] computes when news can arrive, and when a quorum of votes can return, at the earliest.
 
@@ -8,13 +8,20 @@ mod estimate;
 mod file;
 mod hdtn;
 mod ionrc;
+mod names;
+mod pass_list;
 mod plan;
+pub mod table;
+mod timestamp;
 mod topology;
 mod usability;
 
 pub use estimate::{FinalityEstimate, WaitSummary, estimate_finality};
-pub use file::{ParseError, PlanFile, PlanFormat, ScheduledContact, parse_utc_timestamp};
+pub use file::{ParseError, PlanContext, PlanFile, PlanFormat, ScheduledContact};
+pub use names::NodeNames;
 pub use orbital_protocol::{MissionTime, NodeId};
+pub use pass_list::DEFAULT_BYTES_PER_S;
 pub use plan::{Contact, ContactPlan, PlanError, UNLIMITED_RATE};
+pub use timestamp::{parse_timestamp, parse_utc_timestamp};
 pub use topology::{NodeTimes, Topology};
 pub use usability::UnusablePlan;

@@ -1,6 +1,6 @@
 //! A fleet's contact plan and its canonical encoding.
 
-use crate::file::{MAX_TIME_MS, ParseError, PlanFile, ScheduledContact};
+use crate::file::{MAX_TIME_MS, ParseError, PlanContext, PlanFile, ScheduledContact};
 use crate::{MissionTime, NodeId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::Hash;
@@ -36,7 +36,7 @@ pub struct ContactPlan {
 pub enum PlanError {
     #[error(transparent)]
     Parse(#[from] ParseError),
-    #[error("the plan has absolute times but no epoch; write times as +SECONDS from the mission start")]
+    #[error("the plan has absolute times but no epoch; name the UTC time of the mission's start as the epoch")]
     MissingEpoch,
     #[error("node number {0} is greater than the maximum {max}", max = u16::MAX)]
     NodeOutOfRange(u64),
@@ -77,14 +77,19 @@ impl ContactPlan {
         Self { contacts }
     }
 
-    /// Parses ION `ionrc` text or HDTN JSON whose times are relative to the mission start.
+    /// Parses a plan file whose times are relative to the mission start.
     pub fn parse(text: &str) -> Result<Self, PlanError> {
         Ok(Self::parse_with_warnings(text)?.0)
     }
 
     /// Does what [`Self::parse`] does, and returns [`PlanFile::warnings`] too.
     pub fn parse_with_warnings(text: &str) -> Result<(Self, Vec<String>), PlanError> {
-        let file = PlanFile::parse(text, None)?;
+        Self::parse_in_context(text, &PlanContext::default())
+    }
+
+    /// Parses a plan file that may have UTC times and names, and returns [`PlanFile::warnings`] too.
+    pub fn parse_in_context(text: &str, context: &PlanContext) -> Result<(Self, Vec<String>), PlanError> {
+        let file = PlanFile::parse_in_context(text, context)?;
         if file.has_unpinned_times {
             return Err(PlanError::MissingEpoch);
         }
@@ -103,6 +108,12 @@ impl ContactPlan {
             format!("a contact +{start_s} +{end_s} {} {} {bytes_per_s}\n", sender.0, receiver.0)
         };
         self.contacts.iter().map(format_contact).collect()
+    }
+
+    /// Does what [`Self::format_ionrc`] does, and declares the epoch of `context`, if any, in a comment.
+    pub fn format_ionrc_in_context(&self, context: &PlanContext) -> String {
+        let comment = context.epoch.map(|epoch| format!("{} {epoch}\n", crate::ionrc::EPOCH_COMMENT));
+        comment.unwrap_or_default() + &self.format_ionrc()
     }
 
     /// Returns the canonical encoding: a version byte and the borsh list of contacts.

@@ -49,7 +49,7 @@ fn reject_ambiguous_and_malformed_lines() {
         ("a contact +0 2009/02/30-00:00:00 1 2 5", "timestamp"),
         ("a contact +0 +100 1 2", "found 4 fields"),
         ("a contact +0 +100 1 2 -5", "rate `-5`"),
-        ("start,end,from,to", "not an ionrc command"),
+        ("first,last,from,to", "not an ionrc command"),
     ] {
         let message = PlanFile::parse(&format!("\n{line}"), None).unwrap_err().to_string();
         assert!(message.starts_with("line 2: ") && message.contains(expected), "{line}: {message}");

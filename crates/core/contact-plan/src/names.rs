@@ -1,0 +1,86 @@
+//! The names of satellites and ground stations.
+
+use crate::NodeId;
+use crate::table::{Table, parse_integer};
+use std::collections::{BTreeMap, BTreeSet};
+
+const NODE_COLUMNS: [&str; 3] = ["node", "satellite", "center"];
+
+/// Names match in any case, and a space, a hyphen and an underscore match each other.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct NodeNames {
+    nodes: BTreeMap<String, BTreeSet<NodeId>>,
+    /// The first name of each node, as written.
+    names: BTreeMap<NodeId, String>,
+}
+
+impl NodeNames {
+    /// Parses a CSV table with the columns `name` and one of `node`, `satellite` and `center`.
+    pub fn parse_table(text: &str) -> Result<Self, String> {
+        let table = Table::parse(text, &NODE_COLUMNS)
+            .ok_or("expected CSV with the header node,name, as `orbital plan predict --names-output` writes it")?;
+        let (node, name) = (table.require_column(&NODE_COLUMNS)?, table.require_column(&["name", "station"])?);
+        let rows = table.parse_rows(|row| {
+            let field = row.get_field(node);
+            let number = parse_integer(field).ok_or_else(|| format!("node `{field:.40}` is not a node number"))?;
+            Ok((NodeId(number), row.get_field(name).to_owned()))
+        })?;
+        let mut names = Self::default();
+        for (node, name) in rows {
+            names.add_name(node, &name);
+        }
+        Ok(names)
+    }
+
+    /// A node may have several names. A name of several nodes is an error only where it is used.
+    pub fn add_name(&mut self, node: NodeId, name: &str) {
+        let key = normalize_node_name(name);
+        if !key.is_empty() {
+            self.nodes.entry(key).or_default().insert(node);
+            self.names.entry(node).or_insert_with(|| name.trim().trim_start_matches('\'').to_owned());
+        }
+    }
+
+    pub fn add_names(&mut self, other: &Self) {
+        for (node, name) in &other.names {
+            self.add_name(*node, name);
+        }
+        for (key, nodes) in &other.nodes {
+            self.nodes.entry(key.clone()).or_default().extend(nodes);
+        }
+    }
+
+    pub fn get_name(&self, node: NodeId) -> Option<&str> {
+        self.names.get(&node).map(String::as_str)
+    }
+
+    /// Returns `None` for an unknown name, and an error for an ambiguous one.
+    pub fn find_node(&self, name: &str) -> Result<Option<NodeId>, String> {
+        let numbered_node = parse_integer(name).map(NodeId).filter(|node| self.names.contains_key(node));
+        let mut nodes = self.nodes.get(&normalize_node_name(name)).into_iter().flatten();
+        match (nodes.next(), nodes.next().or(numbered_node.as_ref())) {
+            (Some(first), Some(second)) if first != second => {
+                Err(format!("`{name}` names both node {first} and node {second}"))
+            }
+            (node, _) => Ok(node.copied()),
+        }
+    }
+
+    /// Parses a name or a node number. A name may be a number, such as a catalog number.
+    pub fn parse_node(&self, text: &str) -> Result<NodeId, String> {
+        self.find_node(text)?.or_else(|| parse_integer(text).map(NodeId)).ok_or_else(|| {
+            format!("`{text:.40}` is neither a node number nor a known name; list the names with --names")
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty()
+    }
+}
+
+/// Maps `FLOCK 3P-1` and `flock_3p_1` to one key. An apostrophe at the start escapes a formula in CSV.
+fn normalize_node_name(name: &str) -> String {
+    let name = name.trim().trim_start_matches('\'').to_lowercase();
+    let is_separator = |letter: char| letter.is_whitespace() || "-_".contains(letter);
+    name.split(is_separator).filter(|word| !word.is_empty()).collect::<Vec<_>>().join(" ")
+}

@@ -1,0 +1,127 @@
+use orbital_contact_plan::{
+    Contact, ContactPlan, MissionTime, NodeId, NodeNames, PlanContext, PlanFile, parse_timestamp,
+};
+use proptest::prelude::*;
+
+const PASS: &str = "a contact +60 +540 7 1001 2000\na contact +60 +540 1001 7 2000\n";
+
+fn create_context(epoch: &str) -> PlanContext {
+    let table = "node,name\n7,FLOCK 3P-1\n7,41967\n8,=SUM(A1)\n9,Twin\n10,twin\n1001,\"Tromsø, Norway\"\n1001,TRO\n";
+    PlanContext { epoch: Some(epoch.parse().unwrap()), names: NodeNames::parse_table(table).unwrap() }
+}
+
+fn convert_to_ionrc(text: &str) -> Result<String, String> {
+    let result = ContactPlan::parse_in_context(text, &create_context("2027-03-01T00:00:00Z"));
+    result.map(|(plan, _)| plan.format_ionrc()).map_err(|error| error.to_string())
+}
+
+#[test]
+fn parse_each_utc_notation() {
+    for text in [
+        "2027-03-01T00:01:00.5Z",
+        "2027-03-01T02:01:00.500+02:00",
+        "2027-03-01 00:01:00.5",
+        "2027-03-01 00:01:00.5 UTC",
+        "2027/03/01-00:01:00.5",
+        "2027-060T00:01:00.500000Z",
+        "1 Mar 2027 00:01:00.500",
+    ] {
+        assert_eq!(parse_timestamp(text).unwrap().as_millisecond(), 1_803_859_260_500, "{text}");
+    }
+    assert_eq!(parse_timestamp("2016-12-31T23:59:60Z"), parse_timestamp("2016/12/31-23:59:59"));
+    for text in ["01/03/2027 00:01:00", "01/03/27 00:01:00", "2027-03-01", "2027-03-01T00:01:00[Asia/Tokyo]", "46447.5"]
+    {
+        assert!(parse_timestamp(text).is_err(), "{text}");
+    }
+}
+
+#[test]
+fn read_one_pass_in_each_layout() {
+    for text in [
+        "start_s,end_s,satellite,center\n60,540,7,1001\n",
+        "Week 9;;\n\nSpacecraft;Station;AOS (UTC);LOS (UTC)\nflock 3p-1;tro;2027-03-01 00:01:00;2027-03-01 00:09:00\n;;;",
+        "start,stop,satellite,center_name,bits_per_s\n2027-060T00:01:00,2027-060T00:09:00,41967,\"Tromsø, Norway\",16000",
+        "# start,end\na contact 2027/03/01-00:01:00 2027-03-01T00:09:00Z FLOCK_3P-1 TRO 2000\n\
+         @ 2027/02/28-23:59:00\na contact +120 +600 1001 41967 2000",
+        "# orbital-epoch 2027-03-01T00:01:00Z\na contact +0 +480 7 1001 2000\na contact +0 +480 1001 7 2000",
+        "start_s,end_s,start_utc,satellite,center\n0,480,2027-03-01T00:01:00Z,7.0,1001\n",
+    ] {
+        assert_eq!(convert_to_ionrc(text).as_deref(), Ok(PASS), "{text}");
+    }
+}
+
+#[test]
+fn name_line_and_cause_of_invalid_pass() {
+    for (row, expected) in [
+        ("60,540,Dove,1001", "satellite `Dove` is neither a node number nor a known name"),
+        ("60,540,twin,1001", "names both node 9 and node 10"),
+        ("60,540,7,2", "centers are numbered from 1001"),
+        ("60,540,7", "either a center or a peer"),
+        ("540,60,7,1001", "ends 480 s before its start"),
+        ("60,540,7,1001,2027-03-01T00:05:00Z", "in seconds and in UTC disagree"),
+        ("60,540,8,1001,,FLOCK 3P-1", "satellite is 8, but satellite_name `FLOCK 3P-1` is node 7"),
+        ("60,5,540,5,7,1001,x", "the row has 7 fields"),
+    ] {
+        let header = "start_s,end_s,satellite,center,start_utc,satellite_name";
+        let message = convert_to_ionrc(&format!("{header}\n0,9,7,1001,2027-03-01T00:00:00Z\n\n{row}")).unwrap_err();
+        assert!(message.starts_with("line 4: ") && message.contains(expected), "{row}: {message}");
+    }
+}
+
+#[test]
+fn clip_passes_at_the_epoch() {
+    let text = "# orbital-epoch 2027-02-28T23:00:00Z\na contact +0 +60 7 1001 5\na contact +3500 +3700 7 1001 5";
+    let (plan, warnings) = ContactPlan::parse_in_context(text, &create_context("2027-03-01T00:00:00Z")).unwrap();
+    assert_eq!(plan.format_ionrc(), "a contact +0 +100 7 1001 5\n");
+    assert_eq!(warnings, ["1 contacts are left out: they end before the epoch, 2027-03-01T00:00:00Z"]);
+}
+
+#[test]
+fn list_fixed_passes() {
+    let file = PlanFile::parse("start_s,end_s,satellite,peer,fixed\n0,9,1,2,TRUE\n10,19,1,2,\n", None).unwrap();
+    assert_eq!(file.fixed_contacts, file.contacts[..2]);
+}
+
+#[test]
+fn write_names_as_text() {
+    let plan = ContactPlan::parse(&PASS.replace(" 7 ", " 8 ")).unwrap();
+    let expected = "start_s,end_s,satellite,center,start_utc,end_utc,satellite_name,center_name,bytes_per_s\n\
+        60,540,8,1001,2027-03-01T00:01:00Z,2027-03-01T00:09:00Z,'=SUM(A1),\"Tromsø, Norway\",2000\n";
+    assert_eq!(plan.format_pass_list(&create_context("2027-03-01T00:00:00Z")), expected);
+}
+
+fn generate_contact() -> impl Strategy<Value = Contact> {
+    let generate_node = || prop::sample::select(&[7, 8, 9, 10, 1001, 1002][..]).prop_map(NodeId);
+    (0..3u64, 1..3u64, generate_node(), generate_node(), 1..3u32).prop_map(
+        |(start, duration, sender, receiver, bytes_per_s)| {
+            let [start, end] = [start, start + duration].map(|time| MissionTime(time * 1250));
+            Contact { start, end, sender, receiver, bytes_per_s }
+        },
+    )
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn read_written_plan_back(contacts in prop::collection::vec(generate_contact(), 0..80)) {
+        let (plan, context) = (ContactPlan::new(contacts), create_context("2027-03-01T00:00:00.123Z"));
+        for text in [plan.format_pass_list(&context), plan.format_ionrc_in_context(&context)] {
+            prop_assert_eq!(&ContactPlan::parse_in_context(&text, &context).unwrap().0, &plan);
+            prop_assert_eq!(&ContactPlan::parse(&text).unwrap(), &plan);
+        }
+    }
+
+    #[test]
+    fn parse_arbitrary_rows_without_panic(rows in r#"(([0-9"é\r.:T-]{0,20}|2027-060T00:00:00|1e15)[,\n]){0,20}"#) {
+        let _ = convert_to_ionrc(&format!("start_s,end_s,satellite,peer,start_utc\n{rows}"));
+    }
+}
+
+#[test]
+fn name_missing_column() {
+    assert_eq!(
+        convert_to_ionrc("start,end,from,to").unwrap_err(),
+        "the header has no column satellite or satellite_name"
+    );
+}
