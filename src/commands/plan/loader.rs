@@ -40,7 +40,7 @@ impl NameOptions {
         Ok(PlanLoader::new(PlanContext { epoch: Some(epoch), names: self.read_names()? }))
     }
 
-    fn read_names(&self) -> anyhow::Result<NodeNames> {
+    pub fn read_names(&self) -> anyhow::Result<NodeNames> {
         let mut names = NodeNames::default();
         for path in &self.name_paths {
             names.add_names(&orbital_config::read_node_names(path)?);
@@ -113,7 +113,6 @@ impl PlanLoader {
     }
 
     /// Writes a pass list if `path` ends in `.csv`, and otherwise `ionrc` with relative times.
-    #[allow(dead_code)]
     pub fn write_plan(&self, path: &Path, plan: &ContactPlan) -> anyhow::Result<()> {
         let is_csv = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
         let text =

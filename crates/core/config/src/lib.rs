@@ -21,7 +21,6 @@ mod files;
 mod keys;
 mod logging;
 mod nodes;
-mod utc;
 
 pub use clock::{ClockConfig, MissionClock, UptimeClock, get_unix_time};
 pub use error::ConfigError;
@@ -34,4 +33,4 @@ pub use nodes::{
     ArchiveConfig, ClientProfile, EmulatorConfig, GatewayAddress, GatewayConfig, LinkConditions, MirrorConfig,
     NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, ValidatorAddress, ValidatorConfig,
 };
-pub use utc::{UtcScale, format_duration};
+pub use orbital_contact_plan::{UtcScale, format_duration};

@@ -1,6 +1,6 @@
 //! A plan file as written, before it is restricted to a fleet's node numbers.
 
-use crate::{MissionTime, NodeNames, hdtn, ionrc, pass_list};
+use crate::{MissionTime, NodeNames, UtcScale, hdtn, ionrc, pass_list};
 use jiff::Timestamp;
 use std::collections::BTreeSet;
 
@@ -26,7 +26,8 @@ pub struct PlanContext {
 impl PlanContext {
     /// Returns `time` in RFC 3339, or `None` without an epoch.
     pub fn format_utc(&self, time: MissionTime) -> Option<String> {
-        Some(self.epoch?.checked_add(std::time::Duration::from_millis(time.0)).ok()?.to_string())
+        let scale = UtcScale::new(self.epoch?.as_millisecond().try_into().ok()?);
+        scale.to_timestamp(time).map(|_| scale.format_time(time))
     }
 }
 

@@ -15,6 +15,7 @@ pub mod table;
 mod timestamp;
 mod topology;
 mod usability;
+mod utc;
 
 pub use estimate::{FinalityEstimate, WaitSummary, estimate_finality};
 pub use file::{ParseError, PlanContext, PlanFile, PlanFormat, ScheduledContact};
@@ -25,3 +26,4 @@ pub use plan::{Contact, ContactPlan, PlanError, UNLIMITED_RATE};
 pub use timestamp::{parse_timestamp, parse_utc_timestamp};
 pub use topology::{NodeTimes, Topology};
 pub use usability::UnusablePlan;
+pub use utc::{UtcScale, format_duration};

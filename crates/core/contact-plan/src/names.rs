@@ -1,7 +1,7 @@
 //! The names of satellites and ground stations.
 
 use crate::NodeId;
-use crate::table::{Table, parse_integer};
+use crate::table::{Table, TableWriter, escape_formula, parse_integer};
 use std::collections::{BTreeMap, BTreeSet};
 
 const NODE_COLUMNS: [&str; 3] = ["node", "satellite", "center"];
@@ -30,6 +30,24 @@ impl NodeNames {
             names.add_name(node, &name);
         }
         Ok(names)
+    }
+
+    /// Formats a table that [`Self::parse_table`] reads back. The first name of each node precedes its others.
+    pub fn format_table(&self) -> String {
+        let mut writer = TableWriter::default();
+        writer.write_row(["node", "name"]);
+        for (node, name) in &self.names {
+            let first_key = normalize_node_name(name);
+            let aliases = self.nodes.iter().filter(|(key, nodes)| nodes.contains(node) && **key != first_key);
+            for name in [name].into_iter().chain(aliases.map(|(key, _)| key)) {
+                writer.write_row([node.0.to_string(), escape_formula(name.clone())]);
+            }
+        }
+        writer.into_text()
+    }
+
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.names.keys().copied()
     }
 
     /// A node may have several names. A name of several nodes is an error only where it is used.

@@ -1,7 +1,7 @@
 //! Pass lists in CSV: one row for both directions of a pass.
 
 use crate::file::{FileTime, PlanBuilder, PlanContext, PlanFile, PlanFormat, convert_to_milliseconds};
-use crate::table::{Column, Row, Table, escape_formula};
+use crate::table::{Column, Row, Table, TableWriter, escape_formula};
 use crate::{Contact, ContactPlan, MissionTime, NodeId, NodeNames, parse_timestamp};
 use jiff::{SignedDuration, Timestamp};
 
@@ -188,64 +188,59 @@ fn parse_node(row: &Row, columns: (Column, Column), names: &NodeNames) -> Result
     }
 }
 
+/// One row of a written pass list.
+struct PassRow {
+    contact: Contact,
+    /// The satellite, the center and the peer.
+    nodes: [Option<NodeId>; 3],
+    /// Empty for both directions.
+    direction: &'static str,
+}
+
 impl ContactPlan {
-    /// Formats the plan as a CSV pass list that reads back to an equal plan. Columns without any value are left out.
+    /// Formats the plan as a CSV pass list that reads back to an equal plan. Optional columns without values are left out.
     pub fn format_pass_list(&self, context: &PlanContext) -> String {
-        const HEADER: [&str; 12] = [
-            "start_s",
-            "end_s",
-            "satellite",
-            "center",
-            "peer",
-            "start_utc",
-            "end_utc",
-            "satellite_name",
-            "center_name",
-            "peer_name",
-            "bytes_per_s",
-            "link_direction",
+        let rows = self.list_pass_rows();
+        let format_seconds = |time: MissionTime| time.to_fractional_seconds().to_string();
+        let format_node = |node: Option<NodeId>| node.map(|node| node.0.to_string()).unwrap_or_default();
+        let get_name = |node: Option<NodeId>| context.names.get_name(node?);
+        let format_name = |node| escape_formula(get_name(node).unwrap_or_default().to_owned());
+        let has_names = |index: usize| rows.iter().any(|row| get_name(row.nodes[index]).is_some());
+        type FormatField<'a> = &'a dyn Fn(&PassRow) -> String;
+        let columns: [(&str, bool, FormatField); _] = [
+            ("start_s", true, &|row| format_seconds(row.contact.start)),
+            ("end_s", true, &|row| format_seconds(row.contact.end)),
+            ("satellite", true, &|row| format_node(row.nodes[0])),
+            ("center", true, &|row| format_node(row.nodes[1])),
+            ("peer", rows.iter().any(|row| row.nodes[2].is_some()), &|row| format_node(row.nodes[2])),
+            ("start_utc", context.epoch.is_some(), &|row| context.format_utc(row.contact.start).unwrap_or_default()),
+            ("end_utc", context.epoch.is_some(), &|row| context.format_utc(row.contact.end).unwrap_or_default()),
+            ("satellite_name", has_names(0), &|row| format_name(row.nodes[0])),
+            ("center_name", has_names(1), &|row| format_name(row.nodes[1])),
+            ("peer_name", has_names(2), &|row| format_name(row.nodes[2])),
+            ("bytes_per_s", true, &|row| row.contact.bytes_per_s.to_string()),
+            ("link_direction", rows.iter().any(|row| !row.direction.is_empty()), &|row| row.direction.to_owned()),
         ];
-        const REQUIRED_COLUMN_COUNT: usize = 4;
-        let format_row = |contact: &Contact| -> Option<[String; HEADER.len()]> {
-            let Contact { start, end, sender, receiver, bytes_per_s } = *contact;
-            let reverse = Contact { sender: receiver, receiver: sender, ..*contact };
-            let direction = match (self.get_contacts().binary_search(&reverse).is_ok(), sender < receiver) {
-                (true, true) => "",
-                (true, false) => return None,
+        let columns: Vec<_> = columns.into_iter().filter(|(_, is_used, _)| *is_used).collect();
+        let mut writer = TableWriter::default();
+        writer.write_row(columns.iter().map(|(name, ..)| name));
+        for row in &rows {
+            writer.write_row(columns.iter().map(|(.., format_field)| format_field(row)));
+        }
+        writer.into_text()
+    }
+
+    fn list_pass_rows(&self) -> Vec<PassRow> {
+        let convert_pass = |(contact, is_two_way): (Contact, bool)| {
+            let (satellite, other) = (contact.sender.min(contact.receiver), contact.sender.max(contact.receiver));
+            let direction = match (is_two_way, contact.sender == satellite) {
+                (true, _) => "",
                 (false, true) => "send",
                 (false, false) => "receive",
             };
-            let other = sender.max(receiver);
-            let nodes =
-                [Some(sender.min(receiver)), other.is_center().then_some(other), (!other.is_center()).then_some(other)];
-            let [satellite, center, peer] = nodes.map(|node| node.map(|node| node.0.to_string()).unwrap_or_default());
-            let [satellite_name, center_name, peer_name] = nodes.map(|node| {
-                escape_formula(node.and_then(|node| context.names.get_name(node)).unwrap_or_default().to_owned())
-            });
-            let [start_s, end_s] = [start, end].map(|time| MissionTime::to_fractional_seconds(time).to_string());
-            let [start_utc, end_utc] = [start, end].map(|time| context.format_utc(time).unwrap_or_default());
-            Some([
-                start_s,
-                end_s,
-                satellite,
-                center,
-                peer,
-                start_utc,
-                end_utc,
-                satellite_name,
-                center_name,
-                peer_name,
-                bytes_per_s.to_string(),
-                direction.to_owned(),
-            ])
+            let nodes = [Some(satellite), other.is_center().then_some(other), (!other.is_center()).then_some(other)];
+            PassRow { contact, nodes, direction }
         };
-        let rows: Vec<_> = self.get_contacts().iter().filter_map(format_row).collect();
-        let is_used = |&index: &usize| index < REQUIRED_COLUMN_COUNT || rows.iter().any(|row| !row[index].is_empty());
-        let indexes: Vec<usize> = (0..HEADER.len()).filter(is_used).collect();
-        let mut writer = csv::Writer::from_writer(Vec::new());
-        for row in [&HEADER.map(str::to_owned)].into_iter().chain(&rows) {
-            writer.write_record(indexes.iter().map(|&index| &row[index])).expect("writing to memory does not fail");
-        }
-        String::from_utf8(writer.into_inner().expect("writing to memory does not fail")).expect("all fields are UTF-8")
+        self.list_passes().map(convert_pass).collect()
     }
 }

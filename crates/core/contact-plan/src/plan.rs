@@ -47,6 +47,10 @@ pub enum PlanError {
 }
 
 impl Contact {
+    pub fn reverse_direction(self) -> Self {
+        Self { sender: self.receiver, receiver: self.sender, ..self }
+    }
+
     fn can_carry_data(&self) -> bool {
         self.start < self.end && self.end.0 <= MAX_TIME_MS && self.sender != self.receiver && self.bytes_per_s > 0
     }
@@ -163,6 +167,17 @@ impl ContactPlan {
 
     pub fn get_contacts(&self) -> &[Contact] {
         &self.contacts
+    }
+
+    /// Lists each contact with whether the plan also has its reverse. Of such a pair, it lists the first.
+    pub fn list_passes(&self) -> impl Iterator<Item = (Contact, bool)> {
+        let groups = self.contacts.chunk_by(|left, right| (left.start, left.end) == (right.start, right.end));
+        groups.flat_map(|group| {
+            group.iter().filter_map(|contact| {
+                let is_two_way = group.binary_search(&contact.reverse_direction()).is_ok();
+                (!is_two_way || contact.sender < contact.receiver).then_some((*contact, is_two_way))
+            })
+        })
     }
 
     /// Returns the contacts that start at or after `time`.

@@ -139,6 +139,26 @@ impl Row {
     }
 }
 
+/// Writes CSV to memory.
+pub struct TableWriter(csv::Writer<Vec<u8>>);
+
+impl Default for TableWriter {
+    fn default() -> Self {
+        Self(csv::Writer::from_writer(Vec::new()))
+    }
+}
+
+impl TableWriter {
+    /// Every row must have the same number of fields.
+    pub fn write_row(&mut self, fields: impl IntoIterator<Item = impl AsRef<str> + AsRef<[u8]>>) {
+        self.0.write_record(fields).expect("every row has the same number of fields");
+    }
+
+    pub fn into_text(self) -> String {
+        String::from_utf8(self.0.into_inner().expect("writing to memory does not fail")).expect("all fields are UTF-8")
+    }
+}
+
 /// Maps `Submit S`, `submit (s)` and `submit_s` to one name.
 pub fn normalize_name(name: &str) -> String {
     name.to_lowercase().matches(char::is_alphanumeric).collect()

@@ -1,0 +1,20 @@
+//! Predicts when satellites see ground stations and each other, from TLE or OMM element sets.
+//!
+//! | Quantity | Convention |
+//! |---|---|
+//! | Propagation | SGP4 and SDP4 with the WGS 72 constants, to which element sets are fitted. The result is in TEME. |
+//! | Earth rotation | Greenwich mean sidereal time of IAU 1982, with UTC for UT1 and no polar motion: at most 420 m |
+//! | Stations | Geodetic coordinates on the WGS 84 ellipsoid |
+//! | Elevation | Geometric, from the ellipsoid's normal, without refraction or light time |
+
+mod elements;
+mod ephemeris;
+mod intervals;
+mod omm;
+mod predictor;
+mod station;
+mod tle;
+
+pub use elements::{ElementSet, Satellite, number_satellites, parse_elements};
+pub use predictor::{GroundPasses, OpportunityOptions, Pass, PredictionError, Predictor, convert_passes};
+pub use station::{Station, parse_stations};

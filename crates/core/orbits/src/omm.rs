@@ -1,0 +1,159 @@
+//! Orbit mean-elements messages: KVN and XML as in CCSDS 502.0-B-3, and the JSON and CSV of CelesTrak and Space-Track.
+
+use crate::ElementSet;
+use crate::elements::check_ephemeris_type;
+use orbital_contact_plan::parse_timestamp;
+use orbital_contact_plan::table::{Table, normalize_name, parse_integer};
+use serde_json::Value;
+use std::collections::BTreeMap;
+
+/// The metadata under which mean elements are those of SGP4. JSON and CSV omit it.
+const METADATA: [(&str, &[&str]); 4] = [
+    ("CENTER_NAME", &["EARTH"]),
+    ("REF_FRAME", &["TEME"]),
+    ("TIME_SYSTEM", &["UTC"]),
+    ("MEAN_ELEMENT_THEORY", &["SGP4", "SGP/SGP4", "SGP4/SDP4", "TLE"]),
+];
+
+/// The keywords and values of one message, in file order.
+type Fields = Vec<(String, String)>;
+
+/// Returns `None` if `text` is in none of the four encodings.
+pub(crate) fn parse_messages(text: &str) -> Result<Option<Vec<ElementSet>>, String> {
+    let messages = if text.lines().any(crate::tle::is_element_line) {
+        return Ok(None);
+    } else if text.trim_start().starts_with('<') {
+        split_xml(text.trim_start())?
+    } else if text.trim_start().starts_with(['[', '{']) {
+        split_json(text)?
+    } else if text.lines().filter_map(split_kvn_line).any(|(keyword, _)| keyword == "MEAN_ANOMALY") {
+        split_kvn(text)
+    } else if let Some(table) = Table::parse(text, &["MEAN_ANOMALY"]) {
+        let copy_field = |(keyword, value): (&str, &str)| (keyword.to_owned(), value.to_owned());
+        return table.parse_rows(|row| convert_message(table.list_fields(row).map(copy_field).collect())).map(Some);
+    } else {
+        return Ok(None);
+    };
+    (messages.into_iter().zip(1..))
+        .map(|(fields, number)| convert_message(fields).map(Some).map_err(|reason| format!("OMM {number}: {reason}")))
+        .collect()
+}
+
+fn split_kvn_line(line: &str) -> Option<(&str, &str)> {
+    let (keyword, value) = line.split_once('=').filter(|_| !line.trim_start().starts_with("COMMENT"))?;
+    Some((keyword.trim(), value.trim()))
+}
+
+fn split_kvn(text: &str) -> Vec<Fields> {
+    let fields: Fields =
+        text.lines().filter_map(split_kvn_line).map(|(keyword, value)| (keyword.into(), value.into())).collect();
+    fields.chunk_by(|_, next| next.0 != "CCSDS_OMM_VERS").map(<[_]>::to_vec).collect()
+}
+
+fn split_xml(text: &str) -> Result<Vec<Fields>, String> {
+    use quick_xml::events::Event;
+    let mut reader = quick_xml::Reader::from_str(text);
+    let (mut messages, mut fields, mut open_count) = (Vec::new(), Fields::new(), 0usize);
+    // The offset of the content of the current element, as long as it has no child.
+    let mut content_start = None;
+    loop {
+        let offset = reader.buffer_position() as usize;
+        let create_error = |reason: &dyn std::fmt::Display| format!("invalid XML at byte {offset}: {reason}");
+        match reader.read_event().map_err(|error| create_error(&error))? {
+            Event::Start(_) => (content_start, open_count) = (Some(reader.buffer_position() as usize), open_count + 1),
+            Event::End(tag) => {
+                open_count -= 1;
+                let keyword = tag.local_name().as_ref().to_owned();
+                match content_start.take() {
+                    _ if keyword == "omm" => messages.push(std::mem::take(&mut fields)),
+                    Some(start) if !["COMMENT", "USER_DEFINED"].contains(&keyword.as_str()) => {
+                        let value = quick_xml::escape::unescape(&text[start..offset]);
+                        fields.push((keyword, value.map_err(|error| create_error(&error))?.into_owned()));
+                    }
+                    _ => {}
+                }
+            }
+            Event::Eof if open_count > 0 => return Err(create_error(&"the file ends inside an element")),
+            Event::Eof => return Ok(messages),
+            _ => {}
+        }
+    }
+}
+
+fn split_json(text: &str) -> Result<Vec<Fields>, String> {
+    let objects = match serde_json::from_str(text).map_err(|error| format!("invalid JSON: {error}"))? {
+        Value::Array(objects) => objects,
+        object => vec![object],
+    };
+    let convert_field = |(keyword, value): (&String, &Value)| match value {
+        Value::Null => None,
+        Value::String(text) => Some((keyword.clone(), text.clone())),
+        other => Some((keyword.clone(), other.to_string())),
+    };
+    Ok(objects
+        .iter()
+        .map(|object| object.as_object().into_iter().flatten().filter_map(convert_field).collect())
+        .collect())
+}
+
+/// The values of each keyword that are not empty.
+struct Message(BTreeMap<String, Vec<String>>);
+
+impl Message {
+    fn find_value(&self, keyword: &str) -> Result<Option<&str>, String> {
+        match self.0.get(&normalize_name(keyword)).map(Vec::as_slice) {
+            None => Ok(None),
+            Some([value]) => Ok(Some(value)),
+            Some(_) => Err(format!("{keyword} is repeated; each message starts with CCSDS_OMM_VERS")),
+        }
+    }
+
+    fn get_value(&self, keyword: &str) -> Result<&str, String> {
+        self.find_value(keyword)?.ok_or_else(|| format!("{keyword} is missing"))
+    }
+
+    /// KVN may repeat the standard's unit in brackets. A spreadsheet may write a decimal comma.
+    fn parse_number(&self, keyword: &str, unit: &str) -> Result<f64, String> {
+        let value = self.get_value(keyword)?;
+        let (number, stated_unit) =
+            value.strip_suffix(']').and_then(|text| text.split_once('[')).unwrap_or((value, unit));
+        if !stated_unit.trim().eq_ignore_ascii_case(unit) {
+            return Err(format!("{keyword} has the unit `{stated_unit:.40}`; expected {unit}"));
+        }
+        number.trim().replace(',', ".").parse().map_err(|_| format!("{keyword} `{value:.40}` is not a number"))
+    }
+
+    fn find_integer<T: std::str::FromStr>(&self, keyword: &str) -> Result<Option<T>, String> {
+        let parse_value =
+            |value| parse_integer(value).ok_or_else(|| format!("{keyword} `{value:.40}` is not an integer"));
+        self.find_value(keyword)?.map(parse_value).transpose()
+    }
+}
+
+fn convert_message(fields: Fields) -> Result<ElementSet, String> {
+    let mut message = Message(BTreeMap::new());
+    for (keyword, value) in fields.iter().filter(|(_, value)| !value.trim().is_empty()) {
+        message.0.entry(normalize_name(keyword)).or_default().push(value.trim().to_owned());
+    }
+    for (keyword, expected) in METADATA {
+        if let Some(value) = message.find_value(keyword)?
+            && !expected.contains(&value.to_uppercase().as_str())
+        {
+            return Err(format!("{keyword} is `{value:.40}`; SGP4 needs {}", expected[0]));
+        }
+    }
+    check_ephemeris_type(message.find_integer("EPHEMERIS_TYPE")?.unwrap_or(0))?;
+    ElementSet {
+        name: message.find_value("OBJECT_NAME")?.map(str::to_owned),
+        catalog_number: message.find_integer("NORAD_CAT_ID")?,
+        epoch: parse_timestamp(message.get_value("EPOCH")?)?,
+        revolutions_per_day: message.parse_number("MEAN_MOTION", "rev/day")?,
+        eccentricity: message.parse_number("ECCENTRICITY", "n/a")?,
+        inclination_deg: message.parse_number("INCLINATION", "deg")?,
+        right_ascension_deg: message.parse_number("RA_OF_ASC_NODE", "deg")?,
+        argument_of_perigee_deg: message.parse_number("ARG_OF_PERICENTER", "deg")?,
+        mean_anomaly_deg: message.parse_number("MEAN_ANOMALY", "deg")?,
+        drag_term: message.parse_number("BSTAR", "1/ER")?,
+    }
+    .validate_ranges()
+}

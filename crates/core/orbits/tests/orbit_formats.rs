@@ -1,0 +1,157 @@
+use orbital_contact_plan::{NodeId, NodeNames};
+use orbital_orbits::{ElementSet, number_satellites, parse_elements, parse_stations};
+use proptest::prelude::*;
+
+const LINES: [&str; 2] = [
+    "1 A0001U 27001A   27060.50000000 +.00000073  00000-0 -16389-4 0  999",
+    "2 A0001  97.5000  58.7104 0013218  22.8436 337.3366 15.10000000    1",
+];
+const FIELDS: [(&str, &str); 14] = [
+    ("OBJECT_NAME", "R&D [1]"),
+    ("CENTER_NAME", "EARTH"),
+    ("REF_FRAME", "TEME"),
+    ("TIME_SYSTEM", "UTC"),
+    ("MEAN_ELEMENT_THEORY", "SGP/SGP4"),
+    ("EPOCH", "2027-060T12:00:00.000"),
+    ("MEAN_MOTION", "15.1"),
+    ("ECCENTRICITY", ".0013218"),
+    ("INCLINATION", "97.5"),
+    ("RA_OF_ASC_NODE", "58.7104"),
+    ("ARG_OF_PERICENTER", "22.8436"),
+    ("MEAN_ANOMALY", "337.3366"),
+    ("NORAD_CAT_ID", "100001"),
+    ("BSTAR", "-.16389E-4"),
+];
+
+fn append_checksum(line: &str) -> String {
+    let sum: u32 = line.chars().map(|letter| letter.to_digit(10).unwrap_or((letter == '-').into())).sum();
+    format!("{line}{}\n", sum % 10)
+}
+
+fn format_tle(pattern: &str, replacement: &str) -> String {
+    LINES.map(|line| append_checksum(&line.replace(pattern, replacement))).concat()
+}
+
+fn format_kvn() -> String {
+    let lines = FIELDS.map(|(keyword, value)| format!("{keyword:20} = {value}\n")).concat();
+    format!("CCSDS_OMM_VERS = 3.0\nCOMMENT EPOCH = none\nORIGINATOR =\n\n{lines}").replace("97.5", "97.5 [deg]")
+}
+
+fn format_xml() -> String {
+    let fields = FIELDS.map(|(keyword, value)| format!("<{keyword}>{}</{keyword}>", value.replace('&', "&amp;")));
+    format!("<omm id=\"CCSDS_OMM_VERS\"><header><ORIGINATOR/></header><body>{}</body></omm>", fields.join("\n"))
+}
+
+#[test]
+fn read_same_elements_from_each_format() {
+    let expected = ElementSet {
+        name: Some("R&D [1]".to_owned()),
+        catalog_number: Some(100_001),
+        epoch: "2027-03-01T12:00:00Z".parse().unwrap(),
+        revolutions_per_day: 15.1,
+        eccentricity: 0.0013218,
+        inclination_deg: 97.5,
+        right_ascension_deg: 58.7104,
+        argument_of_perigee_deg: 22.8436,
+        mean_anomaly_deg: 337.3366,
+        drag_term: -0.16389e-4,
+    };
+    let json = FIELDS.map(|(keyword, value)| format!("{keyword:?}: {value:?}")).join(",").replace("\"15.1\"", "15.1");
+    let row = FIELDS.map(|field| field.1).join(",");
+    for text in [
+        format!("# fleet\n0 R&D [1]\n{0}\nR&D [1]   \r\n{0}", format_tle("", "")),
+        format_kvn().repeat(2),
+        format!("<?xml version=\"1.0\"?>\n<ndm>{}</ndm>", format_xml().repeat(2)),
+        format!("[{{{json}}}, {{{json}, \"DECAY_DATE\": null}}]"),
+        format!("{}\n{row}\n{row}", FIELDS.map(|field| field.0).join(",")),
+    ] {
+        let element_sets = parse_elements(&text).unwrap();
+        assert_eq!(element_sets.len(), 2, "{text}");
+        for elements in element_sets {
+            assert!((elements.drag_term - expected.drag_term).abs() < 1e-15);
+            assert_eq!(ElementSet { drag_term: expected.drag_term, ..elements }, expected, "{text}");
+        }
+    }
+}
+
+#[test]
+fn read_two_digit_years_from_1957_to_2056() {
+    for (field, expected) in [("57060.5", "1957-03-01T12:00:00Z"), ("56060.5", "2056-02-29T12:00:00Z")] {
+        assert_eq!(parse_elements(&format_tle("27060.5", field)).unwrap()[0].epoch.to_string(), expected);
+    }
+}
+
+#[test]
+fn name_cause_of_unusable_elements() {
+    for (text, expected) in [
+        (format_tle("", "").replace("97.5", "97.6"), "hecksum"),
+        (format!("{}*\n{}0", LINES[0], LINES[1]), "line 1: the checksum is not a digit"),
+        (format_tle("  ", " "), "line 1: a TLE line has 69"),
+        (append_checksum(LINES[0]), "ends before line 2"),
+        (format_tle("-4 0 ", "-4 4 "), "ephemeris type 4"),
+        (format_kvn().replace("TEME", "EME2000"), "OMM 1: REF_FRAME is `EME2000`"),
+        (format_kvn().replace("UTC", "TAI"), "TIME_SYSTEM is `TAI`"),
+        (format_kvn().replace("SGP/SGP4", "SGP4-XP"), "MEAN_ELEMENT_THEORY is `SGP4-XP`"),
+        (format_kvn().replace("[deg]", "[rad]"), "INCLINATION has the unit `rad`"),
+        (format_kvn().replace("MEAN_MOTION", "SEMI_MAJOR_AXIS"), "MEAN_MOTION is missing"),
+        (format_kvn().replace(".0013218", "NaN"), "eccentricity NaN is outside"),
+        (format_kvn().replace("CCSDS", "X").repeat(2), "is repeated"),
+        (format!("<ndm>{}", format_xml()), "ends inside an element"),
+        ("<a>".repeat(100_000), "ends inside an element"),
+        ("\n".to_owned(), "no element set"),
+    ] {
+        let message = parse_elements(&text).unwrap_err();
+        assert!(message.contains(expected), "{expected}: {message}");
+    }
+}
+
+#[test]
+fn number_satellites_by_file_order_or_names() {
+    let text = [format_tle("A0001", "50000"), format_tle("27060", "27050"), format_tle("", "")].concat();
+    let list_satellites = |text: &str, names: &str| {
+        let names = NodeNames::parse_table(&format!("node,name\n{names}")).unwrap();
+        let start = "2027-03-01T12:00:00Z".parse().unwrap();
+        let satellites = number_satellites(parse_elements(text).unwrap(), &names, start)?;
+        assert!(satellites.iter().all(|satellite| satellite.elements.epoch == start));
+        Ok::<Vec<_>, String>(
+            satellites.iter().map(|item| (item.node.0, item.elements.catalog_number.unwrap())).collect(),
+        )
+    };
+    assert_eq!(list_satellites(&text, ""), Ok(vec![(1, 50_000), (2, 100_001)]));
+    assert_eq!(list_satellites(&text, "7,100001"), Ok(vec![(7, 100_001)]));
+    assert_eq!(list_satellites(&text, "7,Dove").unwrap_err(), "no element set matches satellite 7, `Dove`");
+    assert!(list_satellites(&(text + &format_tle("97.5", "53.0")), "").unwrap_err().contains("different objects"));
+}
+
+#[test]
+fn number_stations_by_column_names_or_file_order() {
+    let list_centers = |first: &str, second: &str, names: &str| {
+        let text = format!("Center;Lat;Lon;Alt (m);Min elevation\n{first};78,229;15,4;500;5\n{second};-72;2.5;1270;5");
+        let stations = parse_stations(&text, &NodeNames::parse_table(&format!("node,name\n{names}")).unwrap())?;
+        assert_eq!(stations[0].latitude_deg, 78.229);
+        Ok::<_, String>([stations[0].center, stations[1].center].map(|NodeId(number)| number))
+    };
+    assert_eq!(list_centers("1004", "1002", ""), Ok([1004, 1002]));
+    assert_eq!(list_centers("North", "South", ""), Ok([1001, 1002]));
+    assert_eq!(list_centers("North", "South", "1009,north\n1003,south"), Ok([1009, 1003]));
+    assert!(list_centers("1002", "South", "").unwrap_err().starts_with("line 3: the station has no center number"));
+    assert!(list_centers("1002", "1002", "").unwrap_err().starts_with("line 3: center 1002 is repeated"));
+    assert!(list_centers("1,001", "1,002", "").unwrap_err().contains("neither a node number nor a name"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, cases: 2000, ..Default::default() })]
+
+    #[test]
+    fn predict_from_damaged_tle_without_panic(line_index in 0..2usize, offset in 2..62usize, patch in "[0-9 +.eA-]{1,6}") {
+        let mut lines = LINES.map(str::to_owned);
+        lines[line_index].replace_range(offset..offset + patch.len(), &patch);
+        if let Ok(element_sets) = parse_elements(&lines.map(|line| append_checksum(&line)).concat()) {
+            let (start, names) = (element_sets[0].epoch, NodeNames::default());
+            let satellites = number_satellites(element_sets, &names, start).unwrap();
+            let stations = parse_stations("lat,lon,alt_m,min_elevation\n78,15,0,5", &names).unwrap();
+            let duration = std::time::Duration::from_secs(7200);
+            orbital_orbits::Predictor::new(&satellites, &stations, start, duration).unwrap().find_ground_passes().unwrap();
+        }
+    }
+}
