@@ -3,7 +3,7 @@
 use crate::SourceFault;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{CompactRange, MerkleError, SourceError};
-use orbital_protocol::{Checkpoint, Leaf, LogView, MissionTime, SignedSubmission};
+use orbital_protocol::{Checkpoint, Leaf, LogView, MissionTime, PrincipalId, SignedSubmission};
 use std::ops::Range;
 
 /// About 20,000 telemetry entries. With its successor leaf, a chunk fits in a frame of 1 MiB.
@@ -33,6 +33,20 @@ impl LogRecord {
 pub trait RecordSource: LogView {
     /// Returns consecutive records of about `max_bytes`, at least the one that holds the entry at `from_index`.
     fn read_chunk_records(&self, from_index: u64, max_bytes: usize) -> Result<Vec<LogRecord>, SourceError>;
+}
+
+/// A log that finds entries by client and by kind.
+pub trait IndexedLog: RecordSource {
+    /// Returns the number of submissions of `client`, without waiting for the disk.
+    fn get_next_sequence(&self, client: PrincipalId) -> u64;
+
+    fn find_submission(&self, client: PrincipalId, sequence: u64) -> Result<Option<LogRecord>, SourceError>;
+
+    /// Returns the first `max_count` indexes from `from_index` for whose entry `Entry::is_control` holds.
+    fn read_control_indexes(&self, from_index: u64, max_count: usize) -> Result<Vec<u64>, SourceError>;
+
+    /// Returns those indexes with their leaves.
+    fn read_control_leaves(&self, from_index: u64, max_count: usize) -> Result<Vec<(u64, Leaf)>, SourceError>;
 }
 
 /// Requests the records from the one that holds `from_index`, toward `tree_size`.

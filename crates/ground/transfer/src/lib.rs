@@ -18,7 +18,7 @@ mod message;
 mod replicator;
 mod trust;
 
-pub use chunk::{ChunkRequest, LogRecord, RecordChunk, RecordSource};
+pub use chunk::{ChunkRequest, IndexedLog, LogRecord, RecordChunk, RecordSource};
 pub use control::{ControlEffects, ControlFollower};
 pub use error::{SourceFault, TransferError};
 pub use fork_search::{ForkSearch, SearchStep};

@@ -1,9 +1,6 @@
 //! Connections to every gateway that the validator can reach, so that no single gateway can cut off the center.
 
-use crate::{
-    epoch::FinalityInput,
-    node::{Node, run_blocking},
-};
+use crate::node::Node;
 use orbital_net::{Frame, PeerConnection, PeerEvent, PeerKey, PeerOptions, RemotePeer, SendError, Service};
 use orbital_protocol::{FromGateway, NodeId, Signer, ToGateway};
 use parking_lot::RwLock;
@@ -66,8 +63,8 @@ pub(crate) fn spawn_head_probes(node: &Arc<Node>) {
 async fn probe_gateway(node: Arc<Node>, center: NodeId, address: std::net::SocketAddr) {
     let adopt_head = async |endpoint: &orbital_net::Endpoint| {
         let Some(update) = endpoint.probe_head(center, address, &node.get_snapshot()).await? else { return Ok(()) };
-        let node = node.clone();
-        anyhow::Ok(run_blocking(move || node.adopt_update(*update)).await?)
+        deliver_message(&node, center, FromGateway::Head(update)).await;
+        anyhow::Ok(())
     };
     loop {
         tokio::time::sleep(orbital_net::HEAD_PROBE_INTERVAL).await;
@@ -81,41 +78,23 @@ async fn probe_gateway(node: Arc<Node>, center: NodeId, address: std::net::Socke
 }
 
 async fn handle_event(node: Arc<Node>, center: NodeId, event: PeerEvent) {
-    let result = run_blocking(move || match event {
-        PeerEvent::Up => handle_message(&node, center, FromGateway::RepeatCommands),
-        PeerEvent::Received(payload) => handle_message(&node, center, orbital_net::decode_message(&payload)?),
-        PeerEvent::Down(error) => {
-            tracing::info!(%center, %error, "lost the connection to a gateway");
-            Ok(())
-        }
-    });
-    if let Err(error) = result.await {
-        tracing::debug!(%center, "ignored a gateway's message: {error:#}");
+    match event {
+        PeerEvent::Up => deliver_message(&node, center, FromGateway::RepeatCommands).await,
+        PeerEvent::Received(payload) => match orbital_net::decode_message(&payload) {
+            Ok(FromGateway::ValidatorAddresses(addresses)) => node.addresses.replace_addresses(center, addresses),
+            Ok(message) => deliver_message(&node, center, message).await,
+            Err(error) => tracing::debug!(%center, %error, "ignored a gateway's message"),
+        },
+        PeerEvent::Down(error) => tracing::info!(%center, %error, "lost the connection to a gateway"),
     }
 }
 
-fn handle_message(node: &Node, gateway: NodeId, message: FromGateway) -> anyhow::Result<()> {
-    let (log, input) = match message {
-        FromGateway::Head(update) => return Ok(node.adopt_update(*update)?),
-        FromGateway::Revocation(signed) => {
-            node.adopt_revocation(&signed)?;
-            (node.get_newest_epoch().log, FinalityInput::Revocation(signed))
-        }
-        FromGateway::ValidatorAddresses(addresses) => {
-            node.addresses.replace_addresses(gateway, addresses);
-            return Ok(());
-        }
-        FromGateway::RepeatCommands => {
-            node.list_epochs().iter().for_each(|epoch| epoch.finality.send_input(FinalityInput::GatewayUp(gateway)));
-            return Ok(());
-        }
-        FromGateway::Evidence(evidence) => (evidence.get_log(), FinalityInput::Evidence(evidence)),
-        FromGateway::Certificate(certificate) => {
-            (certificate.get_checkpoint().log, FinalityInput::Certificate(certificate))
-        }
-    };
-    if let Some(epoch) = node.get_epoch(log) {
-        epoch.finality.send_input(input);
-    }
-    Ok(())
+/// Returns once the state machine has handled `message`, so that a gateway cannot fill a queue.
+async fn deliver_message(node: &Node, gateway: NodeId, message: FromGateway) {
+    let (signal, handled) = tokio::sync::oneshot::channel();
+    node.driver.send_event(move |driver| {
+        driver.machine.handle_gateway_message(gateway, message);
+        driver.watch_gateway_backlog(gateway, signal);
+    });
+    let _dropped = handled.await;
 }

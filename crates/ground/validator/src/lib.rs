@@ -1,10 +1,12 @@
-//! The validator process: sockets, disks and threads around [`orbital_ledger`] and [`orbital_finality`].
+//! The validator process: sockets, disks and threads around one [`orbital_validator_proto::ValidatorNode`].
 //!
 //! | Thread | Count | Does |
 //! |---|---|---|
-//! | `service` | 2, and a pool for disk reads | TLS handshakes, clients, gateways, root heads |
-//! | `consensus` | 1 per active epoch | peer sockets and the ledger; never waits for the disk |
-//! | `verify` | a pool per active epoch | large batches of signatures |
+//! | `service` | 2, and a pool for disk reads | TLS handshakes, clients, gateways |
+//! | `consensus` | 1 | peer sockets and the state machine; never waits for the disk |
+//! | `verify` | a pool | large batches of signatures |
+//! | `root` | 1 | verifies root heads and revocations |
+//! | `mirrors` | 1 | opens mirrors |
 //! | `wal` | 1 per active epoch | group commit of the write-ahead log |
 //! | `log-sync` | 1 per epoch | syncs the entry log and stores the root head |
 //! | `finality` | 1 per epoch | anchors, fork detection, command bundles |
@@ -14,10 +16,9 @@
 //! The mirror of another center's log counts as an epoch. `docs/ground-ledger.md` describes the behavior.
 
 mod clients;
-mod consensus;
+mod driver;
 mod epoch;
 mod gateways;
-mod lifecycle;
 mod listener;
 mod maintenance;
 mod mirror;
@@ -25,13 +26,13 @@ mod node;
 mod spill;
 mod transfer;
 
-pub use consensus::{Heartbeat, Hello, PeerMessage};
 pub use epoch::{
     get_log_directory, read_matching_head, read_stored_head, read_stored_state, write_matching_head, write_stored_head,
     write_stored_state,
 };
 pub use mirror::{ControlItem, get_mirror_directory};
 pub use mirror::{get_control_directory, list_mirrored_centers, read_mirrored_operations};
+pub use orbital_validator_proto::{Heartbeat, Hello, PeerMessage};
 
 use anyhow::Context;
 use node::Node;
@@ -84,7 +85,9 @@ fn run_node(
     let _context = runtime.enter();
     let listener =
         orbital_net::bind_listener(config.listen).with_context(|| format!("cannot bind {}", config.listen))?;
-    let node = Arc::new(Node::new(config, directory, wrapper)?);
+    let (handle, queues) = driver::DriverHandle::new();
+    let node = Arc::new(Node::new(config, directory, wrapper, handle)?);
+    let driver_thread = driver::spawn_driver(&node, queues)?;
     let result = runtime.block_on(async {
         tokio::select! {
             biased;
@@ -93,18 +96,22 @@ fn run_node(
             result = serve_center(&node, listener) => result,
         }
     });
-    lifecycle::stop_epochs(&node);
+    node.driver.send_event(|driver| driver.is_stopping = true);
+    node::join_thread(driver_thread);
+    node.epochs.read().values().for_each(|epoch| epoch.stop_threads());
+    node.gateways.close_connections();
     result.and(node.take_failure().map_or(Ok(()), Err))
 }
 
 async fn serve_center(node: &Arc<Node>, listener: tokio::net::TcpListener) -> anyhow::Result<()> {
-    lifecycle::open_stored_epochs(node)?;
+    drop(node.view.subscribe().wait_for(Option::is_some).await?);
     tokio::spawn(listener::accept_connections(node.clone(), listener));
-    if node.config.mirror.enabled {
-        tokio::spawn(mirror::follow_root(node.clone()));
-    }
     gateways::spawn_head_probes(node);
-    lifecycle::follow_root(node).await
+    let mut snapshots = node.snapshot.subscribe();
+    loop {
+        gateways::update_dialers(node);
+        snapshots.changed().await?;
+    }
 }
 
 async fn wait_for_signal() -> anyhow::Result<()> {

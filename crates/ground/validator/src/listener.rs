@@ -1,8 +1,8 @@
 //! Maps each incoming connection's key to a role and hands the connection to its service.
 
-use crate::{clients, consensus, node::Node, transfer};
+use crate::{clients, driver, node::Node, transfer};
 use orbital_net::{Connection, Endpoint, PeerKey, Service};
-use orbital_protocol::{PrincipalId, Registry};
+use orbital_protocol::PrincipalId;
 use std::sync::Arc;
 use tokio::net::TcpListener;
 
@@ -22,29 +22,22 @@ pub(crate) async fn accept_connections(node: Arc<Node>, listener: TcpListener) {
 }
 
 fn identify_caller(node: &Node, key: &PeerKey, service: Service) -> Result<Caller, String> {
-    let (registry, center) = (&node.client_registry.borrow().clone(), node.config.center);
+    let (view, center) = (node.get_view(), node.config.center);
     match service {
         Service::Ledger => {
-            find_client(registry, key).map(Caller::Client).ok_or(format!("key {key} is not registered or was revoked"))
+            view.find_client(key).map(Caller::Client).ok_or(format!("key {key} is not registered or was revoked"))
         }
         Service::CatchUp => {
             let is_member =
-                registry.centers.keys().any(|center| transfer::identify_validator(node, *center, key).is_some());
+                view.client_registry.centers.keys().any(|center| view.identify_validator(*center, key).is_some());
             is_member.then_some(Caller::Validator).ok_or(format!("key {key} is not a validator of any center"))
         }
         Service::Consensus => {
-            let is_member = transfer::identify_validator(node, center, key).is_some();
+            let is_member = view.identify_validator(center, key).is_some();
             is_member.then_some(Caller::Validator).ok_or(format!("key {key} is not a validator of center {center}"))
         }
         _ => Err(format!("a validator does not offer the service {service:?}")),
     }
-}
-
-fn find_client(registry: &Registry, key: &PeerKey) -> Option<PrincipalId> {
-    let gateways =
-        registry.centers.iter().map(|(id, center)| (PrincipalId::from_gateway(*id), &center.gateway.ed25519));
-    let principals = registry.principals.iter().map(|(id, principal)| (*id, &principal.key));
-    principals.chain(gateways).find(|(_, client_key)| *client_key == key).map(|(id, _)| id)
 }
 
 async fn serve_connection(node: Arc<Node>, connection: Connection, caller: Caller) {
@@ -54,7 +47,7 @@ async fn serve_connection(node: Arc<Node>, connection: Connection, caller: Calle
         (Ok(connection), Caller::Validator) if service == Service::CatchUp => {
             transfer::serve_peer(node, connection).await
         }
-        (Ok(connection), Caller::Validator) => consensus::accept_peer(&node, connection).await,
+        (Ok(connection), Caller::Validator) => driver::accept_peer(&node, connection).await,
         (Err(error), _) => Err(error),
     };
     if let Err(error) = result {

@@ -1,23 +1,37 @@
 //! The state that all threads of a validator share.
 
-use crate::{ConnectionWrapper, epoch::Epoch, gateways::Gateways, mirror::Mirrors, transfer::AddressBook};
+use crate::{
+    ConnectionWrapper,
+    driver::{ConsensusSigner, DriverHandle, LeaseClock},
+    epoch::Epoch,
+    gateways::Gateways,
+    mirror::{KnownOperations, list_mirrored_centers},
+    spill::create_spill_storage,
+    transfer::AddressBook,
+};
 use anyhow::ensure;
 use orbital_config::{MissionClock, ValidatorConfig};
-use orbital_finality::PendingOperations;
+use orbital_ledger::Limits;
 use orbital_net::{Connection, Endpoint};
 use orbital_protocol::{
-    CertificateError, CryptoContext, GovernanceError, Hashed, LogId, Registry, RootSnapshot, RootUpdate, RootVerifier,
-    SecretKeys, SignedGovernance, Signer, StandardScheme, ValidatorId,
+    CryptoContext, Hashed, LogId, Registry, RootSnapshot, RootVerifier, SecretKeys, StandardScheme,
 };
-use orbital_storage::{Directory, archive::ObjectStore};
+use orbital_storage::{Directory, LogReader, archive::ObjectStore};
+use orbital_validator_proto::{Clocks, EpochView, NodeConfig, NodeView, ValidatorKey};
 use parking_lot::{Mutex, RwLock};
 use std::{
+    collections::BTreeMap,
     path::PathBuf,
     sync::{Arc, atomic::AtomicU64},
+    time::{Duration, Instant},
 };
 use tokio::sync::{Notify, watch};
 
-/// One of the process's keys. In a planned rotation the old key closes its epoch while the next one starts another.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// The finality job hears of ordinary commits once per mission second, and at least this often.
+const MAX_PROGRESS_DELAY: Duration = Duration::from_millis(20);
+
+/// One of the process's keys.
 #[derive(Clone)]
 pub(crate) struct Identity {
     pub keys: Arc<SecretKeys>,
@@ -34,24 +48,23 @@ pub(crate) struct Node {
     wrapper: Option<ConnectionWrapper>,
     /// The runtime of the `service` threads.
     pub runtime: tokio::runtime::Handle,
-    /// The newest verified root head.
+    pub machine_config: Arc<NodeConfig>,
+    pub driver: DriverHandle,
+    /// The origin of [`Clocks::monotonic_time`].
+    pub started_at: Instant,
+    lease_clock: LeaseClock,
+    /// `None` until the center's stored epochs are open.
+    pub view: watch::Sender<Option<Arc<NodeView<LogReader>>>>,
+    /// Two fields of `view`, for the tasks that a new receipt should not wake.
     pub snapshot: watch::Sender<Arc<RootSnapshot>>,
-    /// The registry that authorizes clients: that of the head, without the principals whose revocation is pending.
     pub client_registry: watch::Sender<Hashed<Registry>>,
-    /// Outlives the epoch in which a revocation was learned.
-    revocations: Mutex<PendingOperations>,
-    /// By epoch number, from 0. Closed epochs stay for reads.
-    pub epochs: RwLock<Vec<Arc<Epoch>>>,
-    pub mirrors: Mirrors,
+    pub epochs: RwLock<BTreeMap<LogId, Arc<Epoch>>>,
+    pub operations: KnownOperations,
     pub gateways: Gateways,
     pub addresses: AddressBook,
     /// Where root-final records are copied, if anywhere.
     pub archive: Option<Arc<dyn ObjectStore>>,
     pub scrub_error_count: AtomicU64,
-    /// Held while epochs are opened, started or stopped.
-    pub is_stopped: Mutex<bool>,
-    /// Several gateways deliver each head at once, and only the first copy needs verification.
-    head_verification: Mutex<()>,
     failure: Mutex<Option<anyhow::Error>>,
     failure_signal: Notify,
 }
@@ -62,6 +75,7 @@ impl Node {
         config: ValidatorConfig,
         directory: Directory,
         wrapper: Option<ConnectionWrapper>,
+        driver: DriverHandle,
     ) -> anyhow::Result<Self> {
         let genesis = config.node.read_genesis()?;
         ensure!(genesis.registry.centers.contains_key(&config.center), "genesis has no center {}", config.center);
@@ -71,17 +85,20 @@ impl Node {
             anyhow::Ok(Identity { endpoint: Endpoint::new(&keys, verifier.get_context().genesis_hash), keys })
         };
         let key_paths = [&config.node.key].into_iter().chain(&config.node.next_key);
+        let identities: Vec<_> = key_paths.map(read_identity).collect::<Result<_, _>>()?;
+        let clock = config.node.read_clock()?;
         let location = config.archive.as_ref().map(|archive| archive.location.to_string_lossy());
         Ok(Self {
             archive: location.as_deref().map(orbital_storage::object_stores::open_object_store).transpose()?,
             scrub_error_count: AtomicU64::new(0),
             client_registry: watch::Sender::new(genesis.registry.clone()),
-            revocations: Mutex::new(PendingOperations::new(
-                verifier.get_context().clone(),
-                Arc::new(genesis.create_snapshot()),
-            )),
-            identities: key_paths.map(read_identity).collect::<Result<_, _>>()?,
-            clock: config.node.read_clock()?,
+            machine_config: Arc::new(create_machine_config(&config, &directory, &identities, &clock, verifier.clone())),
+            driver,
+            started_at: Instant::now(),
+            lease_clock: LeaseClock::new(),
+            view: watch::Sender::new(None),
+            identities,
+            clock,
             config,
             directory,
             wrapper,
@@ -89,11 +106,9 @@ impl Node {
             runtime: tokio::runtime::Handle::current(),
             snapshot: watch::Sender::new(Arc::new(genesis.create_snapshot())),
             epochs: RwLock::default(),
-            mirrors: Mirrors::default(),
+            operations: KnownOperations::default(),
             gateways: Gateways::default(),
             addresses: AddressBook::default(),
-            is_stopped: Mutex::new(false),
-            head_verification: Mutex::default(),
             failure: Mutex::default(),
             failure_signal: Notify::new(),
         })
@@ -110,89 +125,49 @@ impl Node {
         self.verifier.get_context()
     }
 
-    /// Returns the identity that is a validator of `log`, and its number there.
-    pub fn find_member(&self, log: LogId) -> Option<(ValidatorId, &Identity)> {
-        let snapshot = self.get_snapshot();
-        let validators = snapshot.state.registry.get_validators(log)?;
-        let find_id = |identity: &Identity| validators.find_validator(&identity.keys.get_ed25519_key());
-        self.identities.iter().find_map(|identity| Some((find_id(identity)?, identity)))
-    }
-
-    /// Returns the identity to dial with outside consensus: the one in the newest validator set that has any.
+    /// Returns the identity to dial with outside consensus.
     pub fn get_identity(&self) -> &Identity {
-        let center = self.config.center;
-        let newest_log = self.get_snapshot().state.registry.get_current_log(center);
-        let mut epochs = (0..=newest_log.map_or(0, |log| log.epoch)).rev();
-        epochs
-            .find_map(|epoch| self.find_member(LogId { center, epoch }))
-            .map_or(&self.identities[0], |member| member.1)
+        &self.identities[self.machine_config.select_identity(&self.get_snapshot())]
     }
 
     pub fn get_snapshot(&self) -> Arc<RootSnapshot> {
         self.snapshot.borrow().clone()
     }
 
-    pub fn get_epoch(&self, log: LogId) -> Option<Arc<Epoch>> {
-        self.epochs.read().get(log.epoch as usize).filter(|epoch| epoch.log == log).cloned()
+    pub fn get_view(&self) -> Arc<NodeView<LogReader>> {
+        self.view.borrow().clone().expect("no connection is served before the first view")
     }
 
-    /// Returns the center's own epoch, or the full mirror of another center's.
-    pub fn find_log_copy(&self, log: LogId) -> Option<Arc<Epoch>> {
-        self.get_epoch(log).or_else(|| self.mirrors.get_epoch(log))
+    /// Returns the state of the center's own epoch, or of the full mirror of another center's.
+    pub fn find_copy(&self, log: LogId) -> Option<Arc<EpochView<LogReader>>> {
+        self.view.borrow().as_ref()?.copies.get(&log).cloned()
     }
 
-    /// Returns the newest epoch that this process is a validator of, or else the newest one.
-    pub fn get_own_epoch(&self) -> Arc<Epoch> {
-        self.list_epochs().into_iter().rfind(|epoch| epoch.own_id.is_some()).unwrap_or_else(|| self.get_newest_epoch())
+    pub fn publish_view(&self, view: Arc<NodeView<LogReader>>) {
+        self.view.send_replace(Some(view.clone()));
+        if !Arc::ptr_eq(&self.snapshot.borrow(), &view.snapshot) {
+            self.snapshot.send_replace(view.snapshot.clone());
+        }
+        if self.client_registry.borrow().get_hash() != view.client_registry.get_hash() {
+            self.client_registry.send_replace(view.client_registry.clone());
+        }
+    }
+
+    /// Returns the files of a log that the state machine has opened.
+    pub fn get_epoch(&self, log: LogId) -> Arc<Epoch> {
+        self.epochs.read()[&log].clone()
+    }
+
+    pub fn read_clocks(&self) -> Clocks {
+        Clocks {
+            monotonic_time: self.started_at.elapsed(),
+            lease_time: self.lease_clock.get_time(),
+            mission_time: self.clock.get_time(),
+        }
     }
 
     pub fn measure_available_disk_bytes(&self) -> Option<u64> {
         rustix::fs::statvfs(self.directory.get_path()).ok().map(|disk| disk.f_bavail * disk.f_frsize)
-    }
-
-    pub fn list_epochs(&self) -> Vec<Arc<Epoch>> {
-        self.epochs.read().clone()
-    }
-
-    pub fn get_newest_epoch(&self) -> Arc<Epoch> {
-        self.epochs.read().last().expect("epoch 0 is opened before any request is served").clone()
-    }
-
-    /// Verifies a head from any source and adopts it if it is newer. It blocks for milliseconds.
-    pub fn adopt_update(&self, update: RootUpdate) -> Result<(), CertificateError> {
-        self.adopt_snapshot(Arc::new(update.into_snapshot(&self.get_snapshot())))
-    }
-
-    pub fn adopt_snapshot(&self, snapshot: Arc<RootSnapshot>) -> Result<(), CertificateError> {
-        let _guard = self.head_verification.lock();
-        if snapshot.is_newer_than(&self.get_snapshot()) {
-            self.verifier.verify_snapshot(&snapshot)?;
-            self.update_revocations(|revocations| revocations.set_head(snapshot.clone()));
-            self.snapshot.send_replace(snapshot);
-        }
-        Ok(())
-    }
-
-    /// Refuses the principals that `signed` revokes from now on.
-    pub fn adopt_revocation(&self, signed: &SignedGovernance) -> Result<(), GovernanceError> {
-        let is_new = self.update_revocations(|revocations| revocations.insert_operation(signed))?;
-        if is_new {
-            tracing::info!(operation = %signed.operation.compute_id().hash, "adopted a pending revocation");
-        }
-        Ok(())
-    }
-
-    pub fn list_revocations(&self) -> Vec<SignedGovernance> {
-        self.revocations.lock().list_revocations().cloned().collect()
-    }
-
-    fn update_revocations<T>(&self, update: impl FnOnce(&mut PendingOperations) -> T) -> T {
-        let mut revocations = self.revocations.lock();
-        let result = update(&mut revocations);
-        if *self.client_registry.borrow() != *revocations.get_client_registry() {
-            self.client_registry.send_replace(revocations.get_client_registry().clone());
-        }
-        result
     }
 
     /// Stops the process with `error`, unless an earlier failure does.
@@ -222,6 +197,44 @@ impl Node {
                 node.report_failure(error);
             }
         })
+    }
+}
+
+fn create_machine_config(
+    config: &ValidatorConfig,
+    directory: &Directory,
+    identities: &[Identity],
+    clock: &MissionClock,
+    verifier: RootVerifier,
+) -> NodeConfig {
+    let defaults = Limits::default();
+    // Blocks are in flight for wall time, however fast the mission clock runs.
+    let max_clock_difference_ms = (defaults.max_clock_difference_ms as f64 * clock.get_speed().max(1.0)) as u64;
+    let create_key = |Identity { keys, .. }: &Identity| ValidatorKey {
+        signer: Arc::new(ConsensusSigner::new(keys.clone())),
+        note_keys: Some(keys.clone()),
+    };
+    let stored_mirrors = list_mirrored_centers(directory.get_path()).unwrap_or_default();
+    NodeConfig {
+        center: config.center,
+        number: config.number,
+        peers: config.validators.iter().map(|peer| peer.number).collect(),
+        identities: identities.iter().map(create_key).collect(),
+        verifier,
+        limits: Limits { max_clock_difference_ms, propose_early: config.propose_early, ..defaults },
+        heartbeat_interval: Some(HEARTBEAT_INTERVAL),
+        progress_delay: clock.convert_to_wall_duration(Duration::from_secs(1)).min(MAX_PROGRESS_DELAY),
+        mirrored_centers: config
+            .mirror
+            .enabled
+            .then(|| config.mirror.centers.iter().copied().chain(stored_mirrors).collect()),
+        spill_storage: Some(create_spill_storage(directory)),
+    }
+}
+
+pub(crate) fn join_thread(thread: std::thread::JoinHandle<()>) {
+    if let Err(panic) = thread.join() {
+        std::panic::resume_unwind(panic);
     }
 }
 

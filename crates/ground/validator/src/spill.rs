@@ -1,7 +1,7 @@
 //! Unlinked files in the data directory, for indexes that are rebuilt at each start.
 
-use crate::node::Node;
 use orbital_finality::{SpillFile, SpillStorage};
+use orbital_storage::Directory;
 use std::{
     fs::File,
     io::{self, Write},
@@ -14,8 +14,8 @@ struct SpillDirectory(PathBuf);
 
 struct UnlinkedFile(File);
 
-pub(crate) fn create_spill_storage(node: &Node) -> Arc<dyn SpillStorage> {
-    Arc::new(SpillDirectory(node.directory.get_path().to_owned()))
+pub(crate) fn create_spill_storage(directory: &Directory) -> Arc<dyn SpillStorage> {
+    Arc::new(SpillDirectory(directory.get_path().to_owned()))
 }
 
 impl SpillStorage for SpillDirectory {

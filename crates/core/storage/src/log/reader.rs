@@ -5,7 +5,7 @@ use super::format::{CONTROL_ITEM_BYTES, GROUP_LEVEL, LogRecord, StreamKind};
 use crate::StorageError;
 use orbital_merkle::{Hash, NodeSource, SourceError};
 use orbital_protocol::{Checkpoint, Leaf, LogId, LogView, MissionTime, PrincipalId};
-use orbital_transfer::RecordSource;
+use orbital_transfer::{IndexedLog, RecordSource};
 use std::sync::Arc;
 
 /// Bytes per read when a lookup scans a span.
@@ -156,5 +156,23 @@ impl LogView for LogReader {
 impl RecordSource for LogReader {
     fn read_chunk_records(&self, from_index: u64, max_bytes: usize) -> Result<Vec<LogRecord>, SourceError> {
         Ok(self.read_records(from_index, max_bytes)?)
+    }
+}
+
+impl IndexedLog for LogReader {
+    fn get_next_sequence(&self, client: PrincipalId) -> u64 {
+        LogReader::get_next_sequence(self, client)
+    }
+
+    fn find_submission(&self, client: PrincipalId, sequence: u64) -> Result<Option<LogRecord>, SourceError> {
+        Ok(LogReader::find_submission(self, client, sequence)?)
+    }
+
+    fn read_control_indexes(&self, from_index: u64, max_count: usize) -> Result<Vec<u64>, SourceError> {
+        Ok(LogReader::read_control_indexes(self, from_index, max_count)?)
+    }
+
+    fn read_control_leaves(&self, from_index: u64, max_count: usize) -> Result<Vec<(u64, Leaf)>, SourceError> {
+        Ok(LogReader::read_control_leaves(self, from_index, max_count)?)
     }
 }

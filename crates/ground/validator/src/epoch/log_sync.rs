@@ -1,20 +1,20 @@
 //! Makes the entry log and the epoch's root head durable, in the background. No acknowledgement waits for it.
 
-use super::{Epoch, EpochState, STATE_FORMAT_VERSION};
+use super::{Epoch, MATCHING_HEAD_FORMAT_VERSION, STATE_FORMAT_VERSION};
 use crate::node::Node;
 use crossbeam_channel::{Receiver, Sender};
-use orbital_protocol::codec;
+use orbital_protocol::{LogId, codec};
 use orbital_storage::{EntryLog, LogSyncer, StateStore, StorageError};
+use orbital_validator_proto::EpochState;
 use parking_lot::Mutex;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     thread::JoinHandle,
     time::{Duration, Instant},
 };
-use tokio::sync::watch;
 
 /// The interval is drawn from this range, so that validators that share a disk do not sync together.
 const SYNC_INTERVAL_MS: std::ops::Range<u64> = 1_500..2_500;
@@ -24,22 +24,31 @@ const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct LogSync {
     /// The size of the active branch that a restart would find.
-    pub durable_size: watch::Sender<u64>,
+    pub durable_size: AtomicU64,
+    log: LogId,
     syncer: LogSyncer,
-    /// The store and the value that this process last wrote to it.
-    state: Mutex<(StateStore, Option<EpochState>)>,
+    stores: Mutex<HeadStores>,
     requests: Sender<()>,
     is_sync_requested: AtomicBool,
     is_stopping: AtomicBool,
 }
 
+/// Each store is followed by what this process last wrote to it.
+struct HeadStores {
+    state_store: StateStore,
+    written_state: Option<EpochState>,
+    head_store: StateStore,
+    written_matching_size: u64,
+}
+
 impl LogSync {
-    pub fn new(writer: &EntryLog, state_store: StateStore) -> (Self, Receiver<()>) {
+    pub fn new(log: LogId, writer: &EntryLog, state_store: StateStore, head_store: StateStore) -> (Self, Receiver<()>) {
         let (requests, receiver) = crossbeam_channel::bounded(1);
         let log_sync = Self {
-            durable_size: watch::Sender::new(writer.get_size()),
+            durable_size: AtomicU64::new(writer.get_size()),
+            log,
             syncer: writer.get_syncer(),
-            state: Mutex::new((state_store, None)),
+            stores: Mutex::new(HeadStores { state_store, written_state: None, head_store, written_matching_size: 0 }),
             requests,
             is_sync_requested: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
@@ -65,17 +74,22 @@ impl LogSync {
 
     /// Syncs the log, and stores the root head and the receipts. If the quorum is lost for good, no peer can
     /// supply a receipt again.
-    pub fn sync_epoch(&self, epoch: &Epoch) -> Result<(), StorageError> {
-        let (store, written) = &mut *self.state.lock();
-        // The state is read first, so that the synced log covers it.
-        let state =
-            EpochState { knowledge: epoch.get_prover().get_knowledge().clone(), receipts: epoch.list_receipts() };
-        let matching_prover = epoch.matching_head.get_prover();
-        self.durable_size.send_replace(self.syncer.sync_log()?.size);
-        epoch.matching_head.store_head(matching_prover, &state.knowledge.snapshot)?;
-        if written.as_ref() != Some(&state) {
-            store.write_state(&codec::encode_versioned(STATE_FORMAT_VERSION, &state))?;
-            *written = Some(state);
+    pub fn sync_epoch(&self, node: &Node) -> Result<(), StorageError> {
+        let (mut stores, log) = (self.stores.lock(), self.log);
+        // The view is read first, so that the synced log covers it.
+        let Some(epoch) = node.find_copy(log) else { return Ok(()) };
+        let size = self.syncer.sync_log()?.size;
+        self.durable_size.store(size, Ordering::Release);
+        node.driver.send_event(move |driver| driver.machine.handle_log_synced(log, size));
+        if let Some(head) = epoch.get_older_head().filter(|_| stores.written_matching_size < epoch.get_matching_size())
+        {
+            stores.head_store.write_state(&codec::encode_versioned(MATCHING_HEAD_FORMAT_VERSION, head))?;
+            stores.written_matching_size = epoch.get_matching_size();
+        }
+        let state = epoch.get_state();
+        if stores.written_state.as_ref() != Some(&state) {
+            stores.state_store.write_state(&codec::encode_versioned(STATE_FORMAT_VERSION, &state))?;
+            stores.written_state = Some(state);
         }
         Ok(())
     }
@@ -86,7 +100,7 @@ pub(super) fn spawn_worker(
     epoch: &Arc<Epoch>,
     requests: Receiver<()>,
 ) -> std::io::Result<JoinHandle<()>> {
-    let epoch = epoch.clone();
+    let (thread_node, epoch) = (node.clone(), epoch.clone());
     let interval_ms = if epoch.is_mirror { MIRROR_SYNC_INTERVAL_MS } else { SYNC_INTERVAL_MS };
     let draw_interval = move || Duration::from_millis(rand::random_range(interval_ms.clone()));
     node.spawn_thread("log-sync", move || {
@@ -97,7 +111,7 @@ pub(super) fn spawn_worker(
             let is_stopping = log_sync.is_stopping.load(Ordering::Acquire);
             let is_requested = log_sync.is_sync_requested.swap(false, Ordering::AcqRel);
             let is_sync_due = is_requested || is_stopping || sync_at <= Instant::now();
-            match if is_sync_due { log_sync.sync_epoch(&epoch) } else { log_sync.syncer.write_records() } {
+            match if is_sync_due { log_sync.sync_epoch(&thread_node) } else { log_sync.syncer.write_records() } {
                 Ok(()) if is_sync_due => (sync_at, is_disk_full) = (Instant::now() + draw_interval(), false),
                 Ok(()) => {}
                 Err(error) if error.is_retryable() => {

@@ -1,9 +1,13 @@
 //! The root head in an epoch's directory, for tools that work on a validator's data.
 
-use super::{EpochState, STATE_FORMAT_VERSION, STATE_NAME, get_epoch_directory_name};
+use super::{
+    MATCHING_HEAD_FORMAT_VERSION, MATCHING_HEAD_NAME, STATE_FORMAT_VERSION, STATE_NAME, decode_stored,
+    get_epoch_directory_name,
+};
 use orbital_finality::RootKnowledge;
 use orbital_protocol::{LogId, Receipt, RootSnapshot, codec};
 use orbital_storage::{Directory, StateStore, StoredState};
+use orbital_validator_proto::EpochState;
 use std::{path::Path, sync::Arc};
 
 /// Returns the unverified head, if the epoch has one. It writes nothing.
@@ -47,4 +51,26 @@ pub fn write_stored_state(
     Ok(StateStore::open(&directory, STATE_NAME)?
         .0
         .write_state(&codec::encode_versioned(STATE_FORMAT_VERSION, &state))?)
+}
+
+/// Returns an unverified head whose anchor the log held when it lacked the anchor of a newer one. Without such a head,
+/// use [`read_stored_head`]. It writes nothing.
+pub fn read_matching_head(data_directory: &Path, log: LogId) -> anyhow::Result<Option<RootSnapshot>> {
+    let path = data_directory.join(get_epoch_directory_name(log));
+    if path.is_dir() {
+        decode_stored(
+            MATCHING_HEAD_FORMAT_VERSION,
+            StateStore::read_state(&Directory::open(path)?, MATCHING_HEAD_NAME)?,
+        )
+    } else {
+        Ok(None)
+    }
+}
+
+/// Replaces the epoch's matching head. The caller holds the lock on `data_directory`.
+pub fn write_matching_head(data_directory: &Path, log: LogId, head: &RootSnapshot) -> anyhow::Result<()> {
+    let directory = Directory::open(data_directory.join(get_epoch_directory_name(log)))?;
+    Ok(StateStore::open(&directory, MATCHING_HEAD_NAME)?
+        .0
+        .write_state(&codec::encode_versioned(MATCHING_HEAD_FORMAT_VERSION, head))?)
 }

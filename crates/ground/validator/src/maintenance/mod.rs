@@ -24,20 +24,25 @@ pub(crate) fn spawn_worker(
     let (thread_node, epoch) = (node.clone(), epoch.clone());
     node.spawn_thread("maintenance", move || {
         let node = thread_node;
-        epoch.lower_mirror_priority();
+        if epoch.is_mirror {
+            crate::mirror::lower_thread_priority();
+        }
         let mut retention = RetentionTask::new(&node, &epoch, syncer.clone());
         let mut scrubbing = ScrubTask::new(node.clone(), syncer);
         let mut orphaned_branch_count = 0;
         loop {
-            let branch_guard = epoch.branch_lock.lock();
-            if orphaned_branch_count != epoch.orphaned_branches.read().len() {
-                orphaned_branch_count = epoch.orphaned_branches.read().len();
-                scrubbing.restart_pass();
-                retention.iter_mut().for_each(RetentionTask::reopen_archiver);
+            let stored_count = epoch.orphaned_branch_count.lock();
+            // The view follows a change of branches after a moment.
+            if let Some(view) = node.find_copy(epoch.log).filter(|view| view.orphaned_branches.len() == *stored_count) {
+                if orphaned_branch_count != *stored_count {
+                    orphaned_branch_count = *stored_count;
+                    scrubbing.restart_pass();
+                    retention.iter_mut().for_each(RetentionTask::reopen_archiver);
+                }
+                scrubbing.scrub_due_spans(&epoch);
+                retention.iter_mut().for_each(|retention| retention.archive_due_records(&view));
             }
-            scrubbing.scrub_due_spans(&epoch);
-            retention.iter_mut().for_each(|retention| retention.archive_due_records(&epoch));
-            drop(branch_guard);
+            drop(stored_count);
             let sleep = async { tokio::time::sleep(POLL_INTERVAL).await };
             if node.runtime.block_on(stop_signal.run_until_cancelled(sleep)).is_none() {
                 return Ok(());

@@ -2,9 +2,10 @@
 
 use crate::{epoch::Epoch, node::Node};
 use orbital_protocol::Receipt;
-use orbital_storage::LogSyncer;
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, Archiver};
+use orbital_storage::{LogReader, LogSyncer};
+use orbital_validator_proto::EpochView;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -51,7 +52,7 @@ impl RetentionTask {
         (self.archiver, self.tail_receipt) = (None, None);
     }
 
-    pub fn archive_due_records(&mut self, epoch: &Epoch) {
+    pub fn archive_due_records(&mut self, epoch: &EpochView<LogReader>) {
         for _ in 0..MAX_STEPS_PER_CALL {
             if Instant::now() < self.run_at {
                 return;
@@ -68,34 +69,31 @@ impl RetentionTask {
     }
 
     /// Returns whether more work is due.
-    fn run_step(&mut self, epoch: &Epoch) -> anyhow::Result<bool> {
+    fn run_step(&mut self, epoch: &EpochView<LogReader>) -> anyhow::Result<bool> {
         let archiver = match &mut self.archiver {
             Some(archiver) => archiver,
             None => self.archiver.insert(Archiver::open(
-                epoch.get_active_branch().reader,
+                epoch.active_branch.reader.clone(),
                 self.archive.clone(),
                 &self.node.verifier,
             )?),
         };
-        let prover = epoch.get_prover();
-        let snapshot = &prover.get_knowledge().snapshot;
+        let snapshot = epoch.get_head();
         // Only the newest entries are worth local disk, and a closed epoch has none of them.
         let retained_bytes = snapshot.state.get_active_validators(epoch.log).map_or(0, |_| self.retained_bytes);
-        let lacks_anchor = epoch.matching_head.get_size() < prover.get_record().record.checkpoint.size;
-        let older_prover = epoch.matching_head.get_prover().filter(|_| lacks_anchor);
-        let archived_head = older_prover.as_ref().map_or(snapshot, |older| &older.get_knowledge().snapshot);
+        let archived_head = epoch.get_older_head().unwrap_or(snapshot);
         if archiver.upload_records(archived_head)? == ArchiveProgress::Unfinished {
             return Ok(true);
         }
-        self.node.mirrors.operations.scan_logs(&self.node);
-        let operations = self.node.mirrors.operations.list_operations(self.uploaded_operation_count);
+        self.node.operations.scan_logs(&self.node);
+        let operations = self.node.operations.list_operations(self.uploaded_operation_count);
         if !operations.is_empty() {
             self.archive.add_operations(&operations)?;
             self.uploaded_operation_count += operations.len();
         }
         if self.tail_receipt.is_none() && self.next_tail_at <= Instant::now() {
             (self.tail_receipt, self.next_tail_at) =
-                (epoch.get_active_branch().receipt, Instant::now() + TAIL_INTERVAL);
+                (epoch.active_branch.receipt.clone(), Instant::now() + TAIL_INTERVAL);
         }
         if let Some(receipt) = self.tail_receipt.take()
             && archiver.upload_tail(&receipt)? == ArchiveProgress::Unfinished

@@ -1,7 +1,6 @@
 //! Paces the scrubber and repairs what it finds with records from peers.
 
-use crate::{epoch::Epoch, node::Node, transfer::TransferInput};
-use crossbeam_channel::Receiver;
+use crate::{epoch::Epoch, node::Node};
 use orbital_protocol::{Checkpoint, LogId};
 use orbital_storage::log::{Damage, ScrubOutcome, Scrubber};
 use orbital_storage::{LogRecord, LogSyncer, StorageError};
@@ -27,19 +26,19 @@ pub(super) struct ScrubTask {
     scrubber: Option<Scrubber>,
     scrub_at: Instant,
     damages: VecDeque<Box<Damage>>,
-    /// Where the records of the first damaged span arrive, and until when they are awaited.
-    repair: Option<(Receiver<Vec<LogRecord>>, Instant)>,
+    /// Until when the records of the first damaged span are awaited.
+    repair_deadline: Option<Instant>,
 }
 
 impl ScrubTask {
     pub fn new(node: Arc<Node>, syncer: LogSyncer) -> Self {
-        Self { node, syncer, scrubber: None, scrub_at: Instant::now(), damages: VecDeque::new(), repair: None }
+        Self { node, syncer, scrubber: None, scrub_at: Instant::now(), damages: VecDeque::new(), repair_deadline: None }
     }
 
     /// Continues on the branch that is active now.
     pub fn restart_pass(&mut self) {
         self.scrubber = None;
-        self.repair = None;
+        self.repair_deadline = None;
         self.damages.clear();
     }
 
@@ -99,20 +98,21 @@ impl ScrubTask {
 
     /// Collects the result of the requested repair, and requests the next one.
     fn repair_damages(&mut self, epoch: &Epoch) {
-        if let Some((reply, deadline)) = &self.repair {
-            let records = reply.try_recv().ok();
+        if let Some(deadline) = &self.repair_deadline {
+            let records = epoch.repair_records.lock().take();
             if records.is_none() && Instant::now() < *deadline {
                 return;
             }
             self.finish_repair(epoch.log, records);
         }
-        self.repair = None;
+        self.repair_deadline = None;
         if let Some(damage) = self.damages.front() {
-            let ([start, end], (reply, records)) = (damage.get_frontiers(), crossbeam_channel::bounded(1));
+            let [start, end] = damage.get_frontiers().map(Clone::clone);
             let root = end.compute_root().expect("a frontier starts at index 0");
             let end = Checkpoint { log: epoch.log, size: end.get_end(), root };
-            epoch.transfer.send_input(TransferInput::Repair { start: start.clone(), end, reply });
-            self.repair = Some((records, Instant::now() + REPAIR_TIMEOUT));
+            *epoch.repair_records.lock() = None;
+            self.node.driver.send_event(move |driver| driver.machine.handle_damage(start, end));
+            self.repair_deadline = Some(Instant::now() + REPAIR_TIMEOUT);
         }
     }
 

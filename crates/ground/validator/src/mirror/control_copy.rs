@@ -3,15 +3,16 @@
 use crate::{
     node::{Node, run_blocking},
     spill::create_spill_storage,
-    transfer::{SourceLinks, decode_reply, log_source_fault},
+    transfer::SourceLinks,
 };
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use orbital_finality::{CommandIndex, SpillSet};
-use orbital_protocol::{EntryProof, Leaf, LogId, LoggedOperation, codec};
+use orbital_finality::{CommandHistory, CommandIndex, SpillSet};
+use orbital_protocol::{CommandId, EntryProof, Leaf, LogId, LoggedOperation, codec};
 use orbital_storage::{Directory, ItemFile};
 use orbital_transfer::{ControlEffects, ControlFollower};
+use orbital_validator_proto::{ControlStore, log_source_fault};
 use parking_lot::Mutex;
 use std::{
     io,
@@ -39,11 +40,11 @@ pub enum ControlItem {
     FinalSize(u64),
 }
 
-pub(crate) struct ControlIndex {
+struct ControlIndex {
     /// Pairs of an entry's index and the offset of a proof of it. The greatest offset is that of the newest proof.
     offsets: SpillSet<(u64, u64)>,
     entry_count: usize,
-    pub commands: CommandIndex,
+    commands: CommandIndex,
     final_size: u64,
     /// Includes the items that later ones have replaced.
     item_count: usize,
@@ -51,7 +52,7 @@ pub(crate) struct ControlIndex {
 
 impl ControlIndex {
     fn new(node: &Node) -> Self {
-        let storage = create_spill_storage(node);
+        let storage = create_spill_storage(&node.directory);
         Self {
             offsets: SpillSet::new(storage.clone()),
             entry_count: 0,
@@ -62,7 +63,7 @@ impl ControlIndex {
     }
 
     /// Lists the index of each entry from `start_index` on, with the offset of its newest proof.
-    pub fn read_offsets(&self, start_index: u64) -> impl Iterator<Item = io::Result<(u64, u64)>> {
+    fn read_offsets(&self, start_index: u64) -> impl Iterator<Item = io::Result<(u64, u64)>> {
         self.offsets.read_items_from((start_index, 0)).coalesce(|older, newer| match (&older, &newer) {
             (Ok((older_index, _)), Ok((newer_index, _))) if older_index != newer_index => Err((older, newer)),
             (Ok(_), _) => Ok(newer),
@@ -84,7 +85,7 @@ impl ControlIndex {
                 self.offsets.insert_item((proof.index, offset));
                 if let Ok(leaf) = codec::decode::<Leaf>(&proof.leaf_bytes) {
                     self.commands.add_leaf(&node.verifier, &node.get_snapshot().state.registry, proof.index, &leaf);
-                    node.mirrors.operations.add_leaf(&leaf);
+                    node.operations.add_leaf(&leaf);
                 }
             }
         }
@@ -101,19 +102,15 @@ pub(crate) struct ControlCopy {
 
 impl ControlCopy {
     /// Loads the stored proofs, and follows the log until the runtime stops.
-    pub(super) fn open(node: &Arc<Node>, log: LogId) -> anyhow::Result<Arc<Self>> {
+    pub fn open(node: &Arc<Node>, log: LogId) -> anyhow::Result<Arc<Self>> {
         let store = Mutex::new(load_store(node, log)?);
         let copy = Arc::new(Self { log, store, complete_size: AtomicU64::new(0), damage_signal: Notify::new() });
         node.runtime.spawn(copy.clone().keep_following(node.clone()));
         Ok(copy)
     }
 
-    pub fn get_complete_size(&self) -> u64 {
-        self.complete_size.load(Ordering::Relaxed)
-    }
-
     /// May wait for the disk. After an error the index is rebuilt.
-    pub fn read_index<T>(&self, read: impl FnOnce(&ControlIndex) -> io::Result<T>) -> io::Result<T> {
+    fn read_index<T>(&self, read: impl FnOnce(&ControlIndex) -> io::Result<T>) -> io::Result<T> {
         let result = read(&self.store.lock().1);
         if result.is_err() {
             self.damage_signal.notify_one();
@@ -121,28 +118,9 @@ impl ControlCopy {
         result
     }
 
-    /// Returns the proof as it was stored. A client evaluates it under its own root head.
-    pub fn read_proof(&self, index: u64) -> anyhow::Result<Option<Box<EntryProof>>> {
-        let (file, control_index) = &*self.store.lock();
-        let offset = match control_index.read_offsets(index).next() {
-            Some(Ok((found_index, offset))) if found_index == index => offset,
-            Some(Err(error)) => {
-                self.damage_signal.notify_one();
-                return Err(error.into());
-            }
-            _ => return Ok(None),
-        };
-        match file.read_item(offset)?.map(|payload| codec::decode_versioned(FORMAT_VERSION, &payload)) {
-            Some(Ok(ControlItem::Proof(proof))) => Ok(Some(proof)),
-            _ => {
-                self.damage_signal.notify_one();
-                anyhow::bail!("the stored proof of entry {index} of {} is corrupt", self.log)
-            }
-        }
-    }
-
     /// After a storage error, loading the file again drops its damaged part, which is then fetched again.
     async fn keep_following(self: Arc<Self>, node: Arc<Node>) {
+        drop(node.view.subscribe().wait_for(Option::is_some).await);
         while let Err(error) = self.follow_log(&node).await {
             tracing::error!(log = %self.log, "cannot mirror control entries: {error:#}");
             tokio::time::sleep(RELOAD_DELAY).await;
@@ -159,7 +137,7 @@ impl ControlCopy {
     }
 
     async fn follow_log(self: &Arc<Self>, node: &Arc<Node>) -> anyhow::Result<()> {
-        let (mut snapshots, links) = (node.snapshot.subscribe(), SourceLinks::new(node.clone(), self.log));
+        let (mut snapshots, links) = (node.snapshot.subscribe(), Arc::new(SourceLinks::new(self.log)));
         let (head, stored_size) = (snapshots.borrow_and_update().clone(), self.store.lock().1.final_size);
         let mut follower =
             ControlFollower::new(node.verifier.clone(), head, self.log, stored_size, node.config.number.get_index());
@@ -176,22 +154,22 @@ impl ControlCopy {
                 Some(result) = exchanges.join_next() => reply = Some(result?),
                 () = tokio::time::sleep_until(started_at + deadline.unwrap_or_default()), if deadline.is_some() => {}
             }
-            let (copy, node, now) = (self.clone(), node.clone(), started_at.elapsed());
+            let (copy, step_node, now) = (self.clone(), node.clone(), started_at.elapsed());
             let run_step = move || {
                 if let Some((source, reply)) = reply {
-                    follower.handle_reply(now, source, decode_reply(source, reply));
+                    follower.handle_reply(now, source, reply);
                 }
                 let ControlEffects { requests, proofs, source_faults } = follower.poll_effects(now);
                 source_faults.iter().for_each(|(source, fault)| log_source_fault(copy.log, *source, fault));
-                copy.store_proofs(&node, proofs, follower.get_final_size())?;
+                copy.store_proofs(&step_node, proofs, follower.get_final_size())?;
                 anyhow::Ok((follower, requests))
             };
             let requests;
             (follower, requests) = run_blocking(run_step).await?;
             self.complete_size.store(follower.get_complete_size(), Ordering::Relaxed);
             for (source, request) in requests {
-                let links = links.clone();
-                exchanges.spawn(async move { (source, links.send_request(source, request).await) });
+                let (node, links) = (node.clone(), links.clone());
+                exchanges.spawn(async move { (source, links.send_request(&node, source, request).await) });
             }
             if follower.get_deadline().is_none() {
                 links.close_connections();
@@ -202,7 +180,7 @@ impl ControlCopy {
     fn store_proofs(&self, node: &Node, proofs: Vec<EntryProof>, final_size: u64) -> anyhow::Result<()> {
         let (file, index) = &mut *self.store.lock();
         if index.item_count > index.entry_count * 3 / 2 + MIN_REPLACED_ITEM_COUNT {
-            let mut new_offsets = SpillSet::new(create_spill_storage(node));
+            let mut new_offsets = SpillSet::new(create_spill_storage(&node.directory));
             let record_offset = |entry_index, offset| new_offsets.insert_item((entry_index, offset));
             // A read error leaves a shorter file without a `FinalSize`, so the remaining proofs are fetched again.
             index.read_offsets(0).process_results(|offsets| file.retain_items(offsets, record_offset))??;
@@ -214,6 +192,47 @@ impl ControlCopy {
             index.add_item(node, offset, &item);
         }
         Ok(())
+    }
+}
+
+impl ControlStore for ControlCopy {
+    fn get_complete_size(&self) -> u64 {
+        self.complete_size.load(Ordering::Relaxed)
+    }
+
+    fn read_proof(&self, index: u64) -> io::Result<Option<Box<EntryProof>>> {
+        let (file, control_index) = &*self.store.lock();
+        let offset = match control_index.read_offsets(index).next() {
+            Some(Ok((found_index, offset))) if found_index == index => offset,
+            Some(Err(error)) => {
+                self.damage_signal.notify_one();
+                return Err(error);
+            }
+            _ => return Ok(None),
+        };
+        match file
+            .read_item(offset)
+            .map_err(io::Error::other)?
+            .map(|payload| codec::decode_versioned(FORMAT_VERSION, &payload))
+        {
+            Some(Ok(ControlItem::Proof(proof))) => Ok(Some(proof)),
+            _ => {
+                self.damage_signal.notify_one();
+                Err(io::Error::other(format!("the stored proof of entry {index} of {} is corrupt", self.log)))
+            }
+        }
+    }
+
+    fn read_history(&self, command: &CommandId) -> io::Result<Option<CommandHistory>> {
+        self.read_index(|index| index.commands.get_history(command))
+    }
+
+    fn read_control_indexes(&self, start_index: u64, max_count: usize) -> io::Result<Vec<u64>> {
+        self.read_index(|index| index.read_offsets(start_index).take(max_count).map_ok(|(index, _)| index).collect())
+    }
+
+    fn read_governance_indexes(&self, skip_count: usize, max_count: usize) -> io::Result<Vec<u64>> {
+        self.read_index(|index| index.commands.list_governance_indexes(skip_count, max_count))
     }
 }
 

@@ -1,8 +1,8 @@
 //! The governance entries of every log that this validator stores. Each archive needs them for its authors' keys.
 
-use crate::{epoch::Epoch, node::Node};
+use crate::node::Node;
 use orbital_protocol::{Leaf, LogId, LoggedOperation, PrincipalId, codec};
-use orbital_storage::StorageError;
+use orbital_storage::{LogReader, StorageError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
@@ -38,21 +38,21 @@ impl KnownOperations {
 
     /// Reads the next control entries of each full copy and own log. It may wait for the disk or an archive.
     pub fn scan_logs(&self, node: &Node) {
-        let mirrored_epochs = node.mirrors.list_epochs();
-        if mirrored_epochs.is_empty() {
+        let view = node.get_view();
+        if view.copies.keys().all(|log| log.center == node.config.center) {
             return;
         }
         let Some(mut cursors) = self.cursors.try_lock() else { return };
-        for epoch in mirrored_epochs.into_iter().chain(node.list_epochs()) {
-            let cursor = cursors.entry((epoch.log, epoch.orphaned_branches.read().len())).or_default();
-            if let Err(error) = self.scan_epoch(&epoch, cursor) {
+        for epoch in view.copies.values() {
+            let cursor = cursors.entry((epoch.log, epoch.orphaned_branches.len())).or_default();
+            if let Err(error) = self.scan_epoch(&epoch.active_branch.reader, cursor) {
                 tracing::warn!(log = %epoch.log, %error, "cannot read governance entries for the archive");
             }
         }
     }
 
-    fn scan_epoch(&self, epoch: &Epoch, cursor: &mut u64) -> Result<(), StorageError> {
-        for (index, leaf) in epoch.get_active_branch().reader.read_control_leaves(*cursor, MAX_LEAF_COUNT_PER_SCAN)? {
+    fn scan_epoch(&self, reader: &LogReader, cursor: &mut u64) -> Result<(), StorageError> {
+        for (index, leaf) in reader.read_control_leaves(*cursor, MAX_LEAF_COUNT_PER_SCAN)? {
             self.add_leaf(&leaf);
             *cursor = index + 1;
         }

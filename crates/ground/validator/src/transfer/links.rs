@@ -1,17 +1,18 @@
 //! One log's connections to its sources. Each is dialed on first use and carries one request at a time.
 
-use super::identify_validator;
-use crate::node::Node;
+use crate::node::{Node, run_blocking};
 use anyhow::anyhow;
 use bytes::Bytes;
 use orbital_net::{Connection, Frame, PeerKey, Service};
 use orbital_protocol::{LogId, Signer};
 use orbital_transfer::{LogRequest, SourceId, SourceReply};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 /// A chunk arrives within this time at 0.7 Mbit/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A larger response takes too long for a thread that serves clients.
+const MAX_INLINE_DECODE_BYTES: usize = 16 << 10;
 /// Above the largest chunk.
 const MAX_TREE_RESPONSE_BYTES: usize = 1 << 20;
 
@@ -19,21 +20,21 @@ const MAX_TREE_RESPONSE_BYTES: usize = 1 << 20;
 type DialedKeys = (PeerKey, Option<PeerKey>);
 
 pub(crate) struct SourceLinks {
-    node: Arc<Node>,
     log: LogId,
     idle_connections: Mutex<BTreeMap<SourceId, (DialedKeys, Connection)>>,
 }
 
 impl SourceLinks {
-    pub fn new(node: Arc<Node>, log: LogId) -> Arc<Self> {
-        Arc::new(Self { node, log, idle_connections: Mutex::default() })
+    pub fn new(log: LogId) -> Self {
+        Self { log, idle_connections: Mutex::default() }
     }
 
-    /// Returns the source's key and its encoded response, or `None` after a timeout or a transport error.
-    pub async fn send_request(&self, source: SourceId, request: LogRequest) -> Option<(PeerKey, Bytes)> {
-        let result = tokio::time::timeout(REQUEST_TIMEOUT, self.exchange_messages(source, &request)).await;
+    /// Returns `None` after a timeout or a transport error.
+    pub async fn send_request(&self, node: &Node, source: SourceId, request: LogRequest) -> Option<SourceReply> {
+        let result = tokio::time::timeout(REQUEST_TIMEOUT, self.exchange_messages(node, source, &request)).await;
         match result.unwrap_or_else(|timeout| Err(timeout.into())) {
-            Ok(reply) => Some(reply),
+            Ok(reply) if reply.1.len() <= MAX_INLINE_DECODE_BYTES => decode_reply(source, reply),
+            Ok(reply) => run_blocking(move || decode_reply(source, reply)).await,
             Err(error) => {
                 tracing::debug!(log = %self.log, %source, "cannot request log data: {error:#}");
                 None
@@ -45,8 +46,13 @@ impl SourceLinks {
         self.idle_connections.lock().clear();
     }
 
-    async fn exchange_messages(&self, source: SourceId, request: &LogRequest) -> anyhow::Result<(PeerKey, Bytes)> {
-        let (keys, frame) = (self.select_keys(source), Frame::encode_message(&(self.log, request)));
+    async fn exchange_messages(
+        &self,
+        node: &Node,
+        source: SourceId,
+        request: &LogRequest,
+    ) -> anyhow::Result<(PeerKey, Bytes)> {
+        let (keys, frame) = (self.select_keys(node, source), Frame::encode_message(&(self.log, request)));
         let max_frame_bytes = match request {
             LogRequest::MatchingHead | LogRequest::Proofs(_) => orbital_net::MAX_FRAME_BYTES,
             _ => MAX_TREE_RESPONSE_BYTES,
@@ -57,7 +63,7 @@ impl SourceLinks {
             let was_idle = idle.is_some();
             let mut connection = match idle.take() {
                 Some(connection) => connection,
-                None => self.dial_source(source, keys.1).await?,
+                None => self.dial_source(node, source, keys.1).await?,
             };
             connection.reader.set_max_frame_bytes(max_frame_bytes);
             let exchange = async {
@@ -77,18 +83,23 @@ impl SourceLinks {
         }
     }
 
-    fn select_keys(&self, source: SourceId) -> DialedKeys {
-        let snapshot = self.node.get_snapshot();
+    fn select_keys(&self, node: &Node, source: SourceId) -> DialedKeys {
+        let snapshot = node.get_snapshot();
         let validators = snapshot.state.registry.centers.get(&source.center).and_then(|center| center.epochs.last());
         let source_key = validators.and_then(|validators| validators.get_keys(source.number)).map(|keys| keys.ed25519);
-        (self.node.get_identity().keys.get_ed25519_key(), source_key)
+        (node.get_identity().keys.get_ed25519_key(), source_key)
     }
 
-    async fn dial_source(&self, source: SourceId, preferred_key: Option<PeerKey>) -> anyhow::Result<Connection> {
-        let (node, mut error) = (&self.node, anyhow!("no address is configured, and no gateway has announced one"));
+    async fn dial_source(
+        &self,
+        node: &Node,
+        source: SourceId,
+        preferred_key: Option<PeerKey>,
+    ) -> anyhow::Result<Connection> {
+        let mut error = anyhow!("no address is configured, and no gateway has announced one");
         for address in node.addresses.list_addresses(&node.config, source).await {
             error = match node.get_identity().endpoint.connect_address(address, preferred_key, Service::CatchUp).await {
-                Ok(connection) if identify_validator(node, source.center, &connection.peer_key).is_some() => {
+                Ok(connection) if node.get_view().identify_validator(source.center, &connection.peer_key).is_some() => {
                     return Ok(connection);
                 }
                 Ok(connection) => anyhow!("key {} at {address} is not a validator of the center", connection.peer_key),
@@ -99,9 +110,7 @@ impl SourceLinks {
     }
 }
 
-/// Decodes the result of [`SourceLinks::send_request`]. A chunk takes too long for a thread that serves clients.
-pub(crate) fn decode_reply(source: SourceId, reply: Option<(PeerKey, Bytes)>) -> Option<SourceReply> {
-    let (key, payload) = reply?;
+fn decode_reply(source: SourceId, (key, payload): (PeerKey, Bytes)) -> Option<SourceReply> {
     match orbital_net::decode_message(&payload) {
         Ok(response) => Some(SourceReply { key, response }),
         Err(error) => {

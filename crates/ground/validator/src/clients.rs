@@ -1,29 +1,18 @@
 //! Serves [`orbital_net::Service::Ledger`]. One task per connection reads requests and another writes the answers.
 
-mod batches;
-mod commits;
-mod freshness;
-mod mirror_reads;
-mod note;
-mod reads;
-mod tree;
-
-pub(crate) use reads::prove_entry;
-pub(crate) use tree::TreeCache;
-
-use crate::{consensus::ConsensusHandle, epoch::Epoch, node::Node};
-use commits::Run;
-use orbital_ledger::{Outcome, Rejection, SharedSubmission};
+use crate::node::{Node, run_blocking};
+use orbital_ledger::SharedSubmission;
 use orbital_net::{
     Connection, Frame, FrameReader, FrameWriter, PeerKey,
-    ledger::{ClientMessage, Refusal, Request, ServerMessage},
+    ledger::{ClientMessage, Refusal, Request, Response, ServerMessage},
 };
-use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES, PrincipalId, Role, SignedSubmission};
+use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES, PrincipalId};
+use orbital_validator_proto::{AnswerEncoder, ClientRead, ReadEffects, SubmissionReply};
 use std::{
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 /// Leaves room for a submission just above the limit, which gets a refusal that names the limit.
 const MAX_FRAME_BYTES: usize = MAX_SUBMISSION_BYTES + (64 << 10);
@@ -40,12 +29,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const REVOCATION_DRAIN_DELAY: std::time::Duration = std::time::Duration::from_millis(500);
 
 enum Answer {
-    /// To one submission.
-    Committed(Run),
-    /// To one submission.
-    Refused { log: LogId, sequence: u64, refusal: Refusal },
-    /// To one submission whose sequence number the log may hold already.
-    Lookup(SharedSubmission),
+    Submission(SubmissionReply),
     /// To one request.
     Response(Frame, OwnedSemaphorePermit),
 }
@@ -55,26 +39,8 @@ enum Answer {
 pub(crate) struct Ticket(mpsc::UnboundedSender<Answer>);
 
 impl Ticket {
-    pub fn send_outcome(&self, submission: SharedSubmission, outcome: Outcome) {
-        let refusal = match outcome {
-            Outcome::Committed { placement, .. } => {
-                return self.send_answer(Answer::Committed(Run::new(&submission, placement)));
-            }
-            Outcome::SequenceUsed { .. } | Outcome::Rejected(Rejection::Closed) => {
-                return self.send_answer(Answer::Lookup(submission));
-            }
-            Outcome::Rejected(Rejection::Overloaded) => Refusal::Overloaded,
-            Outcome::Rejected(Rejection::NotReady) => Refusal::NotReady,
-            Outcome::Rejected(Rejection::SequenceGap { expected_sequence }) => {
-                Refusal::SequenceGap { expected_sequence }
-            }
-            Outcome::Rejected(rejection) => Refusal::Invalid(rejection.to_string()),
-        };
-        self.send_refusal(&submission, refusal);
-    }
-
-    fn send_refusal(&self, signed: &SignedSubmission, refusal: Refusal) {
-        self.send_answer(Answer::Refused { log: signed.submission.log, sequence: signed.submission.sequence, refusal });
+    pub fn send_reply(&self, reply: SubmissionReply) {
+        self.send_answer(Answer::Submission(reply));
     }
 
     fn send_answer(&self, answer: Answer) {
@@ -150,48 +116,31 @@ impl Session {
         let permit = self.request_permits.clone().acquire_owned().await?;
         let (node, ticket) = (self.node.clone(), self.ticket.clone());
         tokio::spawn(async move {
-            let result = match mirrored_log {
-                Some(log) => mirror_reads::answer_request(node, log, request).await,
-                None => reads::answer_request(node, request).await,
-            };
+            let mut result = answer_read(&node, ClientRead::new(mirrored_log, request)).await;
+            if let Ok(Response::Status(status)) = &mut result {
+                status.scrub_error_count = node.scrub_error_count.load(Ordering::Relaxed);
+                status.available_disk_bytes = node.measure_available_disk_bytes();
+            }
             let frame = Frame::encode_message(&ServerMessage::Response { id, result });
             ticket.send_answer(Answer::Response(frame, permit));
         });
         Ok(())
     }
 
-    async fn route_submissions(&self, mut submissions: Vec<SharedSubmission>) {
-        submissions.retain(|signed| {
-            self.check_submission(signed).map_err(|refusal| self.ticket.send_refusal(signed, refusal)).is_ok()
-        });
-        for run in submissions.chunk_by(|left, right| left.submission.log == right.submission.log) {
-            match self.node.get_epoch(run[0].submission.log).as_deref().and_then(find_open_ledger) {
-                Some(Ok(consensus)) => consensus.send_submissions(self.ticket.clone(), run.to_vec()).await,
-                Some(Err(refusal)) => run.iter().for_each(|signed| self.ticket.send_refusal(signed, refusal.clone())),
-                None => run.iter().for_each(|signed| self.ticket.send_answer(Answer::Lookup(signed.clone()))),
+    async fn route_submissions(&self, submissions: Vec<SharedSubmission>) {
+        let (view, ticket, mut accepted) = (self.node.get_view(), self.ticket.clone(), Vec::new());
+        for signed in submissions {
+            match view.check_submission(self.client, &signed) {
+                Ok(()) => accepted.push(signed),
+                Err(refusal) => ticket.send_reply(SubmissionReply::create_refusal(&signed, refusal)),
             }
         }
-    }
-
-    fn check_submission(&self, signed: &SignedSubmission) -> Result<(), Refusal> {
-        let (submission, center) = (&signed.submission, self.node.config.center);
-        if submission.log.center != center {
-            Err(Refusal::Invalid(format!("the submission is for {}, but this is center {center}", submission.log)))
-        } else if submission.client != self.client {
-            self.check_relayed(signed).map_err(Refusal::Invalid)
-        } else {
-            submission.check_limits().map_err(|error| Refusal::Invalid(error.to_string()))
+        if !accepted.is_empty() {
+            let input = self.node.driver.send_input(move |driver| {
+                accepted.into_iter().for_each(|signed| driver.machine.handle_submission(ticket.clone(), signed));
+            });
+            input.await;
         }
-    }
-
-    /// A relayed submission is verified before admission, so that a forged one cannot take its client's share of the queue.
-    fn check_relayed(&self, signed: &SignedSubmission) -> Result<(), String> {
-        let (registry, context) = (&self.node.client_registry.borrow().clone(), self.node.get_context());
-        if !registry.get_client(self.client).is_some_and(|(_, roles)| roles.contains(&Role::Relay)) {
-            return Err(format!("client {} may not submit as client {}", self.client, signed.submission.client));
-        }
-        let claim = signed.authorize(context, registry).map_err(|error| error.to_string())?;
-        context.scheme.verify_ed25519(&[claim]).then_some(()).ok_or_else(|| Rejection::InvalidSignature.to_string())
     }
 
     async fn write_answers(
@@ -200,42 +149,48 @@ impl Session {
         mut queue: mpsc::UnboundedReceiver<Answer>,
     ) -> anyhow::Result<()> {
         let mut answers = Vec::new();
-        let mut sent_tree = None;
+        let mut encoder = AnswerEncoder::default();
         loop {
             queue.recv_many(&mut answers, MAX_ANSWERS_PER_WRITE).await;
-            let (mut frames, mut runs, mut request_permits) = (Vec::new(), Vec::<Run>::new(), Vec::new());
+            let (mut frames, mut request_permits) = (Vec::new(), Vec::new());
             let answer_count = answers.len();
             for answer in answers.drain(..) {
                 match answer {
-                    Answer::Committed(commit) => commits::extend_runs(&mut runs, commit),
-                    Answer::Refused { log, sequence, refusal } => {
-                        frames.push(Frame::encode_message(&ServerMessage::Refused { log, sequence, refusal }));
+                    Answer::Submission(SubmissionReply::Answer(answer)) => encoder.add_answer(answer),
+                    Answer::Submission(SubmissionReply::Lookup(submission)) => {
+                        let view = self.node.get_view();
+                        encoder.add_answer(run_blocking(move || view.find_commit(&submission)).await);
                     }
-                    Answer::Lookup(submission) => match commits::find_commit(&self.node, &submission).await {
-                        Ok(commit) => commits::extend_runs(&mut runs, commit),
-                        Err(refusal) => {
-                            let (log, sequence) = (submission.submission.log, submission.get_sequence());
-                            frames.push(Frame::encode_message(&ServerMessage::Refused { log, sequence, refusal }));
-                        }
-                    },
                     Answer::Response(frame, permit) => {
                         frames.push(frame);
                         request_permits.push(permit);
                     }
                 }
             }
-            runs.iter().for_each(|run| run.write_frames(&self.node, &mut sent_tree, &mut frames));
+            frames.extend(encoder.take_messages(&self.node.get_view()).map(|message| Frame::encode_message(&message)));
             tokio::time::timeout(WRITE_TIMEOUT, writer.write_frames(&frames)).await??;
             self.submission_permits.add_permits(answer_count - request_permits.len());
         }
     }
 }
 
-/// Returns `None` if the epoch can answer only from its stored log.
-fn find_open_ledger(epoch: &Epoch) -> Option<Result<ConsensusHandle, Refusal>> {
-    let consensus = epoch.get_consensus().filter(|_| epoch.prover.borrow().is_acknowledging())?;
-    Some(match epoch.is_disk_full.load(Ordering::Relaxed) {
-        true => Err(Refusal::StorageFailure("the disk is full".into())),
-        false => Ok(consensus),
-    })
+async fn answer_read(node: &Node, mut read: ClientRead) -> Result<Response, Refusal> {
+    let mut views = node.view.subscribe();
+    loop {
+        views.mark_unchanged();
+        let effects = read.poll_effects(node.read_clocks(), &node.get_view());
+        match effects {
+            ReadEffects { answer: Some(answer), .. } => return answer,
+            ReadEffects { job: Some(job), .. } => read.handle_result(run_blocking(|| job.run_job()).await),
+            ReadEffects { query: Some(query), .. } => {
+                let (sender, result) = oneshot::channel();
+                node.driver.send_input(|driver| driver.handle_query(query, sender)).await;
+                read.handle_result(result.await.map_err(|_| Refusal::NotReady)?);
+            }
+            _ => {
+                let deadline = node.started_at + read.get_deadline().expect("a read without effects waits");
+                let _timeout = tokio::time::timeout_at(deadline.into(), views.changed()).await;
+            }
+        }
+    }
 }

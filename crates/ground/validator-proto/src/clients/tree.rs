@@ -1,22 +1,16 @@
 //! The certified tree that proofs for clients refer to.
 
-use crate::epoch::Epoch;
-use orbital_finality::Prover;
+use crate::{BranchReader, EpochView};
 use orbital_merkle::{CompactRange, MerkleError, PrefixProof};
-use orbital_net::{
-    Frame,
-    ledger::{CertifiedTree, Refusal, ServerMessage},
+use orbital_protocol::{
+    Checkpoint, CheckpointCertificate, LogState,
+    ledger::{CertifiedTree, Refusal},
 };
-use orbital_protocol::{Checkpoint, CheckpointCertificate, LogState, LogView};
-use orbital_storage::LogReader;
 use parking_lot::Mutex;
 use std::sync::Arc;
 
 pub(super) struct Tree {
     pub certified: CertifiedTree,
-    /// [`ServerMessage::Tree`], encoded once for all connections.
-    pub frame: Frame,
-    pub reader: LogReader,
     anchor_size: u64,
 }
 
@@ -26,7 +20,7 @@ impl Tree {
     }
 }
 
-/// The newest tree of one epoch.
+/// The newest tree of one branch.
 #[derive(Default)]
 pub(crate) struct TreeCache(Mutex<Option<Arc<Tree>>>);
 
@@ -34,10 +28,10 @@ pub(crate) struct TreeCache(Mutex<Option<Arc<Tree>>>);
 ///
 /// That is the newest receipt's while the log takes entries, and otherwise the root's anchor: after a fork no other
 /// entry is safe.
-pub(super) fn get_tree(epoch: &Epoch) -> Result<Option<Arc<Tree>>, Refusal> {
+pub(super) fn get_tree(epoch: &EpochView<impl BranchReader>) -> Result<Option<Arc<Tree>>, Refusal> {
     let mut cached = epoch.tree_cache.0.lock();
-    let (prover, branch) = (epoch.get_prover(), epoch.get_active_branch());
-    let root_log = get_root_log(epoch, &prover);
+    let (prover, branch) = (&epoch.prover, &epoch.active_branch);
+    let root_log = epoch.get_root_log();
     let anchor_size = root_log.get_size();
     let receipt = branch.receipt.as_deref().filter(|_| prover.is_acknowledging());
     let anchor = root_log.certificate.as_ref().filter(|_| anchor_size <= branch.reader.get_size());
@@ -47,7 +41,9 @@ pub(super) fn get_tree(epoch: &Epoch) -> Result<Option<Arc<Tree>>, Refusal> {
         _ => return Ok(None),
     };
     let previous = cached.take().filter(|tree| tree.anchor_size == anchor_size);
-    if previous.as_ref().is_some_and(|tree| *tree.get_checkpoint() == checkpoint) {
+    // A reader with a newer view may have cached the tree of a later receipt.
+    let is_later = |tree: &Tree| receipt.is_some() && tree.get_checkpoint().size > checkpoint.size;
+    if previous.as_ref().is_some_and(|tree| *tree.get_checkpoint() == checkpoint || is_later(tree)) {
         cached.clone_from(&previous);
         return Ok(previous);
     }
@@ -60,19 +56,14 @@ pub(super) fn get_tree(epoch: &Epoch) -> Result<Option<Arc<Tree>>, Refusal> {
         None => None,
     };
     let certified = CertifiedTree { certificate, extension };
-    let frame = Frame::encode_message(&ServerMessage::Tree(Box::new(certified.clone())));
-    Ok(Some(cached.insert(Arc::new(Tree { certified, frame, reader: branch.reader, anchor_size })).clone()))
-}
-
-pub(super) fn get_root_log<'a>(epoch: &Epoch, prover: &'a Prover) -> &'a LogState {
-    &prover.get_knowledge().snapshot.state.chain.logs[&epoch.log]
+    Ok(Some(cached.insert(Arc::new(Tree { certified, anchor_size })).clone()))
 }
 
 /// Checks that the local log at `checkpoint` extends the root's anchor, and returns the proof if one is needed.
 ///
 /// The anchor can be hours old. Extending the `previous` proof reads only recent nodes, which are in memory.
 fn prove_extension(
-    reader: &LogReader,
+    reader: &impl BranchReader,
     root_log: &LogState,
     checkpoint: &Checkpoint,
     previous: Option<&Tree>,
@@ -96,7 +87,7 @@ fn prove_extension(
     })
 }
 
-pub(super) fn describe_storage_failure(error: impl std::fmt::Display) -> Refusal {
+pub(crate) fn describe_storage_failure(error: impl std::fmt::Display) -> Refusal {
     tracing::warn!(%error, "cannot read the log for a client");
     Refusal::StorageFailure(error.to_string())
 }

@@ -1,4 +1,4 @@
-//! The messages of [`orbital_net::Service::Consensus`]. Each pair of validators shares one connection per epoch, which
+//! The messages of the consensus service. Each pair of validators shares one connection per epoch, which
 //! the lower number dials. The dialer sends a [`Hello`]; every later frame, in both directions, is a [`PeerMessage`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -29,6 +29,8 @@ pub struct Heartbeat {
     pub sent_at_us: u64,
     /// `sent_at_us` of the recipient's newest heartbeat on this connection.
     pub echoed_us: Option<u64>,
+    /// Whether a read at the sender waits for the lease, so that the recipient should answer at once.
+    pub requests_echo: bool,
     pub log_size: u64,
     /// `BlockHeader::get_position` of the sender's root head.
     pub head_position: (u32, u64),

@@ -1,6 +1,6 @@
 //! The thread that writes the write-ahead log. Requests that arrive during one sync share the next.
 
-use super::Event;
+use super::DriverHandle;
 use crate::{epoch::Epoch, node::Node};
 use crossbeam_channel::{Receiver, Sender};
 use orbital_ledger::{SyncId, WalRecord};
@@ -13,10 +13,8 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    thread::JoinHandle,
     time::Duration,
 };
-use tokio::sync::mpsc;
 
 /// The bytes between two snapshots, which bound the replay at a restart. Each snapshot syncs the entry log, and all
 /// validators write the same bytes, so a fixed interval would delay a whole quorum at once.
@@ -45,16 +43,11 @@ pub(super) struct WalWriter {
     requests: Sender<Request>,
     buffered_records: Vec<WalRecord>,
     is_stopping: Arc<AtomicBool>,
-    thread: JoinHandle<()>,
 }
 
 impl WalWriter {
     /// Returns the writer and the records that a restart must replay.
-    pub fn open(
-        node: &Arc<Node>,
-        epoch: &Arc<Epoch>,
-        events: mpsc::UnboundedSender<Event>,
-    ) -> anyhow::Result<(Self, Vec<WalRecord>)> {
+    pub fn open(node: &Arc<Node>, epoch: &Arc<Epoch>) -> anyhow::Result<(Self, Vec<WalRecord>)> {
         // `MAX_SNAPSHOT_COUNT` is the bound. A hard limit could block the snapshot that frees a full log after a restart.
         let options = WalOptions {
             preallocated_file_count: PREALLOCATED_FILE_COUNT,
@@ -74,7 +67,8 @@ impl WalWriter {
         let mut worker = Worker {
             wal,
             epoch: epoch.clone(),
-            events,
+            driver: node.driver.clone(),
+            is_disk_full: false,
             is_stopping: is_stopping.clone(),
             written_bytes: Some(written_bytes),
             snapshot_interval_bytes: rand::random_range(SNAPSHOT_INTERVAL_BYTES),
@@ -82,7 +76,8 @@ impl WalWriter {
             durable_record_number: 0,
         };
         let thread = node.spawn_thread("wal", move || Ok(worker.process_requests(&receiver)?))?;
-        Ok((Self { requests, buffered_records: Vec::new(), is_stopping, thread }, records))
+        epoch.threads.lock().push(thread);
+        Ok((Self { requests, buffered_records: Vec::new(), is_stopping }, records))
     }
 
     pub fn append_record(&mut self, record: WalRecord) {
@@ -98,18 +93,19 @@ impl WalWriter {
     pub fn write_snapshot(&mut self, records: Vec<WalRecord>, log_size: u64) {
         let _failed = self.requests.send(Request::Snapshot { records, log_size });
     }
+}
 
-    pub fn stop_thread(self) {
+impl Drop for WalWriter {
+    fn drop(&mut self) {
         self.is_stopping.store(true, Ordering::Release);
-        drop(self.requests);
-        crate::epoch::join_thread(self.thread);
     }
 }
 
 struct Worker {
     wal: Wal,
     epoch: Arc<Epoch>,
-    events: mpsc::UnboundedSender<Event>,
+    driver: DriverHandle,
+    is_disk_full: bool,
     is_stopping: Arc<AtomicBool>,
     /// Since the last snapshot. `None` while the next one is requested.
     written_bytes: Option<u64>,
@@ -149,7 +145,8 @@ impl Worker {
             }
             self.count_bytes(orbital_storage::disk::PAGE_BYTES);
             let needs_snapshot = self.written_bytes.take_if(|bytes| *bytes >= self.snapshot_interval_bytes).is_some();
-            let _stopped = self.events.send(Event::WalSynced { sync_id: newest_sync_id, needs_snapshot });
+            let log = self.epoch.log;
+            self.driver.send_event(move |driver| driver.machine.handle_wal_synced(log, newest_sync_id, needs_snapshot));
             self.release_snapshots();
         }
         Ok(())
@@ -166,14 +163,15 @@ impl Worker {
                 match self.wal.commit_records() {
                     Ok(()) => {
                         self.durable_record_number = self.wal.get_next_record_number();
-                        self.epoch.is_disk_full.store(false, Ordering::Relaxed);
+                        self.set_disk_full(false);
                         return Ok(true);
                     }
                     Err(error) if !error.is_retryable() => return Err(error),
                     Err(error) => {
-                        if !self.epoch.is_disk_full.swap(true, Ordering::Relaxed) {
+                        if !self.is_disk_full {
                             tracing::error!(log = %self.epoch.log, %error, "refusing submissions");
                         }
+                        self.set_disk_full(true);
                     }
                 }
             }
@@ -183,9 +181,17 @@ impl Worker {
         Ok(false)
     }
 
+    fn set_disk_full(&mut self, is_disk_full: bool) {
+        if self.is_disk_full != is_disk_full {
+            self.is_disk_full = is_disk_full;
+            let log = self.epoch.log;
+            self.driver.send_event(move |driver| driver.machine.handle_disk_full(log, is_disk_full));
+        }
+    }
+
     /// Releases the records before each snapshot that is durable and that the entry log has reached.
     fn release_snapshots(&mut self) {
-        let durable_size = *self.epoch.log_sync.durable_size.borrow();
+        let durable_size = self.epoch.log_sync.durable_size.load(Ordering::Acquire);
         while let Some(&(record_number, log_size)) = self.snapshots.front()
             && record_number < self.durable_record_number
             && log_size <= durable_size

@@ -2,30 +2,30 @@
 //!
 //! A peer *confirms* time `t` if it echoed this validator's heartbeat from `t` and reported a state that this validator
 //! has reached. If a quorum, this validator included, confirms `t`, nothing that a quorum knew before `t` is missing.
-//! The times come from the local [`super::LeaseClock`],
+//! The times come from the local [`crate::Clocks::lease_time`],
 //! so messages that waited in a socket during a pause confirm nothing recent.
 
-use super::Heartbeat;
+use crate::Heartbeat;
 use orbital_protocol::{ValidatorId, compute_quorum_size};
 use std::time::Duration;
 
 /// The most by which an answer can be out of date.
-const LEASE_DURATION: Duration = Duration::from_millis(500);
+pub const LEASE_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Default)]
-struct Peer {
+struct PeerReport {
     confirmed_at: Option<Duration>,
     /// A report that is ahead of this validator. Under load every newest report is, so the oldest is kept.
     unreached: Option<Heartbeat>,
 }
 
 pub(super) struct Lease {
-    peers: Vec<Peer>,
+    peers: Vec<PeerReport>,
 }
 
 impl Lease {
     pub fn new(validator_count: usize) -> Self {
-        Self { peers: vec![Peer::default(); validator_count] }
+        Self { peers: vec![PeerReport::default(); validator_count] }
     }
 
     pub fn record_heartbeat(&mut self, now: Duration, sender: ValidatorId, heartbeat: Heartbeat) {
@@ -69,8 +69,14 @@ mod tests {
         log_size: u64,
     ) {
         let echoed_us = Some(echoed_ms * 1000);
-        let heartbeat =
-            Heartbeat { sent_at_us: 0, echoed_us, log_size, head_position: HEAD, registry_hash: Hash::default() };
+        let heartbeat = Heartbeat {
+            sent_at_us: 0,
+            echoed_us,
+            requests_echo: false,
+            log_size,
+            head_position: HEAD,
+            registry_hash: Hash::default(),
+        };
         senders
             .for_each(|sender| lease.record_heartbeat(Duration::from_millis(now_ms), ValidatorId(sender), heartbeat));
     }

@@ -1,0 +1,102 @@
+//! Answers a `ClientMessage::MirrorRequest` from whatever copy of the log this validator has.
+
+use super::{reads::list_locations, *};
+use orbital_protocol::ledger::MAX_LOCATION_COUNT;
+
+impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
+    pub(super) fn plan_mirror_read(&mut self, log: LogId, request: &Request) -> Plan {
+        if matches!(request, Request::GetHead { .. }) {
+            return self.plan_read(request);
+        }
+        if !self.view.copies.contains_key(&log) {
+            self.view.control_stores.get(&log).ok_or(Refusal::NotFound)?;
+            self.require_lease(self.view.get_own_epoch())?;
+            let (view, request) = (self.view.clone(), request.clone());
+            return answer_in_job(move || read_control_copy(&view, log, request));
+        }
+        // The log's own center may have what the mirror lacks.
+        let weaken_refusal = |refusal| match refusal {
+            Refusal::NotFound | Refusal::Pending => Refusal::Unavailable,
+            refusal => refusal,
+        };
+        self.read_full_copy(log, request).map_err(|interruption| match interruption {
+            Interruption::Refusal(refusal) => weaken_refusal(refusal).into(),
+            Interruption::Job(job) => Interruption::Job(ReadJob(Box::new(move || job.0().map_err(weaken_refusal)))),
+            interruption => interruption,
+        })
+    }
+
+    fn read_full_copy(&mut self, newest_log: LogId, request: &Request) -> Plan {
+        let copies = &self.view.copies;
+        let get_epoch = |log| copies.get(&log).cloned().ok_or(Refusal::NotReady);
+        match *request {
+            Request::GetEntry { log, index, leaf_hash } => self.get_entry(get_epoch(log)?, index, leaf_hash),
+            Request::GetPrefixProof { log, prefix_size, tree_size } => {
+                self.prove_prefix(&*get_epoch(log)?, prefix_size, tree_size)
+            }
+            Request::ReadEntries { log, start_index, max_count, .. } => {
+                self.read_entries(get_epoch(log)?, start_index, max_count, Duration::ZERO)
+            }
+            Request::ReadNonFinalEntries { log, start_index, max_count } => {
+                self.read_non_final_entries(&*get_epoch(log)?, start_index, max_count)
+            }
+            Request::FindCommand { command } => {
+                list_logs(newest_log).try_for_each(|log| get_epoch(log).map(drop))?;
+                self.locate_entries(list_logs(newest_log), IndexQuery::Command(command))
+            }
+            Request::FindGovernance { log, skip_count } => {
+                self.locate_entries([get_epoch(log)?.log], IndexQuery::Governance { skip_count })
+            }
+            Request::ListControlEntries { log, start_index, max_count } => {
+                let epoch = get_epoch(log)?;
+                let indexes = start_index..epoch.get_matching_size().max(epoch.active_branch.get_certified_size());
+                answer_in_job(move || {
+                    reads::locate_control_entries(&epoch, indexes, max_count).map(Response::Locations)
+                })
+            }
+            _ => Err(Refusal::Invalid("only the log's own validators answer this request".into()).into()),
+        }
+    }
+}
+
+/// Lists the logs of the center of `newest_log`, up to it.
+fn list_logs(newest_log: LogId) -> impl Iterator<Item = LogId> {
+    (0..=newest_log.epoch).map(move |epoch| LogId { epoch, ..newest_log })
+}
+
+fn read_control_copy<Reader>(
+    view: &NodeView<Reader>,
+    newest_log: LogId,
+    request: Request,
+) -> Result<Response, Refusal> {
+    let get_copy = |log| view.control_stores.get(&log).ok_or(Refusal::NotReady);
+    let (log, indexes) = match request {
+        Request::GetEntry { log, index, leaf_hash } => {
+            let proof = get_copy(log)?.read_proof(index).map_err(describe_storage_failure)?;
+            let has_leaf_hash = |bytes: &[u8]| leaf_hash.is_none_or(|hash| hash == orbital_merkle::hash_leaf(bytes));
+            return proof
+                .filter(|proof| has_leaf_hash(&proof.leaf_bytes))
+                .map(Response::Entry)
+                .ok_or(Refusal::NotFound);
+        }
+        // The client needs it to update a stored proof to its newer root head.
+        Request::GetPrefixProof { .. } => return Err(Refusal::Unavailable),
+        Request::FindCommand { command } => {
+            let mut locations = Vec::new();
+            for log in list_logs(newest_log) {
+                let history = get_copy(log)?.read_history(&command).map_err(describe_storage_failure)?;
+                locations.extend(list_locations(log, &history.unwrap_or_default().list_indexes()));
+            }
+            locations.truncate(MAX_LOCATION_COUNT as usize);
+            return Ok(Response::Locations(locations));
+        }
+        Request::ListControlEntries { log, start_index, max_count } => {
+            (log, get_copy(log)?.read_control_indexes(start_index, max_count.min(MAX_LOCATION_COUNT) as usize))
+        }
+        Request::FindGovernance { log, skip_count } => {
+            (log, get_copy(log)?.read_governance_indexes(skip_count as usize, MAX_LOCATION_COUNT as usize))
+        }
+        _ => return Err(Refusal::NotFound),
+    };
+    Ok(Response::Locations(list_locations(log, &indexes.map_err(describe_storage_failure)?).collect()))
+}

@@ -1,0 +1,48 @@
+//! A validator's own account of its state.
+
+use crate::{BranchReader, Clocks, EpochView, NodeView};
+use orbital_protocol::{
+    EpochStatus, ValidatorId,
+    ledger::{MirrorStatus, ValidatorStatus},
+};
+
+/// Describes the newest epoch that this validator is a member of, or else the newest one.
+pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: Clocks) -> ValidatorStatus {
+    let epoch = view.get_own_epoch();
+    let (prover, root_log) = (&epoch.prover, epoch.get_root_log());
+    let full_copies = view.copies.values().filter(|copy| copy.log.center != view.config.center);
+    let control_copies = view.control_stores.iter().map(|(&log, store)| MirrorStatus {
+        log,
+        size: store.get_complete_size(),
+        lag_ms: None,
+    });
+    ValidatorStatus {
+        log: epoch.log,
+        validator: epoch.own_id.unwrap_or(view.config.number),
+        is_ready: epoch.has_lease(clocks.lease_time) && prover.is_acknowledging() && !epoch.is_disk_full,
+        view: epoch.consensus.map_or(0, |status| status.view),
+        leader: epoch.consensus.and_then(|status| status.leader).unwrap_or(ValidatorId(0)),
+        size: epoch.active_branch.reader.get_size(),
+        root_final_size: root_log.get_size(),
+        root_height: epoch.get_head().head.header.height,
+        scrub_error_count: 0,
+        anchored_size: epoch.anchored_size,
+        is_forked: prover.get_knowledge().evidence.is_some() || matches!(root_log.status, EpochStatus::Forked { .. }),
+        available_disk_bytes: None,
+        mirrors: full_copies.map(|copy| describe_mirror(copy, clocks)).chain(control_copies).collect(),
+    }
+}
+
+fn describe_mirror<Reader: BranchReader>(copy: &EpochView<Reader>, clocks: Clocks) -> MirrorStatus {
+    let (matching_size, anchor_size) = (copy.get_matching_size(), copy.get_root_log().get_size());
+    let certified_size = copy.active_branch.get_certified_size();
+    // A copy that reaches the anchor's size without holding the anchor is on a branch that has lost.
+    let has_lost = matching_size < anchor_size && anchor_size <= certified_size;
+    MirrorStatus {
+        log: copy.log,
+        size: if has_lost { matching_size } else { matching_size.max(certified_size) },
+        lag_ms: Some(
+            copy.lagging_since.map_or(0, |since| clocks.monotonic_time.saturating_sub(since).as_millis() as u64),
+        ),
+    }
+}

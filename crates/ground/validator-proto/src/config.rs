@@ -1,0 +1,67 @@
+//! The settings and keys of a validator.
+
+use crate::CopyKind;
+use orbital_finality::SpillStorage;
+use orbital_ledger::Limits;
+use orbital_protocol::{ledger::list_mirror_centers, *};
+use std::{sync::Arc, time::Duration};
+
+/// One of a validator's keys. In a planned rotation the old key closes its epoch while the next one starts another.
+pub struct ValidatorKey {
+    pub signer: Arc<dyn Signer>,
+    /// The same key for C2SP checkpoints, which always use standard Ed25519.
+    pub note_keys: Option<Arc<SecretKeys>>,
+}
+
+pub struct NodeConfig {
+    pub center: NodeId,
+    /// The number of the validator's address within its center.
+    pub number: ValidatorId,
+    /// The numbers of the center's other addresses.
+    pub peers: Vec<ValidatorId>,
+    /// There is at least one.
+    pub identities: Vec<ValidatorKey>,
+    pub verifier: RootVerifier,
+    pub limits: Limits,
+    /// Without periodic heartbeats a read waits one round trip for the lease, and no silent connection is closed.
+    pub heartbeat_interval: Option<Duration>,
+    /// How long commits without control entries are collected for one finality job.
+    pub progress_delay: Duration,
+    /// The centers to mirror in full besides the assigned one. `None` disables all mirrors.
+    pub mirrored_centers: Option<Vec<NodeId>>,
+    /// `None` keeps the command indexes in memory.
+    pub spill_storage: Option<Arc<dyn SpillStorage>>,
+}
+
+impl NodeConfig {
+    /// Returns this validator's number in `log`, and the index of the identity that has it.
+    pub fn find_member(&self, head: &RootSnapshot, log: LogId) -> Option<(ValidatorId, usize)> {
+        let validators = head.state.registry.get_validators(log)?;
+        let mut identities = self.identities.iter().enumerate();
+        identities
+            .find_map(|(index, identity)| Some((validators.find_validator(&identity.signer.get_ed25519_key())?, index)))
+    }
+
+    /// Returns the index of the identity to dial with outside consensus: the one in the newest set that has any.
+    pub fn select_identity(&self, head: &RootSnapshot) -> usize {
+        let mut logs = head.state.chain.logs.keys().rev().filter(|log| log.center == self.center);
+        logs.find_map(|log| self.find_member(head, *log)).map_or(0, |(_, index)| index)
+    }
+
+    /// Returns how much of the logs of `center` this validator stores.
+    pub(crate) fn select_copy_kind(
+        &self,
+        registry: &Registry,
+        center: NodeId,
+        has_full_copy: bool,
+    ) -> Option<CopyKind> {
+        if center == self.center {
+            return Some(CopyKind::Full);
+        }
+        let configured_centers = self.mirrored_centers.as_ref().filter(|_| registry.parameters.has_wan)?;
+        let is_assigned = list_mirror_centers(registry, center).first() == Some(&self.center);
+        // A new center takes over one assignment. The earlier mirror continues, so that the log never has no copy.
+        let is_full = is_assigned || has_full_copy || configured_centers.contains(&center);
+        Some(if is_full { CopyKind::Full } else { CopyKind::ControlEntries })
+    }
+}

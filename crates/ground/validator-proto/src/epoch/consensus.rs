@@ -1,0 +1,205 @@
+//! A running ledger with its peers: connections, heartbeats and the read lease.
+
+use super::lease::Lease;
+use crate::{
+    Clocks, Effects, EpochLog, Heartbeat, InputRejection, LogEffect, NodeFailure, PeerMessage, root::RootOutput,
+    view::ConsensusStatus,
+};
+use orbital_ledger::{Ledger, Mode};
+use orbital_protocol::{EpochStatus, LogId, RootSnapshot, ValidatorId, compute_quorum_size};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+/// A connection without heartbeats for this many intervals is closed, because its peer's host may be gone.
+const MAX_SILENT_INTERVAL_COUNT: u32 = 50;
+/// The least time between two rounds of heartbeats that waiting reads cause.
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RETIRED_PROCESS_COUNT: usize = 8;
+
+struct PeerLink {
+    received_at: Duration,
+    newest_heartbeat: Option<Heartbeat>,
+}
+
+#[derive(Default)]
+pub(super) struct PeerState {
+    link: Option<PeerLink>,
+    /// The processes that have dialed with the peer's key, the current one last.
+    process_ids: VecDeque<u64>,
+    has_reported_newer_process: bool,
+    /// Each peer gets one chunk read at a time.
+    pub is_chunk_pending: bool,
+}
+
+pub(crate) struct Consensus<Log, Ticket> {
+    pub ledger: Ledger<Log, Ticket>,
+    pub(super) peers: Vec<PeerState>,
+    pub needs_wal_snapshot: bool,
+    log: LogId,
+    clocks: Clocks,
+    snapshot: Arc<RootSnapshot>,
+    lease: Lease,
+    heartbeat_interval: Option<Duration>,
+    heartbeat_sent_at: Duration,
+    renewal_allowed_at: Duration,
+    logged_status: Option<(u64, Mode)>,
+}
+
+impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
+    pub fn new(
+        log: LogId,
+        ledger: Ledger<Log, Ticket>,
+        clocks: Clocks,
+        root: &RootOutput,
+        heartbeat_interval: Option<Duration>,
+    ) -> Self {
+        let members = &root.client_registry.get_validators(log).expect("the ledger has a validator set").members;
+        let mut consensus = Self {
+            ledger,
+            peers: members.iter().map(|_| PeerState::default()).collect(),
+            needs_wal_snapshot: false,
+            log,
+            clocks,
+            snapshot: root.snapshot.clone(),
+            lease: Lease::new(members.len()),
+            heartbeat_interval,
+            heartbeat_sent_at: clocks.monotonic_time,
+            renewal_allowed_at: Duration::ZERO,
+            logged_status: None,
+        };
+        consensus.set_time(clocks);
+        consensus.follow_root(root);
+        consensus
+    }
+
+    pub fn set_time(&mut self, clocks: Clocks) {
+        self.clocks = clocks;
+        self.ledger.set_time(clocks.monotonic_time, clocks.mission_time);
+    }
+
+    pub fn follow_root(&mut self, root: &RootOutput) {
+        self.snapshot = root.snapshot.clone();
+        self.ledger.set_registry(root.client_registry.clone());
+        if self.snapshot.state.chain.logs[&self.log].status == EpochStatus::Closing {
+            self.ledger.begin_closing();
+        }
+    }
+
+    pub fn connect_peer(
+        &mut self,
+        peer: ValidatorId,
+        process_id: Option<u64>,
+        effects: &mut Effects<Log, Ticket>,
+    ) -> Result<(), InputRejection> {
+        let PeerState { link, process_ids, .. } = &mut self.peers[peer.get_index()];
+        if let Some(process_id) = process_id.filter(|process_id| process_ids.back() != Some(process_id)) {
+            if process_ids.contains(&process_id) {
+                return Err(InputRejection::SupersededProcess);
+            }
+            process_ids.push_back(process_id);
+            process_ids.drain(..process_ids.len().saturating_sub(MAX_RETIRED_PROCESS_COUNT));
+        }
+        *link = Some(PeerLink { received_at: self.clocks.monotonic_time, newest_heartbeat: None });
+        self.ledger.set_peer_connected(peer, true);
+        self.send_heartbeat(peer, false, effects);
+        Ok(())
+    }
+
+    pub fn disconnect_peer(&mut self, peer: ValidatorId) {
+        self.peers[peer.get_index()].link = None;
+        self.ledger.set_peer_connected(peer, false);
+    }
+
+    pub fn record_message(&mut self, peer: ValidatorId) -> Result<(), InputRejection> {
+        let link = self.peers[peer.get_index()].link.as_mut().ok_or(InputRejection::NotConnected)?;
+        link.received_at = self.clocks.monotonic_time;
+        Ok(())
+    }
+
+    /// Stops the validator once more peers than can be faulty have seen a newer process with its key.
+    pub fn handle_superseded(&mut self, peer: ValidatorId, effects: &mut Effects<Log, Ticket>) {
+        self.peers[peer.get_index()].has_reported_newer_process = true;
+        let report_count = self.peers.iter().filter(|peer| peer.has_reported_newer_process).count();
+        if report_count > self.peers.len() - compute_quorum_size(self.peers.len()) {
+            effects.failure = Some(NodeFailure::Superseded);
+        }
+        self.close_link(peer, effects);
+    }
+
+    pub fn handle_heartbeat(&mut self, peer: ValidatorId, heartbeat: Heartbeat, effects: &mut Effects<Log, Ticket>) {
+        let link = self.peers[peer.get_index()].link.as_mut().expect("record_message found the connection");
+        let previous = link.newest_heartbeat.replace(heartbeat);
+        self.lease.record_heartbeat(self.clocks.lease_time, peer, heartbeat);
+        if previous.is_none() || heartbeat.requests_echo {
+            self.send_heartbeat(peer, false, effects);
+        }
+        // A head that is merely in flight from a gateway does not stay behind for two heartbeats.
+        let is_unchanged = previous.is_some_and(|previous| previous.head_position == heartbeat.head_position);
+        if is_unchanged && heartbeat.head_position < self.snapshot.head.header.get_position() {
+            let update = Box::new(self.snapshot.create_update(Some(heartbeat.registry_hash)));
+            effects.log_effects.push((self.log, LogEffect::Send(Some(peer), PeerMessage::Head(update))));
+        }
+    }
+
+    /// Asks the peers to confirm the lease now, for a read that waits for it.
+    pub fn renew_lease(&mut self, effects: &mut Effects<Log, Ticket>) {
+        if self.renewal_allowed_at <= self.clocks.monotonic_time {
+            self.renewal_allowed_at = self.clocks.monotonic_time + MIN_RENEWAL_INTERVAL;
+            self.list_peers().for_each(|peer| self.send_heartbeat(peer, true, effects));
+        }
+    }
+
+    pub fn send_due_heartbeats(&mut self, effects: &mut Effects<Log, Ticket>) {
+        let now = self.clocks.monotonic_time;
+        let Some(interval) = self.heartbeat_interval.filter(|interval| self.heartbeat_sent_at + *interval <= now)
+        else {
+            return;
+        };
+        self.heartbeat_sent_at = now;
+        for peer in self.list_peers() {
+            let link = self.peers[peer.get_index()].link.as_ref();
+            if link.is_some_and(|link| now > link.received_at + interval * MAX_SILENT_INTERVAL_COUNT) {
+                self.close_link(peer, effects);
+            }
+            self.send_heartbeat(peer, false, effects);
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let heartbeat_at = self.heartbeat_interval.map(|interval| self.heartbeat_sent_at + interval);
+        self.ledger.get_deadline().into_iter().chain(heartbeat_at).min()
+    }
+
+    /// `read_head` is the head that reads use, which can lag behind the node's.
+    pub fn update_status(&mut self, read_head: &RootSnapshot) -> ConsensusStatus {
+        let status = self.ledger.get_status();
+        if self.logged_status != Some((status.view, status.mode)) {
+            self.logged_status = Some((status.view, status.mode));
+            let leader = status.leader.map(|leader| leader.0);
+            tracing::info!(log = %self.log, mode = ?status.mode, view = status.view, leader, size = status.size, "consensus");
+        }
+        let lease_end = self.lease.compute_end(status.size, read_head.head.header.get_position());
+        ConsensusStatus { view: status.view, leader: status.leader, lease_end: lease_end.filter(|_| status.is_ready()) }
+    }
+
+    fn list_peers(&self) -> impl Iterator<Item = ValidatorId> + use<Log, Ticket> {
+        (0..self.peers.len()).map(ValidatorId::from_index)
+    }
+
+    fn close_link(&mut self, peer: ValidatorId, effects: &mut Effects<Log, Ticket>) {
+        self.disconnect_peer(peer);
+        effects.log_effects.push((self.log, LogEffect::Disconnect(peer)));
+    }
+
+    fn send_heartbeat(&self, peer: ValidatorId, requests_echo: bool, effects: &mut Effects<Log, Ticket>) {
+        let Some(link) = &self.peers[peer.get_index()].link else { return };
+        let heartbeat = Heartbeat {
+            sent_at_us: self.clocks.lease_time.as_micros() as u64,
+            echoed_us: link.newest_heartbeat.map(|heartbeat| heartbeat.sent_at_us),
+            requests_echo,
+            log_size: self.ledger.get_status().size,
+            head_position: self.snapshot.head.header.get_position(),
+            registry_hash: self.snapshot.state.registry.get_hash(),
+        };
+        effects.log_effects.push((self.log, LogEffect::Send(Some(peer), PeerMessage::Heartbeat(heartbeat))));
+    }
+}

@@ -1,0 +1,234 @@
+//! The stage that runs one [`Finality`] machine, whose BLS operations and disk reads take milliseconds.
+
+use crate::{
+    BranchReader, Clocks, NodeConfig, ReadResult,
+    clients::{IndexQuery, ReadOutcome, describe_storage_failure},
+    job::Stage,
+};
+use orbital_finality::{BranchStatus, Effect, Finality, FinalityError, Prover, RootKnowledge};
+use orbital_merkle::MerkleError;
+use orbital_protocol::{
+    ledger::{MAX_LOCATION_COUNT, Refusal},
+    *,
+};
+use std::{sync::Arc, time::Duration};
+
+const CONTROL_PAGE_LEAF_COUNT: usize = 1024;
+/// The delay after a failed read of the log, during which the scrubber can repair it.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) enum FinalityInput {
+    Peer(ValidatorId, orbital_finality::PeerMessage),
+    PeerUp(ValidatorId),
+    GatewayUp(NodeId),
+    Certificate(CheckpointCertificate),
+    Evidence(Box<ForkEvidence>),
+    Revocation(SignedGovernance),
+    Query(u64, IndexQuery),
+}
+
+/// The changes to the log that the stage has not seen yet. Its size does not depend on their number.
+pub(crate) struct Progress<Reader> {
+    /// The branch to start again on.
+    pub new_branch: Option<Reader>,
+    /// The log's size and the time of its last leaf.
+    pub end: Option<(u64, MissionTime)>,
+    pub has_control_leaves: bool,
+    pub receipt: Option<Arc<Receipt>>,
+}
+
+impl<Reader> Default for Progress<Reader> {
+    fn default() -> Self {
+        Self { new_branch: None, end: None, has_control_leaves: false, receipt: None }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct FinalityOutput {
+    pub peer_messages: Vec<(Option<ValidatorId>, orbital_finality::PeerMessage)>,
+    pub gateway_messages: Vec<(Option<NodeId>, ToGateway)>,
+    pub query_results: Vec<(u64, ReadResult)>,
+    pub revocations: Vec<SignedGovernance>,
+    pub new_prover: Option<Arc<Prover>>,
+    /// The newest head, if the log holds its anchor.
+    pub matching_head: Option<Arc<RootSnapshot>>,
+    pub anchored_size: u64,
+    pub deadline: Option<MissionTime>,
+    /// The monotonic time at which to repeat a failed read.
+    pub retry_at: Option<Duration>,
+}
+
+pub(crate) struct FinalityStage<Reader> {
+    config: Arc<NodeConfig>,
+    log: LogId,
+    machine: Finality,
+    reader: Reader,
+    /// The size of the log that `machine` knows.
+    reported_size: u64,
+    /// The progress that a read error has kept from `machine`.
+    unreported: Progress<Reader>,
+    output: FinalityOutput,
+}
+
+impl<Reader: BranchReader> FinalityStage<Reader> {
+    pub fn new(config: Arc<NodeConfig>, log: LogId, knowledge: RootKnowledge, reader: Reader) -> Self {
+        let identity_index = config.find_member(&knowledge.snapshot, log).map_or(0, |(_, index)| index);
+        let signer = config.identities[identity_index].signer.clone();
+        let mut machine =
+            Finality::new(config.verifier.clone(), signer, log, knowledge).expect("the head names the log");
+        if let Some(storage) = config.spill_storage.clone() {
+            machine = machine.with_spill_storage(storage);
+        }
+        Self {
+            config,
+            log,
+            machine,
+            reader,
+            reported_size: 0,
+            unreported: Progress::default(),
+            output: FinalityOutput::default(),
+        }
+    }
+
+    fn add_progress(&mut self, Progress { new_branch, end, has_control_leaves, receipt }: Progress<Reader>) {
+        if let Some(reader) = new_branch {
+            *self = Self::new(self.config.clone(), self.log, self.machine.get_prover().get_knowledge().clone(), reader);
+        }
+        self.unreported.end = end.or(self.unreported.end);
+        self.unreported.has_control_leaves |= has_control_leaves;
+        if receipt.is_some() {
+            self.unreported.receipt = receipt;
+        }
+    }
+
+    /// Reads the new control entries from the log in pages, so that a flood of them needs no queue.
+    fn report_progress(&mut self, now: MissionTime) -> Result<(), FinalityError> {
+        while let Some((size, last_time)) = self.unreported.end {
+            let mut leaves = Vec::new();
+            if self.unreported.has_control_leaves {
+                let page = self.reader.read_control_leaves(self.reported_size, CONTROL_PAGE_LEAF_COUNT);
+                leaves = page.map_err(MerkleError::from)?;
+                leaves.retain(|(index, _)| *index < size);
+            }
+            // Each page is reported with its own end, so that the machine signs nothing before it has seen a closing entry.
+            let last_leaf = leaves.get(CONTROL_PAGE_LEAF_COUNT - 1);
+            let (end, time) = last_leaf.map_or((size, last_time), |(index, leaf)| (index + 1, leaf.time));
+            if last_leaf.is_none() {
+                (self.unreported.end, self.unreported.has_control_leaves) = (None, false);
+            }
+            assert!(
+                end >= self.reported_size,
+                "{} shrank from {} to {end} on one branch",
+                self.log,
+                self.reported_size
+            );
+            self.reported_size = end;
+            self.machine.handle_commit(&self.reader, now, end, time, &leaves)?;
+        }
+        let Some(receipt) = self.unreported.receipt.take() else { return Ok(()) };
+        self.machine.handle_receipt(&self.reader, now, Arc::unwrap_or_clone(receipt))
+    }
+
+    fn handle_input(&mut self, now: MissionTime, input: FinalityInput) -> Result<(), FinalityError> {
+        match input {
+            FinalityInput::Peer(sender, message) => {
+                self.machine.handle_peer_message(&self.reader, now, sender, message)?
+            }
+            FinalityInput::PeerUp(peer) => {
+                let messages = self.machine.list_peer_messages().into_iter();
+                self.output.peer_messages.extend(messages.map(|message| (Some(peer), message)));
+            }
+            FinalityInput::GatewayUp(center) => {
+                let messages = self.machine.list_gateway_messages(&self.reader)?.into_iter();
+                self.output.gateway_messages.extend(messages.map(|message| (Some(center), message)));
+            }
+            FinalityInput::Certificate(certificate) => self.machine.handle_certificate(&self.reader, certificate)?,
+            FinalityInput::Evidence(evidence) => self.machine.handle_evidence(*evidence)?,
+            FinalityInput::Revocation(signed) => self.machine.handle_revocation(&signed)?,
+            FinalityInput::Query(query_id, query) => {
+                let result = self.read_index(query).map(|indexes| ReadOutcome::Indexes(self.log, indexes.0, indexes.1));
+                self.output.query_results.push((query_id, ReadResult(result)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the entries' indexes, and whether one of them is the requested command itself.
+    fn read_index(&self, query: IndexQuery) -> Result<(Vec<u64>, bool), Refusal> {
+        // An incomplete history would deny a committed command.
+        if self.unreported.has_control_leaves {
+            return Err(Refusal::NotReady);
+        }
+        let result = match query {
+            IndexQuery::Command(command) => {
+                let history = self.machine.get_command_history(&command).map(Option::unwrap_or_default);
+                history.map(|history| {
+                    let has_command = !history.command_indexes.is_empty();
+                    (history.list_indexes(), has_command)
+                })
+            }
+            IndexQuery::Governance { skip_count } => {
+                let indexes = self.machine.list_governance_indexes(skip_count as usize, MAX_LOCATION_COUNT as usize);
+                indexes.map(|indexes| (indexes, false))
+            }
+        };
+        result.map_err(describe_storage_failure)
+    }
+
+    fn take_output(&mut self) -> FinalityOutput {
+        let mut output = std::mem::take(&mut self.output);
+        let is_mirror = self.log.center != self.config.center;
+        for effect in self.machine.take_effects() {
+            match effect {
+                Effect::Broadcast(message) => output.peer_messages.push((None, message)),
+                Effect::Send(recipient, message) => output.peer_messages.push((Some(recipient), message)),
+                // A mirror does not speak for the log's center, except to expose a fork.
+                Effect::SendToGateways(message) if is_mirror && !matches!(message, ToGateway::Evidence(_)) => {}
+                Effect::SendToGateways(message) => output.gateway_messages.push((None, message)),
+                Effect::ProverChanged => output.new_prover = Some(self.machine.get_prover().clone()),
+            }
+        }
+        let is_matching = self.machine.get_branch_status() == BranchStatus::Matching;
+        FinalityOutput {
+            revocations: self.machine.get_pending_operations().list_revocations().cloned().collect(),
+            matching_head: is_matching.then(|| self.machine.get_snapshot().clone()),
+            anchored_size: self.machine.get_anchored_size(),
+            deadline: self.machine.get_deadline().filter(|_| output.retry_at.is_none()),
+            ..output
+        }
+    }
+}
+
+impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
+    type Context = (Arc<RootSnapshot>, Progress<Reader>);
+    type Input = FinalityInput;
+    type Output = FinalityOutput;
+
+    /// The machine records each input even if it then fails to read the log, so no step is skipped after an error.
+    fn process_inputs(
+        &mut self,
+        clocks: Clocks,
+        (head, progress): Self::Context,
+        inputs: Vec<FinalityInput>,
+    ) -> FinalityOutput {
+        let now = clocks.mission_time;
+        self.add_progress(progress);
+        let mut results = vec![
+            self.machine.handle_snapshot(&self.reader, now, head),
+            self.report_progress(now),
+            self.machine.handle_timeout(&self.reader, now),
+        ];
+        for input in inputs {
+            results.push(self.handle_input(now, input));
+        }
+        for error in results.into_iter().filter_map(Result::err) {
+            if matches!(error, FinalityError::Storage(_)) {
+                tracing::warn!(log = %self.log, %error, "cannot read the log for anchoring");
+                self.output.retry_at = Some(clocks.monotonic_time + RETRY_INTERVAL);
+            } else {
+                tracing::debug!(log = %self.log, %error, "ignored an invalid input");
+            }
+        }
+        self.take_output()
+    }
+}

@@ -1,0 +1,396 @@
+//! One log of the center, or the full mirror of another center's. It joins consensus, finality and transfer.
+
+mod consensus;
+mod finality;
+mod lease;
+mod transfer;
+
+pub(crate) use finality::{FinalityInput, FinalityStage};
+pub use lease::LEASE_DURATION;
+pub use transfer::log_source_fault;
+pub(crate) use transfer::{TransferInput, TransferStage};
+
+use crate::{
+    job::{Origin, StageResult, StageSlot, Work},
+    root::RootOutput,
+    *,
+};
+use consensus::Consensus;
+use finality::Progress;
+use orbital_finality::{Prover, RootKnowledge};
+use orbital_ledger::{AppendedBatch, Effect, Ledger, LedgerConfig, LedgerError, Message, SharedSubmission, WalRecord};
+use orbital_merkle::MerkleError;
+use orbital_protocol::{ledger::Refusal, *};
+use orbital_transfer::RecordChunk;
+use std::{sync::Arc, time::Duration};
+use transfer::TransferEvent;
+
+/// The most inputs of one peer, or of all clients, that wait for the finality stage.
+const MAX_QUEUED_INPUT_COUNT: usize = 256;
+
+/// Who holds the log's writer. The states follow each other in this order, so consensus never starts again.
+enum WriterState<Log, Ticket> {
+    Unused(Log),
+    AwaitingWal(Log),
+    Consensus(Box<Consensus<Log, Ticket>>),
+    Transfer,
+}
+
+pub(crate) struct Epoch<Log: EpochLog, Ticket> {
+    config: Arc<NodeConfig>,
+    pub view: Arc<EpochView<Log::Reader>>,
+    writer: WriterState<Log, Ticket>,
+    pub finality: StageSlot<FinalityStage<Log::Reader>>,
+    pub transfer: StageSlot<TransferStage<Log>>,
+    progress: Progress<Log::Reader>,
+    finality_deadline: Deadline,
+    transfer_deadline: Option<Duration>,
+}
+
+impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
+    pub fn new(config: Arc<NodeConfig>, clocks: Clocks, head: &Arc<RootSnapshot>, opened: OpenedLog<Log>) -> Self {
+        let OpenedLog { log, writer, knowledge, matching_heads, active_branch, orphaned_branches } = opened;
+        let mut knowledge = knowledge.unwrap_or_else(|| RootKnowledge::from_snapshot(head.clone()));
+        if head.is_newer_than(&knowledge.snapshot) {
+            knowledge.snapshot = head.clone();
+        }
+        let (own_id, size) =
+            (config.find_member(&knowledge.snapshot, log).map(|(id, _)| id), active_branch.reader.get_size());
+        tracing::info!(%log, size, number = own_id.map(|id| id.0), "opened the log");
+        let (end, receipt) = (Some((size, writer.get_last_time())), active_branch.receipt.clone());
+        let finality = FinalityStage::new(config.clone(), log, knowledge.clone(), active_branch.reader.clone());
+        let prover = Prover::new(config.verifier.get_context().genesis_hash, log, knowledge);
+        let view = Arc::new(EpochView {
+            log,
+            own_id,
+            active_branch,
+            orphaned_branches,
+            prover: Arc::new(prover.expect("the head names every opened log")),
+            matching_prover: None,
+            anchored_size: 0,
+            consensus: None,
+            is_disk_full: false,
+            settled_record: None,
+            lagging_since: None,
+            tree_cache: Arc::default(),
+        });
+        let mut epoch = Self {
+            transfer: StageSlot::new(TransferStage::new(config.clone(), clocks.monotonic_time, &view)),
+            config,
+            view,
+            writer: WriterState::Unused(writer),
+            finality: StageSlot::new(finality),
+            progress: Progress { new_branch: None, end, has_control_leaves: true, receipt },
+            finality_deadline: Deadline { monotonic_time: None, mission_time: None },
+            transfer_deadline: None,
+        };
+        matching_heads.into_iter().for_each(|head| epoch.adopt_matching_head(head));
+        epoch
+    }
+
+    pub fn edit_view(&mut self) -> &mut EpochView<Log::Reader> {
+        Arc::make_mut(&mut self.view)
+    }
+
+    pub fn get_consensus(&mut self) -> Result<&mut Consensus<Log, Ticket>, InputRejection> {
+        match &mut self.writer {
+            WriterState::Consensus(consensus) => Ok(consensus),
+            _ => Err(InputRejection::ConsensusStopped),
+        }
+    }
+
+    /// Runs consensus for as long as this validator may sign in the epoch.
+    pub fn follow_root(&mut self, root: &RootOutput, effects: &mut Effects<Log, Ticket>) {
+        let view = &self.view;
+        // A validator that has changed branches must never sign in this epoch again, even if it has lost the ruling.
+        let may_sign = view.own_id.is_some() && view.orphaned_branches.is_empty();
+        let is_active =
+            root.snapshot.state.get_active_validators(view.log).is_some() && view.get_root_log().status.is_active();
+        if !(may_sign && is_active) {
+            return self.stop_consensus(effects);
+        }
+        self.writer = match std::mem::replace(&mut self.writer, WriterState::Transfer) {
+            WriterState::Unused(writer) => {
+                effects.log_effects.push((self.view.log, LogEffect::StartConsensus));
+                WriterState::AwaitingWal(writer)
+            }
+            state => state,
+        };
+        if let Ok(consensus) = self.get_consensus() {
+            consensus.follow_root(root);
+        }
+    }
+
+    pub fn start_consensus(
+        &mut self,
+        clocks: Clocks,
+        root: &RootOutput,
+        records: Vec<WalRecord>,
+        nonce: u64,
+    ) -> Result<(), LedgerError> {
+        self.writer = match std::mem::replace(&mut self.writer, WriterState::Transfer) {
+            WriterState::AwaitingWal(writer) => {
+                let (config, log) = (&self.config, self.view.log);
+                let (_, identity_index) =
+                    config.find_member(&root.snapshot, log).expect("only a member starts consensus");
+                let ledger_config = LedgerConfig {
+                    log,
+                    context: config.verifier.get_context().clone(),
+                    registry: root.client_registry.clone(),
+                    signer: config.identities[identity_index].signer.clone(),
+                    limits: config.limits,
+                };
+                let ledger = Ledger::new(clocks.monotonic_time, ledger_config, writer, records, nonce)?;
+                WriterState::Consensus(Box::new(Consensus::new(log, ledger, clocks, root, config.heartbeat_interval)))
+            }
+            state => state,
+        };
+        Ok(())
+    }
+
+    /// Ends consensus for good, and passes the writer to the transfer stage.
+    fn stop_consensus(&mut self, effects: &mut Effects<Log, Ticket>) {
+        let stop_effects = [LogEffect::StopConsensus, LogEffect::SyncLog].map(|effect| (self.view.log, effect));
+        let writer = match std::mem::replace(&mut self.writer, WriterState::Transfer) {
+            WriterState::Transfer => return,
+            WriterState::Unused(writer) => {
+                return self.transfer.push_input(Origin::Local, TransferInput::Writer(writer));
+            }
+            WriterState::AwaitingWal(writer) => writer,
+            WriterState::Consensus(mut consensus) => {
+                effects.replies.extend(consensus.ledger.cancel_submissions().map(SubmissionReply::from_ledger));
+                consensus.ledger.into_log()
+            }
+        };
+        effects.log_effects.extend(stop_effects);
+        self.edit_view().consensus = None;
+        self.transfer.push_input(Origin::Local, TransferInput::Writer(writer));
+    }
+
+    pub fn handle_submission(
+        &mut self,
+        ticket: Ticket,
+        submission: SharedSubmission,
+        effects: &mut Effects<Log, Ticket>,
+    ) {
+        let reply = match &mut self.writer {
+            WriterState::Consensus(consensus) if self.view.prover.is_acknowledging() => match self.view.is_disk_full {
+                true => {
+                    SubmissionReply::create_refusal(&submission, Refusal::StorageFailure("the disk is full".into()))
+                }
+                false => return consensus.ledger.handle_submission(ticket, submission),
+            },
+            _ => SubmissionReply::Lookup(submission),
+        };
+        effects.replies.push((ticket, reply));
+    }
+
+    /// Queues an input that its sender repeats if it is lost.
+    pub fn queue_finality_input(&mut self, origin: Origin, input: FinalityInput) -> Result<(), InputRejection> {
+        if self.finality.count_inputs(origin) >= MAX_QUEUED_INPUT_COUNT {
+            return Err(InputRejection::QueueFull);
+        }
+        self.finality.push_input(origin, input);
+        Ok(())
+    }
+
+    pub fn send_chunk(
+        &mut self,
+        peer: ValidatorId,
+        result: Result<Box<RecordChunk>, MerkleError>,
+        effects: &mut Effects<Log, Ticket>,
+    ) {
+        let Ok(consensus) = self.get_consensus() else { return };
+        consensus.peers[peer.get_index()].is_chunk_pending = false;
+        match result.map(|chunk| PeerMessage::Ledger(Message::Chunk(chunk))) {
+            Ok(message) => effects.log_effects.push((self.view.log, LogEffect::Send(Some(peer), message))),
+            Err(error) => tracing::warn!(log = %self.view.log, %error, "cannot read a chunk"),
+        }
+    }
+
+    /// Returns the revocations that are pending in this log.
+    pub fn finish_finality_job(
+        &mut self,
+        result: StageResult<FinalityStage<Log::Reader>>,
+        effects: &mut Effects<Log, Ticket>,
+    ) -> Vec<SignedGovernance> {
+        let (output, log) = (self.finality.finish_job(result), self.view.log);
+        if matches!(self.writer, WriterState::Consensus(_)) {
+            let messages = output.peer_messages.into_iter();
+            effects
+                .log_effects
+                .extend(messages.map(|(peer, message)| (log, LogEffect::Send(peer, PeerMessage::Finality(message)))));
+        }
+        effects.gateway_messages.extend(output.gateway_messages);
+        effects.query_results.extend(output.query_results);
+        if let Some(prover) = output.new_prover {
+            self.edit_view().prover = prover;
+            self.transfer.request_job();
+        }
+        if let Some(head) = output.matching_head {
+            self.adopt_matching_head(head);
+        }
+        if self.view.anchored_size != output.anchored_size {
+            self.edit_view().anchored_size = output.anchored_size;
+        }
+        self.finality_deadline.mission_time = output.deadline;
+        output.retry_at.into_iter().for_each(|time| self.schedule_finality_job(time));
+        output.revocations
+    }
+
+    pub fn finish_transfer_job(&mut self, result: StageResult<TransferStage<Log>>, effects: &mut Effects<Log, Ticket>) {
+        let (output, log) = (self.transfer.finish_job(result), self.view.log);
+        for event in output.events {
+            match event {
+                TransferEvent::Effect(effect) => effects.log_effects.push((log, effect)),
+                TransferEvent::Appended(appended) => self.record_append(&appended, Duration::ZERO),
+                TransferEvent::BranchChanged { active, orphaned, end } => {
+                    let (new_branch, receipt) = (Some(active.reader.clone()), active.receipt.clone());
+                    self.progress = Progress { new_branch, end: Some(end), has_control_leaves: true, receipt };
+                    self.finality.request_job();
+                    let view = self.edit_view();
+                    (view.active_branch, view.orphaned_branches, view.tree_cache) = (active, orphaned, Arc::default());
+                }
+                TransferEvent::Receipt(receipt) => self.record_receipt(receipt, Duration::ZERO),
+                TransferEvent::ConflictingReceipt(receipt) => self.report_conflict(Arc::unwrap_or_clone(receipt)),
+                TransferEvent::MatchingHead(head) => self.adopt_matching_head(head),
+            }
+        }
+        if self.view.settled_record != output.settled_record && !self.view.get_root_log().status.is_active() {
+            effects.log_effects.push((log, LogEffect::SyncLog));
+        }
+        if self.transfer_deadline.is_some() && output.deadline.is_none() {
+            effects.log_effects.push((log, LogEffect::CloseSources));
+        }
+        self.transfer_deadline = output.deadline;
+        let view = self.edit_view();
+        (view.settled_record, view.lagging_since) = (output.settled_record, output.lagging_since);
+    }
+
+    pub fn poll_effects(&mut self, clocks: Clocks, head: &Arc<RootSnapshot>, effects: &mut Effects<Log, Ticket>) {
+        let log = self.view.log;
+        // Only more than two faulty validators can commit a block that does not fit the log. The validator goes on to
+        // serve reads and to learn the root's ruling. A failing disk stops it through the driver.
+        if let Err(error) = self.poll_consensus(clocks, effects) {
+            tracing::error!(%log, "consensus stopped: {error}");
+            self.stop_consensus(effects);
+        }
+        let is_due = |deadline: Option<Duration>| deadline.is_some_and(|deadline| deadline <= clocks.monotonic_time);
+        let Deadline { monotonic_time, mission_time } = self.finality_deadline;
+        if is_due(monotonic_time) || mission_time.is_some_and(|deadline| deadline <= clocks.mission_time) {
+            self.finality.request_job();
+        }
+        if self.finality.is_job_due() {
+            self.finality_deadline = Deadline { monotonic_time: None, mission_time: None };
+            let job = self.finality.start_job(clocks, (head.clone(), std::mem::take(&mut self.progress)));
+            effects.jobs.push(Job(Work::Finality(log, job)));
+        }
+        if self.transfer.is_job_due() || (self.transfer.is_idle() && is_due(self.transfer_deadline)) {
+            effects.jobs.push(Job(Work::Transfer(log, self.transfer.start_job(clocks, self.view.clone()))));
+        }
+    }
+
+    /// A busy stage has no deadline, because its result causes the next poll.
+    pub fn get_deadline(&self) -> Deadline {
+        let consensus_time = match &self.writer {
+            WriterState::Consensus(consensus) => consensus.get_deadline(),
+            _ => None,
+        };
+        let finality_time = self.finality_deadline.monotonic_time.filter(|_| self.finality.is_idle());
+        let transfer_time = self.transfer_deadline.filter(|_| self.transfer.is_idle());
+        let monotonic_time = [consensus_time, finality_time, transfer_time].into_iter().flatten().min();
+        Deadline { monotonic_time, ..self.finality_deadline }
+    }
+
+    fn poll_consensus(&mut self, clocks: Clocks, effects: &mut Effects<Log, Ticket>) -> Result<(), LedgerError> {
+        let (log, report_at) = (self.view.log, clocks.monotonic_time + self.config.progress_delay);
+        while let WriterState::Consensus(consensus) = &mut self.writer
+            && let Some(effect) = consensus.ledger.poll_effect()?
+        {
+            let mut push_effect = |effect| effects.log_effects.push((log, effect));
+            match effect {
+                Effect::Send { recipient, message } => {
+                    push_effect(LogEffect::Send(Some(recipient), PeerMessage::Ledger(message)))
+                }
+                Effect::Broadcast(message) => push_effect(LogEffect::Send(None, PeerMessage::Ledger(message))),
+                Effect::AppendWal(record) => push_effect(LogEffect::AppendWal(record)),
+                Effect::SyncWal(sync_id) => {
+                    // The sync starts before the ledger's remaining work, which the next poll does.
+                    push_effect(LogEffect::SyncWal(sync_id));
+                    return Ok(());
+                }
+                Effect::SyncLog => push_effect(LogEffect::SyncLog),
+                Effect::Verify(job) => {
+                    // A driver that runs the job at once has the result before the ledger forwards or proposes.
+                    effects.jobs.push(Job(Work::Verification(log, job)));
+                    return Ok(());
+                }
+                Effect::ServeChunk { recipient, request } => {
+                    let was_pending =
+                        std::mem::replace(&mut consensus.peers[recipient.get_index()].is_chunk_pending, true);
+                    if !was_pending {
+                        effects.jobs.push(Job(Work::ChunkRead(
+                            log,
+                            recipient,
+                            request,
+                            self.view.active_branch.reader.clone(),
+                        )));
+                    }
+                }
+                Effect::Appended(appended) => self.record_append(&appended, report_at),
+                Effect::Certified(receipt) => self.record_receipt(receipt, report_at),
+                Effect::Conflict(receipt) => self.report_conflict(receipt),
+                Effect::Reply(reply) => effects.replies.push(SubmissionReply::from_ledger(reply)),
+            }
+        }
+        let WriterState::Consensus(consensus) = &mut self.writer else { return Ok(()) };
+        if consensus.needs_wal_snapshot {
+            consensus.needs_wal_snapshot = false;
+            let (records, log_size) = (consensus.ledger.create_wal_snapshot(), consensus.ledger.get_status().size);
+            effects.log_effects.push((log, LogEffect::ReplaceWal { records, log_size }));
+        }
+        consensus.send_due_heartbeats(effects);
+        let status = Some(consensus.update_status(self.view.get_head()));
+        if self.view.consensus != status {
+            self.edit_view().consensus = status;
+        }
+        Ok(())
+    }
+
+    /// The finality stage hears of control entries at once, and of others at `report_at`.
+    fn record_append(&mut self, appended: &AppendedBatch, report_at: Duration) {
+        self.progress.end = Some((appended.size, appended.time));
+        self.progress.has_control_leaves |= !appended.control_leaves.is_empty();
+        self.schedule_finality_job(if self.progress.has_control_leaves { Duration::ZERO } else { report_at });
+    }
+
+    fn record_receipt(&mut self, receipt: Arc<Receipt>, report_at: Duration) {
+        let (size, branch) = (receipt.checkpoint.size, &self.view.active_branch);
+        assert!(size <= branch.reader.get_size(), "receipt size {size} is beyond the end of {}", self.view.log);
+        if size > branch.get_certified_size() {
+            self.progress.receipt = Some(receipt.clone());
+            self.edit_view().active_branch.receipt = Some(receipt);
+            self.schedule_finality_job(report_at);
+        }
+    }
+
+    /// A full queue loses nothing: the receipt's holders show it again.
+    fn report_conflict(&mut self, receipt: Receipt) {
+        let input = FinalityInput::Certificate(CheckpointCertificate::Receipt(receipt));
+        let _queue_full = self.queue_finality_input(Origin::Local, input);
+    }
+
+    fn schedule_finality_job(&mut self, time: Duration) {
+        let deadline = &mut self.finality_deadline.monotonic_time;
+        *deadline = Some(deadline.map_or(time, |earlier| earlier.min(time)));
+    }
+
+    /// Takes a verified head whose anchor the log holds, if that anchor is larger.
+    fn adopt_matching_head(&mut self, head: Arc<RootSnapshot>) {
+        let (log, genesis_hash) = (self.view.log, self.config.verifier.get_context().genesis_hash);
+        if head.state.chain.logs.get(&log).is_some_and(|state| state.get_size() > self.view.get_matching_size()) {
+            self.edit_view().matching_prover =
+                Prover::new(genesis_hash, log, RootKnowledge::from_snapshot(head)).map(Arc::new);
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! The stage that runs one [`Replicator`], stores what the sources send, and rolls back a branch that has lost a fork.
+
+use crate::{Branch, Clocks, EpochLog, EpochView, LogEffect, NodeConfig, job::Stage, storage::list_branches};
+use orbital_ledger::AppendedBatch;
+use orbital_merkle::{CompactRange, SourceError};
+use orbital_protocol::*;
+use orbital_transfer::*;
+use std::{sync::Arc, time::Duration};
+
+/// A peer may learn the ruling, or fetch the winner, a little later. That is no reason for an alert.
+const ALERT_DELAY: Duration = Duration::from_secs(1);
+const ALERT_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(crate) enum TransferInput<Log> {
+    /// Consensus will never write the log again.
+    Writer(Log),
+    Reply(SourceId, Option<SourceReply>),
+    /// Fetch the records that extend `start` to `end`. It replaces an unfinished repair.
+    Damage {
+        start: CompactRange,
+        end: Checkpoint,
+    },
+}
+
+pub(crate) enum TransferEvent<Reader> {
+    Effect(LogEffect),
+    Appended(AppendedBatch),
+    /// The active branch was set aside. `end` is the size of the new one and the time of its last leaf.
+    BranchChanged {
+        active: Branch<Reader>,
+        orphaned: Vec<Branch<Reader>>,
+        end: (u64, MissionTime),
+    },
+    Receipt(Arc<Receipt>),
+    ConflictingReceipt(Arc<Receipt>),
+    MatchingHead(Arc<RootSnapshot>),
+}
+
+/// Its times are monotonic.
+pub(crate) struct TransferOutput<Reader> {
+    pub events: Vec<TransferEvent<Reader>>,
+    pub settled_record: Option<EpochRecord>,
+    pub lagging_since: Option<Duration>,
+    pub deadline: Option<Duration>,
+}
+
+pub(crate) struct TransferStage<Log: EpochLog> {
+    config: Arc<NodeConfig>,
+    machine: Replicator,
+    /// `None` while consensus writes the log, or may still start.
+    writer: Option<Log>,
+    reader: Log::Reader,
+    /// The origin of the machine's time.
+    started_at: Duration,
+    is_ruling_durable: bool,
+    /// When to report that the log lacks the anchor of its closed epoch.
+    alert_at: Option<Duration>,
+    has_write_failed: bool,
+    events: Vec<TransferEvent<Log::Reader>>,
+}
+
+impl<Log: EpochLog> TransferStage<Log> {
+    pub fn new(config: Arc<NodeConfig>, started_at: Duration, epoch: &EpochView<Log::Reader>) -> Self {
+        let replicator_config = ReplicatorConfig {
+            log: epoch.log,
+            own_center: config.center,
+            is_member: epoch.own_id.is_some(),
+            has_orphaned_branch: !epoch.orphaned_branches.is_empty(),
+            verifier: config.verifier.clone(),
+        };
+        Self {
+            config,
+            machine: Replicator::new(replicator_config, epoch.get_head().clone()),
+            writer: None,
+            reader: epoch.active_branch.reader.clone(),
+            started_at,
+            is_ruling_durable: false,
+            alert_at: None,
+            has_write_failed: false,
+            events: Vec::new(),
+        }
+    }
+
+    /// A mirror asks the log's center and its own peers. A log of this center may have a mirror at any other.
+    fn list_sources(&self, epoch: &EpochView<Log::Reader>) -> Vec<SourceId> {
+        let (config, registry, origin) = (&self.config, &epoch.get_head().state.registry, epoch.log.center);
+        let mut sources: Vec<_> =
+            config.peers.iter().map(|&number| SourceId { center: config.center, number }).collect();
+        for (&center, keys) in &registry.centers {
+            if registry.parameters.has_wan && center != config.center && [center, config.center].contains(&origin) {
+                let validator_count = keys.epochs.last().map_or(0, |validators| validators.members.len());
+                sources.extend(
+                    (0..validator_count).map(|index| SourceId { center, number: ValidatorId::from_index(index) }),
+                );
+            }
+        }
+        sources
+    }
+
+    fn apply_effects(&mut self, now: Duration, epoch: &EpochView<Log::Reader>) {
+        let (effects, log) = (self.machine.poll_effects(now, &self.reader), epoch.log);
+        for (source, request) in effects.requests {
+            self.events.push(TransferEvent::Effect(LogEffect::RequestSource(source, request)));
+        }
+        // The receipt is for the branch before the write.
+        self.events.extend(effects.receipt.map(TransferEvent::Receipt));
+        if let Some(write) = effects.write {
+            let result = self.apply_write(epoch, write);
+            if let Err(error) = &result {
+                self.machine.handle_write_failure(now);
+                if !self.has_write_failed {
+                    tracing::error!(%log, "cannot store fetched entries: {error}");
+                }
+            }
+            self.has_write_failed = result.is_err();
+        }
+        self.events.extend(effects.matching_head.map(TransferEvent::MatchingHead));
+        self.events.extend(effects.conflicting_receipts.into_iter().map(TransferEvent::ConflictingReceipt));
+        for (source, fault) in effects.source_faults {
+            log_source_fault(log, source, &fault);
+        }
+        if let Some(error) = effects.local_error {
+            tracing::warn!(%log, %error, "cannot read the log for a transfer");
+        }
+    }
+
+    fn apply_write(&mut self, epoch: &EpochView<Log::Reader>, write: LogWrite) -> Result<(), SourceError> {
+        let event = match write {
+            LogWrite::Append(records) => TransferEvent::Appended(self.prepare_writer(epoch)?.store_records(&records)?),
+            LogWrite::SetBranchAside { fork_index } => self.set_branch_aside(epoch, fork_index)?,
+            LogWrite::Repair(records) => TransferEvent::Effect(LogEffect::Repair(records)),
+        };
+        self.events.push(event);
+        Ok(())
+    }
+
+    /// A member writes only after the root has closed the epoch. That ruling must be durable before the log changes, or a
+    /// restart would run consensus on another branch.
+    fn prepare_writer(&mut self, epoch: &EpochView<Log::Reader>) -> Result<&mut Log, SourceError> {
+        let is_member = epoch.own_id.is_some();
+        assert!(!(is_member && epoch.get_root_log().status.is_active()), "{} changes outside consensus", epoch.log);
+        let writer = self.writer.as_mut().expect("consensus ends before a stage learns that the epoch is closed");
+        if is_member && !self.is_ruling_durable {
+            writer.sync_epoch()?;
+            self.is_ruling_durable = true;
+        }
+        Ok(writer)
+    }
+
+    fn set_branch_aside(
+        &mut self,
+        epoch: &EpochView<Log::Reader>,
+        fork_index: u64,
+    ) -> Result<TransferEvent<Log::Reader>, SourceError> {
+        let writer = self.prepare_writer(epoch)?;
+        // This write keeps the receipt that proves the losing entries.
+        writer.sync_epoch()?;
+        let orphaned_count = writer.get_view().get_size() - fork_index;
+        writer.set_branch_aside(fork_index)?;
+        tracing::warn!(log = %epoch.log, fork_index, orphaned_count, "set the losing branch aside");
+        let (active, orphaned) = list_branches(writer, &epoch.get_state().receipts);
+        let end = (active.reader.get_size(), writer.get_last_time());
+        self.reader = active.reader.clone();
+        Ok(TransferEvent::BranchChanged { active, orphaned, end })
+    }
+
+    fn report_missing_anchor(&mut self, now: Duration, EpochRecord { status, checkpoint, .. }: &EpochRecord) {
+        if status.is_active() || self.machine.holds_anchor() || !self.machine.is_settled() {
+            self.alert_at = None;
+        } else if self.alert_at.is_none() {
+            self.alert_at = Some(now + ALERT_DELAY);
+        } else if self.alert_at <= Some(now) {
+            tracing::error!(log = %checkpoint.log, anchor_size = checkpoint.size, "anchored entries are unavailable");
+            self.alert_at = Some(now + ALERT_INTERVAL);
+        }
+    }
+}
+
+impl<Log: EpochLog> Stage for TransferStage<Log> {
+    type Context = Arc<EpochView<Log::Reader>>;
+    type Input = TransferInput<Log>;
+    type Output = TransferOutput<Log::Reader>;
+
+    fn process_inputs(&mut self, clocks: Clocks, epoch: Self::Context, inputs: Vec<Self::Input>) -> Self::Output {
+        let now = clocks.monotonic_time - self.started_at;
+        self.machine.handle_sources(self.list_sources(&epoch));
+        self.machine.handle_head(now, &self.reader, epoch.get_head().clone(), epoch.get_matching_size());
+        // A reply that was queued before the writer is handled under the newer head too.
+        let (writers, others): (Vec<_>, _) =
+            inputs.into_iter().partition(|input| matches!(input, TransferInput::Writer(_)));
+        for input in writers.into_iter().chain(others) {
+            match input {
+                TransferInput::Writer(writer) => self.writer = Some(writer),
+                TransferInput::Reply(source, reply) => self.machine.handle_reply(now, &self.reader, source, reply),
+                TransferInput::Damage { start, end } => self.machine.handle_damage(now, start, end),
+            }
+            self.apply_effects(now, &epoch);
+        }
+        self.apply_effects(now, &epoch);
+        if self.machine.holds_anchor() {
+            self.events.push(TransferEvent::MatchingHead(epoch.get_head().clone()));
+        }
+        let (record, lag) = (&epoch.prover.get_record().record, self.machine.compute_lag(now));
+        self.report_missing_anchor(now, record);
+        let is_complete = !record.status.is_active() && self.machine.is_settled();
+        TransferOutput {
+            events: std::mem::take(&mut self.events),
+            settled_record: self.machine.is_settled().then(|| record.clone()),
+            lagging_since: (!is_complete).then(|| clocks.monotonic_time - lag),
+            deadline: self.machine.get_deadline().map(|deadline| self.started_at + deadline),
+        }
+    }
+}
+
+pub fn log_source_fault(log: LogId, source: SourceId, fault: &SourceFault) {
+    match fault {
+        SourceFault::Unavailable => tracing::debug!(%log, %source, %fault, "rejected a response"),
+        _ => tracing::warn!(%log, %source, %fault, "rejected a response"),
+    }
+}

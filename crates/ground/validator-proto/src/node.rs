@@ -1,0 +1,338 @@
+//! The validator: it opens a copy of each log that the root names, and routes every input to its epoch.
+
+use crate::{
+    clients::{QueryKind, ReadOutcome},
+    epoch::{Epoch, FinalityInput, TransferInput},
+    job::{FinishedWork, Origin, StageSlot, Work},
+    root::{RootInput, RootOutput, RootStage},
+    *,
+};
+use orbital_ledger::{SharedSubmission, SyncId, WalRecord};
+use orbital_merkle::CompactRange;
+use orbital_protocol::{
+    ledger::{Refusal, Response},
+    *,
+};
+use orbital_transfer::{SourceId, SourceReply};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The crate documentation has the driver contract. `Ticket` tells the driver where the reply to a submission goes.
+pub struct ValidatorNode<Log: EpochLog, Ticket> {
+    config: Arc<NodeConfig>,
+    clocks: Clocks,
+    root: RootOutput,
+    root_stage: StageSlot<RootStage>,
+    /// Whether `root` or `epochs` has changed since the epochs last followed the root.
+    has_root_changed: bool,
+    epochs: BTreeMap<LogId, Epoch<Log, Ticket>>,
+    control_stores: Arc<BTreeMap<LogId, Arc<dyn ControlStore>>>,
+    /// The copies that the driver was asked to open. A failed one has the time of the next attempt.
+    requested_copies: BTreeMap<(LogId, CopyKind), Option<Duration>>,
+    /// `None` until every stored head of the center is adopted, since any of them may close an epoch.
+    view: Option<Arc<NodeView<Log::Reader>>>,
+    effects: Effects<Log, Ticket>,
+}
+
+impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
+    /// `head` is the genesis snapshot, or a verified later one.
+    pub fn new(config: Arc<NodeConfig>, head: Arc<RootSnapshot>, clocks: Clocks) -> Self {
+        let root_stage = RootStage::new(config.verifier.clone(), head);
+        Self {
+            config,
+            clocks,
+            root: root_stage.get_output(),
+            root_stage: StageSlot::new(root_stage),
+            has_root_changed: true,
+            epochs: BTreeMap::new(),
+            control_stores: Arc::default(),
+            requested_copies: BTreeMap::new(),
+            view: None,
+            effects: Effects::default(),
+        }
+    }
+
+    pub fn set_time(&mut self, clocks: Clocks) {
+        assert!(clocks.lease_time >= self.clocks.lease_time, "lease_time stepped back to {:?}", clocks.lease_time);
+        self.clocks = clocks;
+        self.epochs.values_mut().flat_map(Epoch::get_consensus).for_each(|consensus| consensus.set_time(clocks));
+    }
+
+    pub fn handle_log_opened(&mut self, opened: OpenedLog<Log>) {
+        let epoch = Epoch::new(self.config.clone(), self.clocks, &self.root.snapshot, opened);
+        self.root_stage.push_input(Origin::Local, RootInput::Snapshot(epoch.view.get_head().clone()));
+        let previous = self.epochs.insert(epoch.view.log, epoch);
+        assert!(previous.is_none(), "a log was opened twice");
+        self.has_root_changed = true;
+    }
+
+    pub fn handle_control_store_opened(&mut self, log: LogId, store: Arc<dyn ControlStore>) {
+        Arc::make_mut(&mut self.control_stores).insert(log, store);
+        self.has_root_changed = true;
+    }
+
+    /// Only a mirror may fail to open. It is requested again later.
+    pub fn handle_open_failure(&mut self, log: LogId, kind: CopyKind) {
+        self.requested_copies.insert((log, kind), Some(self.clocks.monotonic_time + OPEN_RETRY_INTERVAL));
+    }
+
+    /// `nonce` is a fresh random number.
+    pub fn handle_wal_opened(&mut self, log: LogId, records: Vec<WalRecord>, nonce: u64) {
+        let result = get_epoch(&mut self.epochs, log).start_consensus(self.clocks, &self.root, records, nonce);
+        if let Err(error) = result {
+            self.effects.failure = Some(NodeFailure::Start { log, error });
+        }
+    }
+
+    /// `needs_snapshot` requests a [`LogEffect::ReplaceWal`].
+    pub fn handle_wal_synced(&mut self, log: LogId, sync_id: Option<SyncId>, needs_snapshot: bool) {
+        if let Ok(consensus) = get_epoch(&mut self.epochs, log).get_consensus() {
+            sync_id.into_iter().for_each(|sync_id| consensus.ledger.handle_wal_synced(sync_id));
+            consensus.needs_wal_snapshot |= needs_snapshot;
+        }
+    }
+
+    pub fn handle_disk_full(&mut self, log: LogId, is_disk_full: bool) {
+        get_epoch(&mut self.epochs, log).edit_view().is_disk_full = is_disk_full;
+    }
+
+    pub fn handle_log_synced(&mut self, log: LogId, size: u64) {
+        if let Some(Ok(consensus)) = self.epochs.get_mut(&log).map(Epoch::get_consensus) {
+            consensus.ledger.handle_log_synced(size);
+        }
+    }
+
+    /// Requests the records that extend `start` to `end`, for a damaged span of the stored log.
+    pub fn handle_damage(&mut self, start: CompactRange, end: Checkpoint) {
+        get_epoch(&mut self.epochs, end.log).transfer.push_input(Origin::Local, TransferInput::Damage { start, end });
+    }
+
+    /// `None` reports a timeout or a transport error.
+    pub fn handle_source_reply(&mut self, log: LogId, source: SourceId, reply: Option<SourceReply>) {
+        get_epoch(&mut self.epochs, log).transfer.push_input(Origin::Local, TransferInput::Reply(source, reply));
+    }
+
+    /// Replaces the connection of `peer`, an authenticated other member of the log's validator set. `process_id` is from
+    /// its [`Hello`], if it has dialed.
+    pub fn handle_peer_connected(
+        &mut self,
+        log: LogId,
+        peer: ValidatorId,
+        process_id: Option<u64>,
+    ) -> Result<(), InputRejection> {
+        let epoch = get_epoch(&mut self.epochs, log);
+        let result =
+            epoch.get_consensus().and_then(|consensus| consensus.connect_peer(peer, process_id, &mut self.effects));
+        match result {
+            Ok(()) => drop(epoch.queue_finality_input(Origin::Peer(peer), FinalityInput::PeerUp(peer))),
+            Err(rejection) => tracing::debug!(%log, %peer, %rejection, "rejected a connection"),
+        }
+        result
+    }
+
+    pub fn handle_peer_disconnected(&mut self, log: LogId, peer: ValidatorId) {
+        if let Ok(consensus) = get_epoch(&mut self.epochs, log).get_consensus() {
+            consensus.disconnect_peer(peer);
+        }
+    }
+
+    pub fn handle_peer_message(&mut self, log: LogId, peer: ValidatorId, message: PeerMessage) {
+        if let Err(rejection) = self.route_peer_message(log, peer, message) {
+            tracing::debug!(%log, %peer, %rejection, "rejected a message");
+        }
+    }
+
+    /// A new connection counts as [`FromGateway::RepeatCommands`]. No message is dropped, so the driver bounds the
+    /// memory: it holds back a gateway's next message while [`Self::has_gateway_backlog`] is true.
+    pub fn handle_gateway_message(&mut self, gateway: NodeId, message: FromGateway) {
+        let origin = Origin::Gateway(gateway);
+        let mut epochs = self.epochs.values_mut().filter(|epoch| epoch.view.log.center == self.config.center);
+        let (log, input) = match message {
+            FromGateway::Head(update) => return self.root_stage.push_input(origin, RootInput::Update(update)),
+            FromGateway::Revocation(signed) => {
+                self.root_stage.push_input(origin, RootInput::Revocation(signed.clone()));
+                (None, FinalityInput::Revocation(signed))
+            }
+            FromGateway::ValidatorAddresses(_) => return,
+            FromGateway::RepeatCommands => {
+                return epochs.for_each(|epoch| epoch.finality.push_input(origin, FinalityInput::GatewayUp(gateway)));
+            }
+            FromGateway::Evidence(evidence) => (Some(evidence.get_log()), FinalityInput::Evidence(evidence)),
+            FromGateway::Certificate(certificate) => {
+                (Some(certificate.get_checkpoint().log), FinalityInput::Certificate(certificate))
+            }
+        };
+        if let Some(epoch) = epochs.rfind(|epoch| log.is_none_or(|log| log == epoch.view.log)) {
+            epoch.finality.push_input(origin, input);
+        }
+    }
+
+    pub fn has_gateway_backlog(&self, gateway: NodeId) -> bool {
+        let origin = Origin::Gateway(gateway);
+        self.root_stage.count_inputs(origin) > 0
+            || self.epochs.values().any(|epoch| epoch.finality.count_inputs(origin) > 0)
+    }
+
+    /// Takes a submission that has passed [`NodeView::check_submission`].
+    pub fn handle_submission(&mut self, ticket: Ticket, submission: SharedSubmission) {
+        match self.epochs.get_mut(&submission.submission.log) {
+            Some(epoch) => epoch.handle_submission(ticket, submission, &mut self.effects),
+            None => {
+                self.effects.replies.push((ticket, SubmissionReply::create_refusal(&submission, Refusal::NotReady)))
+            }
+        }
+    }
+
+    pub fn handle_query(&mut self, query_id: u64, Query(kind): Query) {
+        let mut queue_input =
+            |log, input| get_epoch(&mut self.epochs, log).queue_finality_input(Origin::Clients, input);
+        let result = match kind {
+            QueryKind::Index(log, query) => match queue_input(log, FinalityInput::Query(query_id, query)) {
+                Ok(()) => return,
+                rejection => rejection,
+            },
+            QueryKind::Certificate(certificate) => {
+                queue_input(certificate.get_checkpoint().log, FinalityInput::Certificate(*certificate))
+            }
+            QueryKind::OwnEvidence(evidence) => queue_input(evidence.get_log(), FinalityInput::Evidence(evidence)),
+            QueryKind::ForeignEvidence(evidence) => {
+                self.effects.gateway_messages.push((None, ToGateway::Evidence(evidence)));
+                Ok(())
+            }
+        };
+        let result = result.map(|()| ReadOutcome::Response(Response::Done)).map_err(|_| Refusal::Overloaded);
+        self.effects.query_results.push((query_id, ReadResult(result)));
+    }
+
+    /// Takes [`ReadEffects::lease_request`].
+    pub fn handle_lease_request(&mut self, log: LogId) {
+        if let Ok(consensus) = get_epoch(&mut self.epochs, log).get_consensus() {
+            consensus.renew_lease(&mut self.effects);
+        }
+    }
+
+    pub fn handle_job_result(&mut self, JobResult(work): JobResult<Log>) {
+        let (epochs, effects) = (&mut self.epochs, &mut self.effects);
+        match work {
+            FinishedWork::Verification(log, result) => {
+                if let Ok(consensus) = get_epoch(epochs, log).get_consensus() {
+                    consensus.ledger.handle_verified(result);
+                }
+            }
+            FinishedWork::ChunkRead(log, peer, result) => get_epoch(epochs, log).send_chunk(peer, result, effects),
+            FinishedWork::Root(result) => {
+                let root = self.root_stage.finish_job(result);
+                self.has_root_changed |=
+                    !Arc::ptr_eq(&root.snapshot, &self.root.snapshot) || root.revocations != self.root.revocations;
+                self.root = root;
+            }
+            FinishedWork::Finality(log, result) => {
+                for signed in get_epoch(epochs, log).finish_finality_job(result, effects) {
+                    if !self.root.revocations.contains(&signed) {
+                        self.root_stage.push_input(Origin::Local, RootInput::Revocation(signed));
+                    }
+                }
+            }
+            FinishedWork::Transfer(log, result) => get_epoch(epochs, log).finish_transfer_job(result, effects),
+        }
+    }
+
+    pub fn poll_effects(&mut self) -> Effects<Log, Ticket> {
+        if self.root_stage.is_job_due() {
+            self.effects.jobs.push(Job(Work::Root(self.root_stage.start_job(self.clocks, ()))));
+        }
+        if self.has_root_changed || self.get_open_retry_time().is_some_and(|time| time <= self.clocks.monotonic_time) {
+            self.request_copies();
+        }
+        if self.view.is_some() || self.has_adopted_stored_heads() {
+            self.poll_epochs();
+        }
+        std::mem::take(&mut self.effects)
+    }
+
+    pub fn get_deadline(&self) -> Deadline {
+        let mut deadline = Deadline { monotonic_time: self.get_open_retry_time(), mission_time: None };
+        for Deadline { monotonic_time, mission_time } in self.epochs.values().map(Epoch::get_deadline) {
+            deadline.monotonic_time = deadline.monotonic_time.into_iter().chain(monotonic_time).min();
+            deadline.mission_time = deadline.mission_time.into_iter().chain(mission_time).min();
+        }
+        deadline
+    }
+
+    fn route_peer_message(
+        &mut self,
+        log: LogId,
+        peer: ValidatorId,
+        message: PeerMessage,
+    ) -> Result<(), InputRejection> {
+        let (epoch, origin) = (get_epoch(&mut self.epochs, log), Origin::Peer(peer));
+        let consensus = epoch.get_consensus()?;
+        consensus.record_message(peer)?;
+        match message {
+            PeerMessage::Ledger(message) => consensus.ledger.handle_message(peer, message),
+            PeerMessage::Finality(message) => epoch.queue_finality_input(origin, FinalityInput::Peer(peer, message))?,
+            PeerMessage::Heartbeat(heartbeat) => consensus.handle_heartbeat(peer, heartbeat, &mut self.effects),
+            PeerMessage::Head(_) if self.root_stage.count_inputs(origin) > 0 => return Err(InputRejection::PeerBusy),
+            PeerMessage::Head(update) => self.root_stage.push_input(origin, RootInput::Update(update)),
+            PeerMessage::Superseded => consensus.handle_superseded(peer, &mut self.effects),
+        }
+        Ok(())
+    }
+
+    fn get_open_retry_time(&self) -> Option<Duration> {
+        self.requested_copies.values().flatten().min().copied()
+    }
+
+    fn request_copies(&mut self) {
+        self.requested_copies.retain(|_, retry_at| retry_at.is_none_or(|time| time > self.clocks.monotonic_time));
+        let state = &self.root.snapshot.state;
+        for &log in state.chain.logs.keys() {
+            let has_full_copy = self.epochs.keys().any(|opened| opened.center == log.center);
+            let Some(kind) = self.config.select_copy_kind(&state.registry, log.center, has_full_copy) else { continue };
+            if let std::collections::btree_map::Entry::Vacant(request) = self.requested_copies.entry((log, kind)) {
+                request.insert(None);
+                self.effects.log_effects.push((log, LogEffect::Open(kind)));
+            }
+        }
+    }
+
+    /// Each epoch stores a root head, and a newer head can name further epochs.
+    fn has_adopted_stored_heads(&self) -> bool {
+        let head = &self.root.snapshot;
+        let mut logs = head.state.chain.logs.keys().filter(|log| log.center == self.config.center);
+        logs.all(|log| self.epochs.get(log).is_some_and(|epoch| !epoch.view.get_head().is_newer_than(head)))
+    }
+
+    fn poll_epochs(&mut self) {
+        let has_root_changed = std::mem::take(&mut self.has_root_changed);
+        for epoch in self.epochs.values_mut() {
+            if has_root_changed {
+                epoch.follow_root(&self.root, &mut self.effects);
+                epoch.finality.request_job();
+            }
+            epoch.poll_effects(self.clocks, &self.root.snapshot, &mut self.effects);
+        }
+        let is_current = |view: &NodeView<_>| {
+            self.epochs.values().zip(view.copies.values()).all(|(epoch, published)| Arc::ptr_eq(&epoch.view, published))
+        };
+        if has_root_changed || !self.view.as_deref().is_some_and(is_current) {
+            self.view = Some(Arc::new(NodeView {
+                config: self.config.clone(),
+                snapshot: self.root.snapshot.clone(),
+                client_registry: self.root.client_registry.clone(),
+                revocations: self.root.revocations.clone(),
+                copies: self.epochs.iter().map(|(log, epoch)| (*log, epoch.view.clone())).collect(),
+                control_stores: self.control_stores.clone(),
+            }));
+            self.effects.view = self.view.clone();
+        }
+    }
+}
+
+fn get_epoch<Log: EpochLog, Ticket>(
+    epochs: &mut BTreeMap<LogId, Epoch<Log, Ticket>>,
+    log: LogId,
+) -> &mut Epoch<Log, Ticket> {
+    epochs.get_mut(&log).unwrap_or_else(|| panic!("the driver names {log}, which is not open"))
+}

@@ -1,0 +1,80 @@
+//! Verifies root heads and pending revocations, from any source, for all logs of a validator.
+
+use crate::{Clocks, job::Stage};
+use orbital_finality::{FinalityError, PendingOperations};
+use orbital_protocol::{Hashed, Registry, RootSnapshot, RootUpdate, RootVerifier, SignedGovernance};
+use std::sync::Arc;
+
+pub(crate) enum RootInput {
+    Update(Box<RootUpdate>),
+    Snapshot(Arc<RootSnapshot>),
+    Revocation(SignedGovernance),
+}
+
+/// The fields of [`crate::NodeView`] with the same names.
+pub(crate) struct RootOutput {
+    pub snapshot: Arc<RootSnapshot>,
+    pub client_registry: Hashed<Registry>,
+    pub revocations: Arc<[SignedGovernance]>,
+}
+
+pub(crate) struct RootStage {
+    verifier: RootVerifier,
+    snapshot: Arc<RootSnapshot>,
+    /// A revocation outlives the epoch in which it was learned.
+    revocations: PendingOperations,
+}
+
+impl RootStage {
+    pub fn new(verifier: RootVerifier, snapshot: Arc<RootSnapshot>) -> Self {
+        Self {
+            revocations: PendingOperations::new(verifier.get_context().clone(), snapshot.clone()),
+            verifier,
+            snapshot,
+        }
+    }
+
+    pub fn get_output(&self) -> RootOutput {
+        RootOutput {
+            snapshot: self.snapshot.clone(),
+            client_registry: self.revocations.get_client_registry().clone(),
+            revocations: self.revocations.list_revocations().cloned().collect(),
+        }
+    }
+
+    fn handle_input(&mut self, input: RootInput) -> Result<(), FinalityError> {
+        let snapshot = match input {
+            RootInput::Update(update) => Arc::new(update.into_snapshot(&self.snapshot)),
+            RootInput::Snapshot(snapshot) => snapshot,
+            RootInput::Revocation(signed) => {
+                let is_new = self.revocations.insert_operation(&signed)?;
+                if is_new {
+                    tracing::info!(operation = %signed.operation.compute_id().hash, "adopted a pending revocation");
+                }
+                return Ok(());
+            }
+        };
+        // Several gateways deliver each head, and only the first copy needs verification.
+        if snapshot.is_newer_than(&self.snapshot) {
+            self.verifier.verify_snapshot(&snapshot)?;
+            self.revocations.set_head(snapshot.clone());
+            self.snapshot = snapshot;
+        }
+        Ok(())
+    }
+}
+
+impl Stage for RootStage {
+    type Context = ();
+    type Input = RootInput;
+    type Output = RootOutput;
+
+    fn process_inputs(&mut self, _: Clocks, (): (), inputs: Vec<RootInput>) -> RootOutput {
+        for input in inputs {
+            if let Err(error) = self.handle_input(input) {
+                tracing::debug!(%error, "rejected a root head or a revocation");
+            }
+        }
+        self.get_output()
+    }
+}

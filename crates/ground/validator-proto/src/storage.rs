@@ -1,0 +1,107 @@
+//! What a validator needs from its disk.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_finality::{CommandHistory, RootKnowledge};
+use orbital_ledger::{AppendedBatch, LedgerLog};
+use orbital_merkle::SourceError;
+use orbital_protocol::*;
+use orbital_transfer::{IndexedLog, LogRecord};
+use std::{io, sync::Arc};
+
+use crate::Branch;
+
+/// A handle on one branch of a log, which sees every later append.
+pub trait BranchReader: IndexedLog + Clone + Send + Sync + 'static {}
+
+impl<Reader: IndexedLog + Clone + Send + Sync + 'static> BranchReader for Reader {}
+
+/// The writer of one log. The methods that take `&mut self` are called only inside a job, and may wait for the disk.
+pub trait EpochLog: LedgerLog {
+    type Reader: BranchReader;
+
+    fn get_reader(&self) -> Self::Reader;
+
+    /// Lists the branches that were set aside, oldest first.
+    fn list_orphaned_readers(&self) -> Vec<Self::Reader>;
+
+    /// Appends verified records that continue the log.
+    fn store_records(&mut self, records: &[LogRecord]) -> Result<AppendedBatch, SourceError>;
+
+    /// Durably keeps the active branch as an orphaned one, and continues with its submissions before `fork_index`.
+    fn set_branch_aside(&mut self, fork_index: u64) -> Result<(), SourceError>;
+
+    /// Makes the log durable, and then [`crate::EpochView::get_state`] of the newest published view.
+    fn sync_epoch(&mut self) -> Result<(), SourceError>;
+}
+
+/// The control entries of another center's log, with their proofs. Every `read_*` method may wait for the disk.
+pub trait ControlStore: Send + Sync {
+    /// Returns the index below which every control entry is stored.
+    fn get_complete_size(&self) -> u64;
+    /// Returns the proof as it was stored. A client evaluates it under its own root head.
+    fn read_proof(&self, index: u64) -> io::Result<Option<Box<EntryProof>>>;
+    fn read_history(&self, command: &CommandId) -> io::Result<Option<CommandHistory>>;
+    fn read_control_indexes(&self, start_index: u64, max_count: usize) -> io::Result<Vec<u64>>;
+    fn read_governance_indexes(&self, skip_count: usize, max_count: usize) -> io::Result<Vec<u64>>;
+}
+
+/// What an epoch stores besides its logs. Peers and gateways can supply it again, except for a lost branch's receipt.
+#[derive(Clone, BorshSerialize, BorshDeserialize, PartialEq)]
+pub struct EpochState {
+    pub knowledge: RootKnowledge,
+    /// The newest receipt of each branch.
+    pub receipts: Vec<Arc<Receipt>>,
+}
+
+/// A stored log whose root heads are verified.
+pub struct OpenedLog<Log: EpochLog> {
+    pub(crate) log: LogId,
+    pub(crate) writer: Log,
+    pub(crate) knowledge: Option<RootKnowledge>,
+    /// The stored heads whose anchor the log holds.
+    pub(crate) matching_heads: Vec<Arc<RootSnapshot>>,
+    pub(crate) active_branch: Branch<Log::Reader>,
+    pub(crate) orphaned_branches: Vec<Branch<Log::Reader>>,
+}
+
+impl<Log: EpochLog> OpenedLog<Log> {
+    /// Reads the log and checks signatures. Fails if the head in `state` is not from the genesis of `verifier`.
+    pub fn verify_log(
+        verifier: &RootVerifier,
+        log: LogId,
+        writer: Log,
+        state: Option<EpochState>,
+        matching_head: Option<Arc<RootSnapshot>>,
+    ) -> Result<Self, CertificateError> {
+        let (knowledge, receipts) = state.map(|state| (state.knowledge, state.receipts)).unzip();
+        let newest_head = knowledge.as_ref().map(|knowledge| knowledge.snapshot.clone());
+        if let Some(head) = &newest_head {
+            verifier.verify_snapshot(head)?;
+        }
+        let (reader, receipts) = (writer.get_reader(), receipts.unwrap_or_default());
+        let holds_anchor = |head: &Arc<RootSnapshot>| {
+            let anchor = head.state.chain.logs.get(&log).map(|state| state.get_checkpoint(log));
+            anchor.is_some_and(|anchor| holds_checkpoint(&reader, &anchor))
+        };
+        let heads = matching_head.filter(|head| verifier.verify_snapshot(head).is_ok()).into_iter().chain(newest_head);
+        let matching_heads = heads.filter(holds_anchor).collect();
+        let (active_branch, orphaned_branches) = list_branches(&writer, &receipts);
+        Ok(Self { log, writer, knowledge, matching_heads, active_branch, orphaned_branches })
+    }
+}
+
+/// Returns the active and the orphaned branches, each with the largest of `receipts` that certifies a prefix of it.
+pub(crate) fn list_branches<Log: EpochLog>(
+    writer: &Log,
+    receipts: &[Arc<Receipt>],
+) -> (Branch<Log::Reader>, Vec<Branch<Log::Reader>>) {
+    let create_branch = |reader: Log::Reader| {
+        let prefixes = receipts.iter().filter(|receipt| holds_checkpoint(&reader, &receipt.checkpoint));
+        Branch { receipt: prefixes.max_by_key(|receipt| receipt.checkpoint.size).cloned(), reader }
+    };
+    (create_branch(writer.get_reader()), writer.list_orphaned_readers().into_iter().map(create_branch).collect())
+}
+
+fn holds_checkpoint(reader: &impl BranchReader, checkpoint: &Checkpoint) -> bool {
+    checkpoint.size <= reader.get_size() && Checkpoint::read(reader, checkpoint.log, checkpoint.size) == Ok(*checkpoint)
+}

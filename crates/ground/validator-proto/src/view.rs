@@ -1,0 +1,139 @@
+//! The immutable state that a validator publishes to its readers.
+
+use crate::{BranchReader, ControlStore, EpochState, NodeConfig, clients::TreeCache};
+use orbital_finality::Prover;
+use orbital_protocol::*;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// A branch of the log with its newest receipt.
+#[derive(Clone)]
+pub struct Branch<Reader> {
+    pub reader: Reader,
+    pub receipt: Option<Arc<Receipt>>,
+}
+
+impl<Reader> Branch<Reader> {
+    pub fn get_certified_size(&self) -> u64 {
+        self.receipt.as_ref().map_or(0, |receipt| receipt.checkpoint.size)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ConsensusStatus {
+    pub view: u64,
+    pub leader: Option<ValidatorId>,
+    /// Until when a quorum vouches that this validator's log and root head are current.
+    pub lease_end: Option<Duration>,
+}
+
+/// One log of the center, or the full mirror of another center's.
+#[derive(Clone)]
+pub struct EpochView<Reader> {
+    pub log: LogId,
+    /// `None` if none of this validator's keys is in the log's validator set.
+    pub own_id: Option<ValidatorId>,
+    pub active_branch: Branch<Reader>,
+    /// The branches that lost a fork, oldest first.
+    pub orphaned_branches: Vec<Branch<Reader>>,
+    pub prover: Arc<Prover>,
+    /// The prover of the newest root head whose anchor the log holds. Normally that is the newest head. If the end of
+    /// the log is lost, no entry can be proven against the newest anchor, but an older head still proves its entries.
+    pub matching_prover: Option<Arc<Prover>>,
+    /// The size of the newest certified anchor, final or not.
+    pub(crate) anchored_size: u64,
+    /// `None` while consensus does not run.
+    pub(crate) consensus: Option<ConsensusStatus>,
+    /// The write-ahead log cannot grow, so the validator refuses submissions.
+    pub(crate) is_disk_full: bool,
+    /// The root's record under which the log has had all that its sources offered.
+    pub(crate) settled_record: Option<EpochRecord>,
+    /// The monotonic time since which the copy may lack ground-final entries.
+    pub(crate) lagging_since: Option<Duration>,
+    pub(crate) tree_cache: Arc<TreeCache>,
+}
+
+impl<Reader: BranchReader> EpochView<Reader> {
+    /// Returns what a restart should find. The log must be durable before it is stored.
+    pub fn get_state(&self) -> EpochState {
+        let branches = self.orphaned_branches.iter().chain([&self.active_branch]);
+        let receipts = branches.filter_map(|branch| branch.receipt.clone()).collect();
+        EpochState { knowledge: self.prover.get_knowledge().clone(), receipts }
+    }
+
+    pub fn get_head(&self) -> &Arc<RootSnapshot> {
+        &self.prover.get_knowledge().snapshot
+    }
+
+    /// Returns the head of [`Self::matching_prover`], if the newest head has an anchor that the log lacks.
+    pub fn get_older_head(&self) -> Option<&Arc<RootSnapshot>> {
+        let lacks_anchor = self.get_matching_size() < self.get_root_log().get_size();
+        self.matching_prover.as_ref().filter(|_| lacks_anchor).map(|prover| &prover.get_knowledge().snapshot)
+    }
+
+    /// Returns the number of entries that this validator can prove as root-final.
+    pub fn get_matching_size(&self) -> u64 {
+        self.matching_prover.as_ref().map_or(0, |prover| prover.get_record().record.checkpoint.size)
+    }
+
+    /// Returns whether the ledger takes submissions. Otherwise they are answered from the stored log.
+    pub fn is_taking_submissions(&self) -> bool {
+        self.consensus.is_some() && self.prover.is_acknowledging()
+    }
+
+    pub fn get_root_log(&self) -> &LogState {
+        &self.get_head().state.chain.logs[&self.log]
+    }
+
+    pub(crate) fn has_lease(&self, lease_time: Duration) -> bool {
+        self.consensus.and_then(|status| status.lease_end).is_some_and(|lease_end| lease_end > lease_time)
+    }
+}
+
+#[derive(Clone)]
+pub struct NodeView<Reader> {
+    pub config: Arc<NodeConfig>,
+    /// The newest verified root head.
+    pub snapshot: Arc<RootSnapshot>,
+    /// The registry that authorizes clients: that of the head, without the principals whose revocation is pending.
+    pub client_registry: Hashed<Registry>,
+    pub(crate) revocations: Arc<[SignedGovernance]>,
+    /// The center's logs, of which there is at least one, and the full mirrors. Closed epochs stay for reads.
+    pub copies: BTreeMap<LogId, Arc<EpochView<Reader>>>,
+    pub(crate) control_stores: Arc<BTreeMap<LogId, Arc<dyn ControlStore>>>,
+}
+
+impl<Reader> NodeView<Reader> {
+    /// Returns a log of this validator's own center.
+    pub fn get_epoch(&self, log: LogId) -> Option<&Arc<EpochView<Reader>>> {
+        self.copies.get(&log).filter(|_| log.center == self.config.center)
+    }
+
+    /// Lists the logs of this validator's own center, oldest first.
+    pub(crate) fn list_epochs(&self) -> impl DoubleEndedIterator<Item = &Arc<EpochView<Reader>>> {
+        self.copies.values().filter(|epoch| epoch.log.center == self.config.center)
+    }
+
+    pub(crate) fn get_newest_epoch(&self) -> &Arc<EpochView<Reader>> {
+        self.list_epochs().next_back().expect("no view is published before epoch 0 is open")
+    }
+
+    /// Returns the newest epoch that this validator is a member of, or else the newest one.
+    pub(crate) fn get_own_epoch(&self) -> &Arc<EpochView<Reader>> {
+        self.list_epochs().rfind(|epoch| epoch.own_id.is_some()).unwrap_or_else(|| self.get_newest_epoch())
+    }
+
+    /// Returns the client that may connect with `key`.
+    pub fn find_client(&self, key: &Ed25519PublicKey) -> Option<PrincipalId> {
+        let registry = &self.client_registry;
+        let gateways =
+            registry.centers.iter().map(|(id, center)| (PrincipalId::from_gateway(*id), &center.gateway.ed25519));
+        let principals = registry.principals.iter().map(|(id, principal)| (*id, &principal.key));
+        principals.chain(gateways).find(|(_, client_key)| *client_key == key).map(|(id, _)| id)
+    }
+
+    /// Returns the newest epoch of `center` in which `key` is a validator's.
+    pub fn identify_validator(&self, center: NodeId, key: &Ed25519PublicKey) -> Option<u32> {
+        let epochs = &self.snapshot.state.registry.centers.get(&center)?.epochs;
+        epochs.iter().rposition(|validators| validators.find_validator(key).is_some())?.try_into().ok()
+    }
+}

@@ -1,0 +1,228 @@
+//! The loop that feeds the state machine and carries out its effects.
+
+use super::{
+    DriverQueues, MAX_QUEUED_INPUT_COUNT,
+    mesh::Mesh,
+    wal_writer::WalWriter,
+    workers::{Worker, Workers},
+};
+use crate::{
+    clients::Ticket,
+    epoch::{Epoch, StoredLog},
+    mirror::ControlCopy,
+    node::Node,
+};
+use orbital_net::Frame;
+use orbital_protocol::{LogId, NodeId};
+use orbital_validator_proto::{CopyKind, Effects, Job, JobKind, LogEffect, Query, ReadResult, ValidatorNode};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::{sync::oneshot, time::Instant};
+
+/// A job up to this weight, at most 7 signatures, saves two thread switches by running on the consensus thread.
+const MAX_INLINE_JOB_WEIGHT: usize = 8 << 10;
+/// Bounds the lateness of a deadline in mission time after the wall clock has stepped.
+const MAX_SLEEP: Duration = Duration::from_secs(1);
+
+pub(crate) struct Driver {
+    pub machine: ValidatorNode<StoredLog, Ticket>,
+    pub is_stopping: bool,
+    pub(super) node: Arc<Node>,
+    /// The connections and the write-ahead log of each epoch that runs consensus. `None` while the latter is being read.
+    pub(super) consensus: BTreeMap<LogId, Option<(Mesh, WalWriter)>>,
+    workers: Workers,
+    pooled_job_count: usize,
+    query_count: u64,
+    query_senders: BTreeMap<u64, oneshot::Sender<ReadResult>>,
+    /// Dropping a sender lets its gateway's connection deliver the next message.
+    gateway_signals: Vec<(NodeId, oneshot::Sender<()>)>,
+}
+
+impl Driver {
+    pub(super) fn new(node: Arc<Node>) -> Self {
+        Self {
+            machine: ValidatorNode::new(node.machine_config.clone(), node.get_snapshot(), node.read_clocks()),
+            is_stopping: false,
+            node,
+            consensus: BTreeMap::new(),
+            workers: Workers::default(),
+            pooled_job_count: 0,
+            query_count: 0,
+            query_senders: BTreeMap::new(),
+            gateway_signals: Vec::new(),
+        }
+    }
+
+    pub fn handle_query(&mut self, query: Query, sender: oneshot::Sender<ReadResult>) {
+        self.query_count += 1;
+        self.query_senders.insert(self.query_count, sender);
+        self.machine.handle_query(self.query_count, query);
+    }
+
+    /// Drops `signal` once the machine has handled every message of `gateway`.
+    pub fn watch_gateway_backlog(&mut self, gateway: NodeId, signal: oneshot::Sender<()>) {
+        self.gateway_signals.push((gateway, signal));
+    }
+
+    pub(super) async fn run_until_stopped(
+        mut self,
+        DriverQueues { mut inputs, mut events }: DriverQueues,
+    ) -> anyhow::Result<()> {
+        let timer = tokio::time::sleep(Duration::ZERO);
+        tokio::pin!(timer);
+        let mut received_inputs = Vec::new();
+        while !self.is_stopping {
+            let mut event = None;
+            tokio::select! {
+                biased;
+                received = events.recv() => event = received,
+                _ = inputs.recv_many(&mut received_inputs, MAX_QUEUED_INPUT_COUNT) => {}
+                () = &mut timer => {}
+            }
+            let clocks = self.node.read_clocks();
+            self.machine.set_time(clocks);
+            let new_events = event.into_iter().chain(std::iter::from_fn(|| events.try_recv().ok()));
+            let new_inputs = received_inputs.drain(..).chain(std::iter::from_fn(|| inputs.try_recv().ok()));
+            for apply_input in new_events.chain(new_inputs.take(MAX_QUEUED_INPUT_COUNT)) {
+                apply_input(&mut self);
+            }
+            while let effects = self.machine.poll_effects()
+                && !effects.is_empty()
+            {
+                self.apply_effects(effects)?;
+            }
+            self.gateway_signals.retain(|(gateway, _)| self.machine.has_gateway_backlog(*gateway));
+            // A timer that fires early costs one idle iteration; moving it on every iteration would cost more.
+            let deadline = self.compute_deadline(clocks.monotonic_time);
+            if timer.is_elapsed() || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+            // The connections' tasks write the queued frames only while this loop is suspended.
+            if !events.is_empty() || !inputs.is_empty() {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    fn compute_deadline(&self, now: Duration) -> Instant {
+        let deadline = self.machine.get_deadline();
+        let mission_delay = deadline.mission_time.map_or(MAX_SLEEP, |time| self.node.clock.get_wall_delay(time));
+        let time = deadline.monotonic_time.into_iter().fold(now + mission_delay.min(MAX_SLEEP), Duration::min);
+        Instant::from_std(self.node.started_at + time)
+    }
+
+    fn apply_effects(&mut self, effects: Effects<StoredLog, Ticket>) -> anyhow::Result<()> {
+        if let Some(view) = effects.view {
+            self.node.publish_view(view);
+        }
+        for (log, effect) in effects.log_effects {
+            self.apply_log_effect(log, effect)?;
+        }
+        for (gateway, message) in effects.gateway_messages {
+            self.node.gateways.send_message(gateway, &message);
+        }
+        for (ticket, reply) in effects.replies {
+            ticket.send_reply(reply);
+        }
+        for (query_id, result) in effects.query_results {
+            let _canceled = self.query_senders.remove(&query_id).expect("each query has one result").send(result);
+        }
+        for job in effects.jobs {
+            self.start_job(job)?;
+        }
+        effects.failure.map_or(Ok(()), |failure| Err(failure.into()))
+    }
+
+    fn apply_log_effect(&mut self, log: LogId, effect: LogEffect) -> std::io::Result<()> {
+        match (effect, self.consensus.get_mut(&log).and_then(Option::as_mut)) {
+            (LogEffect::Open(kind), _) => self.open_copy(log, kind)?,
+            (LogEffect::StartConsensus, _) => self.start_consensus(log)?,
+            (LogEffect::StopConsensus, _) => drop(self.consensus.remove(&log)),
+            (LogEffect::SyncLog, _) => self.node.get_epoch(log).log_sync.request_sync(),
+            (LogEffect::RequestSource(source, request), _) => {
+                let (node, epoch) = (self.node.clone(), self.node.get_epoch(log));
+                self.node.runtime.spawn(async move {
+                    let reply = epoch.source_links.send_request(&node, source, request).await;
+                    node.driver.send_event(move |driver| driver.machine.handle_source_reply(log, source, reply));
+                });
+            }
+            (LogEffect::CloseSources, _) => self.node.get_epoch(log).source_links.close_connections(),
+            (LogEffect::Repair(records), _) => *self.node.get_epoch(log).repair_records.lock() = Some(records),
+            (_, None) => unreachable!("consensus does not run for {log}"),
+            (LogEffect::Send(peer, message), Some((mesh, _))) => {
+                mesh.send_frame(peer, &Frame::encode_message(&message))
+            }
+            (LogEffect::Disconnect(peer), Some((mesh, _))) => mesh.remove_link(peer),
+            (LogEffect::AppendWal(record), Some((_, wal))) => wal.append_record(record),
+            (LogEffect::SyncWal(sync_id), Some((_, wal))) => wal.request_sync(sync_id),
+            (LogEffect::ReplaceWal { records, log_size }, Some((_, wal))) => wal.write_snapshot(records, log_size),
+        }
+        Ok(())
+    }
+
+    /// A mirror that fails to open does not stop the validator.
+    fn open_copy(&mut self, log: LogId, kind: CopyKind) -> std::io::Result<()> {
+        let (node, is_mirror) = (self.node.clone(), log.center != self.node.config.center);
+        let worker = if is_mirror { Worker::Mirrors } else { Worker::Transfer(log) };
+        self.workers.spawn_task(&self.node, worker, move || {
+            let result = match kind {
+                CopyKind::Full => Epoch::open(&node, log)
+                    .map(|opened| node.driver.send_event(|driver| driver.machine.handle_log_opened(opened))),
+                CopyKind::ControlEntries => ControlCopy::open(&node, log).map(|copy| {
+                    node.driver.send_event(move |driver| driver.machine.handle_control_store_opened(log, copy))
+                }),
+            };
+            if let Err(error) = &result
+                && is_mirror
+            {
+                tracing::error!(%log, "cannot open the mirror: {error:#}");
+                node.driver.send_event(move |driver| driver.machine.handle_open_failure(log, kind));
+                return Ok(());
+            }
+            result
+        })
+    }
+
+    fn start_consensus(&mut self, log: LogId) -> std::io::Result<()> {
+        self.consensus.insert(log, None);
+        let node = self.node.clone();
+        self.workers.spawn_task(&self.node, Worker::Transfer(log), move || {
+            let (wal, records) = WalWriter::open(&node, &node.get_epoch(log))?;
+            node.driver.send_event(move |driver| {
+                if let Some(consensus) = driver.consensus.get_mut(&log) {
+                    driver.machine.handle_wal_opened(log, records, rand::random());
+                    *consensus = Some((Mesh::new(&driver.node, log), wal));
+                }
+            });
+            Ok(())
+        })
+    }
+
+    fn start_job(&mut self, job: Job<StoredLog>) -> std::io::Result<()> {
+        let kind = job.get_kind();
+        // While the pool is busy, the consensus thread is the scarce resource.
+        if matches!(kind, JobKind::Verification { weight: ..=MAX_INLINE_JOB_WEIGHT }) && self.pooled_job_count == 0 {
+            self.machine.handle_job_result(job.run_job());
+            return Ok(());
+        }
+        let (handle, pooled_count) =
+            (self.node.driver.clone(), usize::from(matches!(kind, JobKind::Verification { .. })));
+        self.pooled_job_count += pooled_count;
+        let run_job = move || {
+            let result = job.run_job();
+            handle.send_event(move |driver| {
+                driver.pooled_job_count -= pooled_count;
+                driver.machine.handle_job_result(result);
+            });
+            Ok(())
+        };
+        match kind {
+            JobKind::Verification { .. } => drop(tokio::task::spawn_blocking(run_job)),
+            JobKind::ChunkRead => drop(self.node.runtime.spawn_blocking(run_job)),
+            JobKind::Root => self.workers.spawn_task(&self.node, Worker::Root, run_job)?,
+            JobKind::Finality(log) => self.workers.spawn_task(&self.node, Worker::Finality(log), run_job)?,
+            JobKind::Transfer(log) => self.workers.spawn_task(&self.node, Worker::Transfer(log), run_job)?,
+        }
+        Ok(())
+    }
+}
