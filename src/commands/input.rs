@@ -5,17 +5,7 @@ use orbital_protocol::{Hash, NodeId, Role};
 use std::path::Path;
 use std::time::Duration;
 
-/// Parses hexadecimal bytes. Spaces, colons and commas may separate groups of whole bytes, each with or without `0x`.
-pub fn parse_hex_bytes(text: &str) -> Result<Box<[u8]>, String> {
-    let mut bytes = Vec::new();
-    for group in text.split(|character: char| character.is_whitespace() || ":,".contains(character)) {
-        let digits = group.strip_prefix("0x").or_else(|| group.strip_prefix("0X")).unwrap_or(group);
-        bytes.extend(
-            hex::decode(digits).map_err(|error| format!("expected hexadecimal bytes in `{group:.20}`: {error}"))?,
-        );
-    }
-    Ok(bytes.into())
-}
+pub use orbital_protocol::parse_hex_bytes;
 
 /// Parses a command identifier, a leaf hash or a digest. A prefix is rejected, because it does not bind the content.
 pub fn parse_hash(text: &str) -> Result<Hash, String> {

@@ -178,6 +178,9 @@ pub struct GatewayConfig {
     pub listen: SocketAddr,
     /// The contact plan whose digest genesis names.
     pub plan: PathBuf,
+    /// The command dictionary, if genesis names one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dictionary: Option<PathBuf>,
     pub node: NodeFiles,
     pub radio: RadioConfig,
     /// The validators to which the gateway can submit command outcomes.
@@ -190,7 +193,7 @@ pub struct GatewayConfig {
 
 impl ConfigFile for GatewayConfig {
     fn get_paths(&mut self) -> Vec<&mut PathBuf> {
-        self.node.get_paths().into_iter().chain([&mut self.plan]).collect()
+        self.node.get_paths().into_iter().chain([&mut self.plan]).chain(&mut self.dictionary).collect()
     }
 }
 

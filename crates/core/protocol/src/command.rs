@@ -50,6 +50,8 @@ pub enum CommandError {
     ExecutionOutsideWindow(MissionTime),
     #[error("tolerance_ms is {0}, but the order has no execute_at")]
     ToleranceWithoutTime(u64),
+    #[error("{field} has {size} bytes; the limit is {max_size}")]
+    TextTooLong { field: &'static str, size: usize, max_size: usize },
     #[error("signature_count {0} is above {MAX_COMMAND_SIGNATURE_COUNT}")]
     TooManySignatures(usize),
     #[error("command has no valid signature of an operator")]
@@ -164,6 +166,15 @@ impl SignedCommand {
             && !(1..=MAX_BLOB_BYTES).contains(&image.size)
         {
             return Err(CommandError::InvalidImageSize(image.size));
+        }
+        let OrderExtensions { reason, campaign, .. } = &self.order.extensions;
+        for (field, size, max_size) in [
+            ("reason", reason.as_ref().map_or(0, String::len), MAX_REASON_BYTES),
+            ("campaign name", campaign.as_ref().map_or(0, |link| link.name.len()), MAX_NAME_BYTES),
+        ] {
+            if size > max_size {
+                return Err(CommandError::TextTooLong { field, size, max_size });
+            }
         }
         if self.signatures.len() > MAX_COMMAND_SIGNATURE_COUNT {
             return Err(CommandError::TooManySignatures(self.signatures.len()));

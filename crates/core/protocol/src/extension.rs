@@ -59,6 +59,18 @@ define_extensions! {
     /// Idempotent commands that run whatever the target's clock and incarnation.
     0 => recovery_rules: Vec<RoutineRule>,
     1 => governance: GovernanceHistory,
+    /// The current XTCE dictionary, then former ones. Only gateways store them, and no rule depends on their content.
+    2 => dictionaries: Vec<BlobId>,
+}
+
+pub const MAX_DICTIONARY_COUNT: usize = 16;
+
+impl RegistryExtensions {
+    pub fn set_dictionary(&mut self, dictionary: BlobId) {
+        self.dictionaries.retain(|former| *former != dictionary);
+        self.dictionaries.insert(0, dictionary);
+        self.dictionaries.truncate(MAX_DICTIONARY_COUNT);
+    }
 }
 
 pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {

@@ -29,6 +29,7 @@ pub struct FleetSpec {
     pub governance_key_count: u8,
     pub governance_threshold: u8,
     pub hazard_table: HazardTable,
+    pub dictionary: Option<BlobId>,
     pub contact_plan: BlobId,
     pub proposers: Vec<NodeId>,
     pub parameters: Parameters,
@@ -59,6 +60,7 @@ impl FleetSpec {
             hazard_table: HazardTable {
                 routine: vec![RoutineRule { apid: HOUSEKEEPING_APID, offset: 0, pattern: Vec::new() }],
             },
+            dictionary: None,
             contact_plan: BlobId { digest: Hash::compute(&[]), size: 0 },
             proposers: (1..=satellite_count).map(NodeId).collect(),
             parameters: Parameters::default(),
@@ -88,7 +90,7 @@ impl FleetSpec {
         let governance_keys =
             (0..self.governance_key_count).map(|index| Ok(get_keys(KeyOwner::Governance(index))?.ed25519));
         let registry = Registry {
-            extensions: RegistryExtensions::default(),
+            extensions: RegistryExtensions { dictionaries: Vec::from_iter(self.dictionary), ..Default::default() },
             committee: Hashed::new(Committee { epoch: 0, members }),
             centers,
             principals,

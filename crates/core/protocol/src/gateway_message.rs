@@ -85,3 +85,12 @@ pub struct VoteProgress {
     /// Satellites that have not voted for a long time, and centers that the WAN does not reach.
     pub silent_nodes: Vec<NodeId>,
 }
+
+/// A gateway's unproven account of its recent passes.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LinkReport {
+    /// When it first heard the satellite in each of its newest passes since its start, oldest first.
+    pub heard_passes: Vec<(NodeId, MissionTime)>,
+    /// For each target and image whose transfer it has taken part in, the bytes that it had not sent in the last pass.
+    pub unsent_image_bytes: Vec<(NodeId, BlobId, u32)>,
+}

@@ -70,6 +70,9 @@ pub enum GovernanceAction {
     RequireSigners {
         key_sets: Vec<GovernanceKeys>,
     },
+    SetDictionary {
+        dictionary: BlobId,
+    },
 }
 
 /// Actions that take effect together or not at all, with the exceptions that [`OperationResult`] names.
@@ -257,6 +260,7 @@ impl Draft {
             GovernanceAction::SetGovernanceKeys { keys } => self.registry.governance_keys = keys,
             GovernanceAction::SetParameters { parameters } => self.registry.parameters = parameters,
             GovernanceAction::SetRecoveryRules { rules } => self.registry.extensions.recovery_rules = rules,
+            GovernanceAction::SetDictionary { dictionary } => self.registry.extensions.set_dictionary(dictionary),
             GovernanceAction::RevokeKey { key } => self.registry.principals.retain(|_, principal| principal.key != key),
             GovernanceAction::Queue { .. }
             | GovernanceAction::ReadmitSatellites(_)

@@ -148,6 +148,7 @@ impl GovernanceAction {
             | Self::SetContactPlan { .. }
             | Self::SetGovernanceKeys { .. }
             | Self::SetParameters { .. }
+            | Self::SetDictionary { .. }
             | Self::SetRecoveryRules { .. } => Some(Subject::Setting(codec::encode(self)[0])),
             Self::AddCenter { .. }
             | Self::CloseEpoch { .. }

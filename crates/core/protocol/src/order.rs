@@ -6,6 +6,8 @@ use borsh::io;
 /// How long after `execute_at` a command may still start, unless its order names another tolerance.
 pub const DEFAULT_TOLERANCE_MS: u64 = 60_000;
 
+pub const MAX_REASON_BYTES: usize = 256;
+
 /// Identifies a [`CommandOrder`]; see [`CommandOrder::compute_id`].
 pub type CommandId = Hash;
 
@@ -101,34 +103,53 @@ pub struct OrderExtensions {
     /// confirmation, it is the owner of the command that the order names.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub owner: Option<PrincipalId>,
+    /// Why the operator issued the command, in at most [`MAX_REASON_BYTES`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// The digest of the dictionary that the registry named when the operator signed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dictionary: Option<Hash>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub campaign: Option<Box<CampaignLink>>,
+}
+
+/// The position of an order in a campaign. Each order names the one before it, so the last one commits to all.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CampaignLink {
+    /// At most [`MAX_NAME_BYTES`].
+    pub name: String,
+    pub index: u16,
+    pub command_count: u16,
+    /// The command at `index - 1`. Unlike a predecessor, it does not constrain execution.
+    pub previous: Option<CommandId>,
 }
 
 const ISSUED_AT_TAG: u8 = 128;
 const TOLERANCE_TAG: u8 = 129;
 const NEEDS_APPROVER_TAG: u8 = 130;
 const OWNER_TAG: u8 = 131;
+const REASON_TAG: u8 = 132;
+const DICTIONARY_TAG: u8 = 133;
+const CAMPAIGN_TAG: u8 = 134;
 
 impl BorshSerialize for CommandOrder {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor, extensions, action } =
             self;
-        let OrderExtensions { issued_at, tolerance_ms, needs_approver, owner } = extensions;
+        let OrderExtensions { issued_at, tolerance_ms, needs_approver, owner, reason, dictionary, campaign } =
+            extensions;
         borsh::to_writer(
             &mut *writer,
             &(nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor),
         )?;
-        if let Some(issued_at) = issued_at {
-            borsh::to_writer(&mut *writer, &(ISSUED_AT_TAG, issued_at))?;
-        }
-        if let Some(tolerance_ms) = tolerance_ms {
-            borsh::to_writer(&mut *writer, &(TOLERANCE_TAG, tolerance_ms))?;
-        }
-        if *needs_approver {
-            writer.write_all(&[NEEDS_APPROVER_TAG])?;
-        }
-        if let Some(owner) = owner {
-            borsh::to_writer(&mut *writer, &(OWNER_TAG, owner))?;
-        }
+        write_extension(writer, ISSUED_AT_TAG, issued_at)?;
+        write_extension(writer, TOLERANCE_TAG, tolerance_ms)?;
+        write_extension(writer, NEEDS_APPROVER_TAG, &needs_approver.then_some(()))?;
+        write_extension(writer, OWNER_TAG, owner)?;
+        write_extension(writer, REASON_TAG, reason)?;
+        write_extension(writer, DICTIONARY_TAG, dictionary)?;
+        write_extension(writer, CAMPAIGN_TAG, campaign)?;
         borsh::to_writer(writer, action)
     }
 }
@@ -137,28 +158,38 @@ impl BorshDeserialize for CommandOrder {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let mut extensions = OrderExtensions::default();
         let mut tag = u8::deserialize_reader(reader)?;
-        if tag == ISSUED_AT_TAG {
-            extensions.issued_at = Some(MissionTime::deserialize_reader(reader)?);
-            tag = u8::deserialize_reader(reader)?;
-        }
-        if tag == TOLERANCE_TAG {
-            extensions.tolerance_ms = Some(u64::deserialize_reader(reader)?);
-            tag = u8::deserialize_reader(reader)?;
-        }
-        if tag == NEEDS_APPROVER_TAG {
-            extensions.needs_approver = true;
-            tag = u8::deserialize_reader(reader)?;
-        }
-        if tag == OWNER_TAG {
-            extensions.owner = Some(PrincipalId::deserialize_reader(reader)?);
-            tag = u8::deserialize_reader(reader)?;
-        }
+        let extensions = OrderExtensions {
+            issued_at: read_extension(reader, &mut tag, ISSUED_AT_TAG)?,
+            tolerance_ms: read_extension(reader, &mut tag, TOLERANCE_TAG)?,
+            needs_approver: read_extension::<()>(reader, &mut tag, NEEDS_APPROVER_TAG)?.is_some(),
+            owner: read_extension(reader, &mut tag, OWNER_TAG)?,
+            reason: read_extension(reader, &mut tag, REASON_TAG)?,
+            dictionary: read_extension(reader, &mut tag, DICTIONARY_TAG)?,
+            campaign: read_extension(reader, &mut tag, CAMPAIGN_TAG)?,
+        };
         // An unknown, repeated or misordered extension fails here, as an unknown action.
         let action = borsh::de::EnumExt::deserialize_variant(reader, tag)?;
         Ok(Self { nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor, extensions, action })
     }
+}
+
+fn write_extension(writer: &mut impl io::Write, tag: u8, value: &Option<impl BorshSerialize>) -> io::Result<()> {
+    value.as_ref().map_or(Ok(()), |value| borsh::to_writer(writer, &(tag, value)))
+}
+
+/// If `next_tag` equals `expected_tag`, reads the value and then the following tag into `next_tag`.
+fn read_extension<T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+    next_tag: &mut u8,
+    expected_tag: u8,
+) -> io::Result<Option<T>> {
+    if *next_tag != expected_tag {
+        return Ok(None);
+    }
+    let value = T::deserialize_reader(reader)?;
+    *next_tag = u8::deserialize_reader(reader)?;
+    Ok(Some(value))
 }
 
 impl Statement for CommandOrder {

@@ -39,10 +39,20 @@ fn encode_order_to_known_bytes() {
         tolerance_ms: Some(6),
         needs_approver: true,
         owner: Some(PrincipalId(9)),
+        ..Default::default()
     };
-    for (extensions, extensions_hex) in
-        [(Default::default(), ""), (all, "800500000000000000810600000000000000828309000000")]
-    {
+    let annotations = OrderExtensions {
+        reason: Some("a".into()),
+        dictionary: Some(Hash([0x11; 32])),
+        campaign: Some(Box::new(CampaignLink { name: "b".into(), index: 0, command_count: 2, previous: None })),
+        ..Default::default()
+    };
+    let annotations_hex = format!("84010000006185{}8601000000620000020000", "11".repeat(32));
+    for (extensions, extensions_hex) in [
+        (Default::default(), ""),
+        (all, "800500000000000000810600000000000000828309000000"),
+        (annotations, &annotations_hex),
+    ] {
         let (order, bytes) = (create_order(extensions), create_bytes(extensions_hex));
         assert_eq!(codec::encode(&order), bytes);
         assert_eq!(codec::decode(&bytes).as_ref(), Ok(&order));

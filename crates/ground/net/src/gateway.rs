@@ -4,8 +4,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{
-    BlobId, ChainStatus, Hash, LogId, MissionTime, NodeId, RootSnapshot, RootUpdate, SignedGovernance, View,
-    VoteProgress,
+    BlobId, ChainStatus, Hash, LinkReport, LogId, MissionTime, NodeId, RootSnapshot, RootUpdate, SignedGovernance,
+    View, VoteProgress,
 };
 use serde::Serialize;
 
@@ -29,6 +29,10 @@ pub enum GatewayRequest {
     GetPendingOperations,
     /// Answered by [`GatewayResponse::RecoveryReport`].
     GetRecoveryReport,
+    /// Answered by [`GatewayResponse::Dictionary`], if the registry names the blob as a dictionary.
+    GetDictionary(BlobId),
+    /// Answered by [`GatewayResponse::LinkReport`].
+    GetLinkReport,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,6 +52,9 @@ pub enum GatewayResponse {
         head: Box<RootSnapshot>,
         report: Vec<u8>,
     },
+    /// Check it against the requested digest.
+    Dictionary(Vec<u8>),
+    LinkReport(LinkReport),
 }
 
 /// A gateway's own account of its state. Nothing in it is proven.

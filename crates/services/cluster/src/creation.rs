@@ -21,6 +21,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+const DICTIONARY_FILE: &str = "dictionary.xtce";
+
 /// Returns the default fleet for `plan`: [`FleetSpec::new`] with the plan's digest and proposer order.
 pub fn create_fleet_spec(satellite_count: u16, center_count: u16, plan: &ContactPlan, has_wan: bool) -> FleetSpec {
     let mut spec = FleetSpec::new(satellite_count, center_count);
@@ -43,6 +45,8 @@ pub struct ClusterOptions {
     pub public_key_directory: Option<PathBuf>,
     /// What the nodes are told. It must be the plan that `spec` names.
     pub plan: ContactPlan,
+    /// The text of the command dictionary that `spec` names.
+    pub dictionary: Option<String>,
     /// What the emulator replays. `None`: the plan.
     pub actual: Option<ContactPlan>,
     pub link: LinkConditions,
@@ -65,6 +69,7 @@ impl ClusterOptions {
             key_seed: rand::random(),
             public_key_directory: None,
             plan,
+            dictionary: None,
             actual: None,
             link: LinkConditions::default(),
             link_seed: 0,
@@ -109,6 +114,9 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
 
     write_text(&directory.join(GENESIS_FILE), &genesis.to_json())?;
     write_text(&directory.join(PLAN_FILE), &options.plan.format_ionrc())?;
+    if let Some(text) = &options.dictionary {
+        write_text(&directory.join(DICTIONARY_FILE), text)?;
+    }
     write_text(&directory.join(ACTUAL_PLAN_FILE), &options.actual.as_ref().unwrap_or(&options.plan).format_ionrc())?;
     clock.write_file(&directory.join(CLOCK_FILE))?;
     let writer = ClusterWriter { cluster: &cluster, options, addresses };
@@ -244,7 +252,9 @@ impl ClusterWriter<'_> {
             }
             ProcessId::Gateway(center) => {
                 let node = self.write_node_key(id, KeyOwner::Gateway(center))?;
-                GatewayConfig { version, center, listen, plan, node, radio, validators, gateways }.write_file(&path)?;
+                let dictionary = self.options.dictionary.as_ref().map(|_| root.join(DICTIONARY_FILE));
+                GatewayConfig { version, center, listen, plan, dictionary, node, radio, validators, gateways }
+                    .write_file(&path)?;
             }
             ProcessId::Satellite(satellite) => {
                 let node = self.write_node_key(id, KeyOwner::Satellite(satellite))?;

@@ -75,6 +75,16 @@ pub trait GatewayMachine: RadioNode {
     /// Returns the encoding of the contact plan that the final head names, if all of it has arrived.
     fn read_plan(&self) -> Option<Vec<u8>>;
 
+    /// Returns a stored blob that the final head names as a dictionary. A test double has none.
+    fn read_dictionary(&self, _id: BlobId) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// A test double reports no pass.
+    fn get_link_report(&self) -> LinkReport {
+        LinkReport::default()
+    }
+
     fn get_vote_progress(&self, now: MissionTime, log: LogId, index: u64) -> VoteProgress;
 
     /// Returns the root replica, for operators' queries and for heads from outside a session. A test double has none.

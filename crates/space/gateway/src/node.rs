@@ -174,6 +174,15 @@ impl GatewayMachine for GatewayNode {
         }
     }
 
+    fn read_dictionary(&self, id: BlobId) -> Option<Vec<u8>> {
+        let is_dictionary = self.relay.get_root_state().registry.extensions.dictionaries.contains(&id);
+        is_dictionary.then(|| self.relay.get_courier().read_blob(id))?
+    }
+
+    fn get_link_report(&self) -> LinkReport {
+        self.relay.get_link_report()
+    }
+
     fn get_vote_progress(&self, now: MissionTime, log: LogId, index: u64) -> VoteProgress {
         read_vote_progress(&self.relay, now, log, index)
     }

@@ -120,6 +120,13 @@ impl Relay {
         &mut self.protocols.courier
     }
 
+    pub fn get_link_report(&self) -> orbital_protocol::LinkReport {
+        orbital_protocol::LinkReport {
+            heard_passes: self.get_briefings().list_heard_passes(),
+            unsent_image_bytes: self.get_courier().list_unsent_image_bytes(),
+        }
+    }
+
     pub fn get_briefings(&self) -> &Briefings {
         &self.protocols.briefings
     }

@@ -19,7 +19,7 @@ pub struct Upload {
 pub struct BlobStore {
     max_bytes: u64,
     blobs: BTreeMap<BlobId, Blob>,
-    /// The registry's plan, then the images of held commands, most important first, as far as they fit in `max_bytes`.
+    /// The registry's blobs, then the images of held commands, most important first, as far as they fit in `max_bytes`.
     needed: Vec<BlobId>,
     /// Blobs that a client has uploaded ahead of their command.
     uploads: BTreeMap<BlobId, Upload>,
@@ -46,10 +46,10 @@ impl BlobStore {
         requests.filter(|(_, missing_count)| *missing_count > 0).collect()
     }
 
-    /// Deletes every blob that is neither `plan`, nor among the first `images` that fit, nor an upload. The plan is not
-    /// charged, so that a satellite always has space for the largest images of two sets of signers.
-    pub fn set_needed_blobs(&mut self, plan: Option<BlobId>, images: impl IntoIterator<Item = BlobId>) {
-        self.needed = Vec::from_iter(plan);
+    /// Deletes every blob that is neither in `registered`, nor among the first `images` that fit, nor an upload.
+    /// `registered` is not charged, so that a satellite always has space for the largest images of two sets of signers.
+    pub fn set_needed_blobs(&mut self, registered: Vec<BlobId>, images: impl IntoIterator<Item = BlobId>) {
+        self.needed = registered;
         let mut free_bytes = self.max_bytes;
         for id in images {
             if u64::from(id.size) <= free_bytes && !self.needed.contains(&id) {

@@ -67,6 +67,11 @@ impl BundleStore {
         Self { node, max_bytes, bundles: BTreeMap::new() }
     }
 
+    /// Returns whether a held command loads `image` on `target`.
+    pub fn has_load(&self, target: NodeId, image: BlobId) -> bool {
+        self.bundles.values().any(|held| held.get_order().satellite == target && held.get_image() == Some(image))
+    }
+
     pub fn get_bundles(&self) -> &BTreeMap<CommandId, HeldBundle> {
         &self.bundles
     }

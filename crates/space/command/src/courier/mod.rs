@@ -148,6 +148,8 @@ pub struct Courier {
     pass_histories: BTreeMap<NodeId, PassHistory>,
     /// Per peer and blob, the number of chunks left in the current cycle of one-way passes.
     blind_cursors: BTreeMap<(NodeId, BlobId), u32>,
+    /// Per target and image, the number of chunks that were not sent when their last two-way pass ended.
+    unsent_chunk_counts: BTreeMap<(NodeId, BlobId), u32>,
     failure_counts: BTreeMap<NodeId, u32>,
     invalid_count: u64,
     events: VecDeque<Event>,
@@ -184,6 +186,7 @@ impl Courier {
             sessions: BTreeMap::new(),
             pass_histories: BTreeMap::new(),
             blind_cursors: BTreeMap::new(),
+            unsent_chunk_counts: BTreeMap::new(),
             failure_counts: BTreeMap::new(),
             invalid_count: 0,
             events: VecDeque::new(),

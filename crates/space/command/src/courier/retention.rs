@@ -26,6 +26,7 @@ impl Courier {
         self.maintain_reports(now);
         self.update_needed_blobs(now);
         self.blind_cursors.retain(|(_, id), _| self.blobs.get_blob(*id).is_some());
+        self.unsent_chunk_counts.retain(|&(target, image), _| self.bundles.has_load(target, image));
         self.sessions.values_mut().for_each(|session| session.refresh_knowledge(now));
         self.revision += 1;
     }
@@ -157,7 +158,10 @@ impl Courier {
         });
         let plan = Some(self.root.registry.contact_plan);
         let plan = plan.filter(|plan| *plan != self.config.plan_id && plan.size <= MAX_BLOB_BYTES);
-        self.blobs.set_needed_blobs(plan, loads.filter_map(HeldBundle::get_image));
+        let dictionaries = self.root.registry.extensions.dictionaries.iter().copied();
+        let dictionaries = dictionaries.filter(|dictionary| node.is_center() && dictionary.size <= MAX_BLOB_BYTES);
+        self.blobs
+            .set_needed_blobs(plan.into_iter().chain(dictionaries).collect(), loads.filter_map(HeldBundle::get_image));
     }
 }
 

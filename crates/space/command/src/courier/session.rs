@@ -109,7 +109,25 @@ impl Courier {
         self.sessions.insert(peer, session);
     }
 
+    /// Lists, per target and image, the bytes that were not sent in the open or last two-way pass.
+    pub fn list_unsent_image_bytes(&self) -> Vec<(NodeId, BlobId, u32)> {
+        let mut counts = self.unsent_chunk_counts.clone();
+        counts.extend(self.sessions.keys().flat_map(|peer| self.list_unsent_chunk_counts(*peer)));
+        let convert_count = |((target, image), count): ((NodeId, BlobId), u32)| {
+            (target, image, count.saturating_mul(CHUNK_BYTES as u32).min(image.size))
+        };
+        counts.into_iter().map(convert_count).collect()
+    }
+
+    fn list_unsent_chunk_counts(&self, peer: NodeId) -> Vec<((NodeId, BlobId), u32)> {
+        let session = self.sessions.get(&peer).filter(|session| session.kind == SessionKind::TwoWayPass);
+        let requests = session.into_iter().flat_map(|session| &session.blob_requests);
+        let own_requests = requests.filter(|(image, _)| self.bundles.has_load(peer, *image));
+        own_requests.map(|&(image, count)| ((peer, image), count)).collect()
+    }
+
     pub fn close_session(&mut self, peer: NodeId) {
+        self.unsent_chunk_counts.extend(self.list_unsent_chunk_counts(peer));
         if let Some(session) = self.sessions.remove(&peer)
             && session.kind == SessionKind::OneWayPass
         {
@@ -372,11 +390,7 @@ impl Courier {
     }
 
     fn select_chunk(&self, peer: NodeId, session: &mut Session) -> Option<Message> {
-        let is_for_peer = |id: BlobId| {
-            let mut bundles = self.bundles.get_bundles().values();
-            id == self.root.registry.contact_plan
-                || bundles.any(|held| held.get_order().satellite == peer && held.get_image() == Some(id))
-        };
+        let is_for_peer = |id: BlobId| id == self.root.registry.contact_plan || self.bundles.has_load(peer, id);
         let has_budget = session.carriage_budget > 0;
         let (blob, index, chunk) = session.blob_requests.iter_mut().find_map(|(id, missing_count)| {
             let index = missing_count.checked_sub(1)?;

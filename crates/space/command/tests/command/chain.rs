@@ -150,7 +150,12 @@ fn sign_kept_links_again_with_a_new_key() {
 fn fit_the_largest_bundle_in_one_link() {
     let mut ledger = Ledger::new();
     let action = CommandAction::Packet { bytes: vec![0; MAX_COMMAND_PACKET_BYTES] };
-    let order = CommandOrder { action, predecessor: Some(Hash::default()), ..create_routine(0) };
+    let mut order = CommandOrder { action, predecessor: Some(Hash::default()), ..create_routine(0) };
+    let link =
+        CampaignLink { name: "n".repeat(MAX_NAME_BYTES), index: 1, command_count: 2, previous: order.predecessor };
+    order.extensions.campaign = Some(Box::new(link));
+    order.extensions.reason = Some("r".repeat(MAX_REASON_BYTES));
+    order.extensions.dictionary = Some(Hash::default());
     let mut copy = CommandCopy::from_bundle(&ledger.log_order(&order, &BOTH_OPERATORS)).unwrap();
     copy.command.signatures.resize(MAX_COMMAND_SIGNATURE_COUNT, copy.command.signatures[0]);
     let proof = copy.ground_proof.as_mut().unwrap();

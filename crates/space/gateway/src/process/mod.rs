@@ -102,7 +102,17 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
         let setup = read_setup(config.center, &config.node, &config.plan)?;
         let (host, records) = Host::open(&config.node, &config.radio, directory)?;
         let genesis = setup.genesis.clone();
-        let node = create_node(host.clock.get_time(), setup, records);
+        let mut node = create_node(host.clock.get_time(), setup, records);
+        if let Some(path) = &config.dictionary {
+            let bytes = orbital_config::read_text(path)?.into_bytes();
+            ensure!(
+                orbital_protocol::BlobId::from_bytes(&bytes).as_slice() == genesis.registry.extensions.dictionaries,
+                "{} is not the dictionary that genesis names",
+                path.display()
+            );
+            node.upload_blob(host.clock.get_time(), PrincipalId::from_gateway(config.center), &bytes)
+                .map_or_else(|error| tracing::warn!(%error, "cannot store the dictionary of genesis"), drop);
+        }
         let (head, head_receiver) = watch::channel(node.get_snapshot());
 
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
@@ -215,6 +225,11 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                 Some(bytes) => GatewayResponse::Plan(bytes),
                 None => GatewayResponse::Refused("the contact plan has not reached this gateway yet".into()),
             },
+            GatewayRequest::GetDictionary(id) => match self.node.read_dictionary(id) {
+                Some(bytes) => GatewayResponse::Dictionary(bytes),
+                None => GatewayResponse::Refused("this gateway does not have the dictionary".into()),
+            },
+            GatewayRequest::GetLinkReport => GatewayResponse::LinkReport(self.node.get_link_report()),
             GatewayRequest::UploadBlob(bytes) => match self.node.upload_blob(now, principal, &bytes) {
                 Ok(blob) => GatewayResponse::BlobStored(blob),
                 Err(error) => GatewayResponse::Refused(error.to_string()),

@@ -1,0 +1,174 @@
+//! Reads a container as one command.
+
+use crate::bits::{BitReader, get_bit};
+use crate::encode::Encoder;
+use crate::model::*;
+use crate::packet::Checksum;
+use crate::scalar::format_plain;
+use crate::{Arguments, DecodedArgument, DecodedCommand};
+use itertools::Itertools;
+use orbital_protocol::{escape_text, quote_text};
+use serde_json::Value;
+
+pub enum DecodeFailure {
+    /// A fixed or assigned value differs.
+    OtherCommand,
+    /// The container matches up to a construct that is not supported.
+    Unsupported(String),
+    Invalid(String),
+}
+
+impl From<String> for DecodeFailure {
+    fn from(reason: String) -> Self {
+        Self::Invalid(reason)
+    }
+}
+
+struct Decoder<'a> {
+    reader: BitReader<'a>,
+    scope: Scope<'a>,
+    checksum: Checksum,
+    /// Whether a value without a size or delimiter has taken the rest of the container.
+    is_rest_taken: bool,
+}
+
+pub fn decode_container(command: &Command, bytes: &[u8], checksum: Checksum) -> Result<DecodedCommand, DecodeFailure> {
+    let mut decoder =
+        Decoder { reader: BitReader { bytes, position: 0 }, scope: Scope::default(), checksum, is_rest_taken: false };
+    let mut arguments = Vec::new();
+    for (location, entry) in &command.entries {
+        decoder.check_position_known()?;
+        decoder.reader.position = location.resolve_position(decoder.reader.position)?;
+        match entry {
+            Entry::Fixed(bits) => decoder.expect_bits(bits.iter().copied())?,
+            Entry::Argument(index) => match &command.arguments[*index] {
+                field if command.assignments.contains_key(&field.name) => decoder.expect_assignment(command, field)?,
+                field => arguments.push(decoder.read_field(field)?),
+            },
+            Entry::Unsupported(reason) => return Err(DecodeFailure::Unsupported(reason.clone())),
+        }
+    }
+    let Encoder { writer, range_violations: warnings, .. } =
+        Encoder::encode_command(command, &collect_values(&arguments))?;
+    if writer.bytes.len() != bytes.len() {
+        return Err(format!("it has {} bytes instead of {}", bytes.len(), writer.bytes.len()).into());
+    }
+    let is_different = |position: &usize| {
+        !checksum.is_computed_bit(*position) && get_bit(bytes, *position) != get_bit(&writer.bytes, *position)
+    };
+    if let Some(position) = (0..8 * bytes.len()).find(is_different) {
+        return Err(format!("its arguments do not account for the byte at offset {}", position / 8).into());
+    }
+    Ok(DecodedCommand { name: command.name.clone(), description: command.description.clone(), arguments, warnings })
+}
+
+fn collect_values(arguments: &[DecodedArgument]) -> Arguments {
+    arguments.iter().map(|argument| (argument.name.clone(), argument.value.clone())).collect()
+}
+
+impl<'a> Decoder<'a> {
+    fn check_position_known(&self) -> Result<(), DecodeFailure> {
+        if self.is_rest_taken {
+            return Err(DecodeFailure::Unsupported("a field follows a value without a size".into()));
+        }
+        Ok(())
+    }
+
+    fn expect_bits(&mut self, bits: impl Iterator<Item = bool>) -> Result<(), DecodeFailure> {
+        for expected in bits {
+            let actual = get_bit(self.reader.bytes, self.reader.position).ok_or(DecodeFailure::OtherCommand)?;
+            if actual != expected && !self.checksum.is_computed_bit(self.reader.position) {
+                return Err(DecodeFailure::OtherCommand);
+            }
+            self.reader.position += 1;
+        }
+        Ok(())
+    }
+
+    fn expect_assignment(&mut self, command: &Command, field: &'a Field) -> Result<(), DecodeFailure> {
+        let mut encoder = Encoder { scope: std::mem::take(&mut self.scope), ..Encoder::default() };
+        let start = self.reader.position % 8;
+        encoder.writer.position = start;
+        encoder.write_field(field, &command.arguments, &command.assignments).map_err(DecodeFailure::Unsupported)?;
+        self.scope = encoder.scope;
+        self.expect_bits(
+            (start..encoder.writer.position).filter_map(|position| get_bit(&encoder.writer.bytes, position)),
+        )
+    }
+
+    fn read_field(&mut self, Field { name, data_type, .. }: &'a Field) -> Result<DecodedArgument, DecodeFailure> {
+        let add_name = |reason| format!("{}: {reason}", escape_text(name));
+        let (value, text) = self.read_value(name, data_type).map_err(|failure| match failure {
+            DecodeFailure::Invalid(reason) => DecodeFailure::Invalid(add_name(reason)),
+            DecodeFailure::Unsupported(reason) => DecodeFailure::Unsupported(add_name(reason)),
+            DecodeFailure::OtherCommand => failure,
+        })?;
+        Ok(DecodedArgument { name: name.clone(), value, unit: data_type.unit.clone(), text })
+    }
+
+    /// Returns the value and its text.
+    fn read_value(&mut self, name: &'a str, data_type: &'a DataType) -> Result<(Value, String), DecodeFailure> {
+        self.scope.count_field()?;
+        self.check_position_known()?;
+        Ok(match &data_type.kind {
+            TypeKind::Scalar(scalar) => {
+                let raw = scalar.unpack_raw(self.reader.read_integer(scalar.size_bits, scalar.is_little_endian)?);
+                if let (Meaning::Number, Ok(integer)) = (&scalar.meaning, raw.to_integer()) {
+                    self.scope.integers.push((name, integer));
+                }
+                let value = scalar.convert_from_raw(raw)?;
+                let text = match &scalar.meaning {
+                    Meaning::Enumeration(states) => {
+                        states.iter().filter(|state| Number::Integer(state.1) == raw).map(|state| &state.0).join(" or ")
+                    }
+                    _ => format_plain(&value),
+                };
+                (value, escape_text(&[&text].into_iter().chain(&data_type.unit).join(" ")))
+            }
+            TypeKind::String(buffer) => {
+                let text = String::from_utf8(self.read_buffer(buffer)?).map_err(|error| error.to_string())?;
+                let text = if buffer.delimiter == Delimiter::None { text.trim_end_matches('\0') } else { &text };
+                (text.into(), quote_text(text))
+            }
+            TypeKind::Binary(buffer) => {
+                let digits = hex::encode(self.read_buffer(buffer)?);
+                (digits.as_str().into(), format!("0x{digits}"))
+            }
+            TypeKind::Aggregate(members) => {
+                let outer_count = self.scope.integers.len();
+                let members: Vec<_> = members.iter().map(|member| self.read_field(member)).try_collect()?;
+                self.scope.integers.truncate(outer_count);
+                let mut texts = members.iter().map(|member| format!("{} = {}", escape_text(&member.name), member.text));
+                (collect_values(&members).into(), format!("{{{}}}", texts.join(", ")))
+            }
+            TypeKind::Array { element, length } => {
+                let items = (0..self.scope.resolve_size(length)?).map(|_| self.read_value(name, element));
+                let (values, texts): (Vec<_>, Vec<_>) = items.try_collect()?;
+                (values.into(), format!("[{}]", texts.join(", ")))
+            }
+            TypeKind::Unsupported(reason) => return Err(DecodeFailure::Unsupported(reason.clone())),
+        })
+    }
+
+    fn read_buffer(&mut self, buffer: &Buffer) -> Result<Vec<u8>, String> {
+        let size_bits = buffer.size_bits.as_ref().map(|size| self.scope.resolve_size(size)).transpose()?;
+        self.is_rest_taken = size_bits.is_none() && buffer.delimiter == Delimiter::None;
+        let (reader, mut bytes) = (&mut self.reader, Vec::new());
+        let start = reader.position;
+        let max_length = match buffer.delimiter {
+            Delimiter::LeadingSize { size_bits, is_little_endian } => {
+                reader.read_integer(size_bits, is_little_endian)?
+            }
+            _ => size_bits.unwrap_or((8 * reader.bytes.len()).saturating_sub(start)) as u64 / 8,
+        };
+        for _ in 0..max_length {
+            let byte = reader.read_byte()?;
+            if buffer.delimiter == Delimiter::Terminator(byte) {
+                break;
+            }
+            bytes.push(byte);
+        }
+        reader.position = size_bits.map_or(reader.position, |size_bits| start + size_bits);
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,203 @@
+//! Converts between engineering values, raw numbers and their bits.
+
+use crate::model::{DataType, Meaning, Number, NumberEncoding, Scalar, ValidRange};
+use itertools::Itertools;
+use jiff::Timestamp;
+use serde_json::Value;
+use std::cmp::Ordering;
+use std::fmt;
+use std::ops::{Bound, RangeBounds, RangeInclusive};
+
+impl Number {
+    /// Accepts a decimal number, or an integer after `0x`, `0o` or `0b`.
+    pub fn parse(text: &str) -> Result<Self, String> {
+        let lowercase = text.trim().to_ascii_lowercase();
+        let parse_prefixed = |(prefix, radix)| u64::from_str_radix(lowercase.strip_prefix(prefix)?, radix).ok();
+        let prefixed = [("0x", 16), ("0o", 8), ("0b", 2)].into_iter().find_map(parse_prefixed);
+        let integer = prefixed.map(i128::from).or(lowercase.parse().ok()).map(Self::Integer);
+        let float = lowercase.parse().ok().filter(|float: &f64| float.is_finite()).map(Self::Float);
+        integer.or(float).ok_or_else(|| format!("expected a number such as 12, -0.5 or 0x1f, found {text:?}"))
+    }
+
+    pub fn to_float(self) -> f64 {
+        match self {
+            Self::Integer(integer) => integer as f64,
+            Self::Float(float) => float,
+        }
+    }
+
+    /// A float from 2^53 on is refused, because it may have been rounded.
+    pub fn to_integer(self) -> Result<i128, String> {
+        match self {
+            Self::Integer(integer) => Ok(integer),
+            Self::Float(float) if float.fract() == 0.0 && float.abs() < 2f64.powi(53) => Ok(float as i128),
+            Self::Float(_) => Err(format!("expected an integer, found {self}")),
+        }
+    }
+
+    fn to_value(self) -> Result<Value, String> {
+        let number = match self {
+            Self::Integer(integer) => serde_json::Number::from_i128(integer),
+            Self::Float(float) => serde_json::Number::from_f64(float),
+        };
+        number.map(Value::Number).ok_or_else(|| format!("{self} is not a finite number"))
+    }
+}
+
+impl PartialOrd for Number {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        match (self, other) {
+            (Self::Integer(left), Self::Integer(right)) => left.partial_cmp(right),
+            _ => self.to_float().partial_cmp(&other.to_float()),
+        }
+    }
+}
+
+impl PartialEq for Number {
+    fn eq(&self, other: &Self) -> bool {
+        self.partial_cmp(other) == Some(Ordering::Equal)
+    }
+}
+
+impl fmt::Display for Number {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Integer(integer) => write!(formatter, "{integer}"),
+            Self::Float(float) => write!(formatter, "{float:?}"),
+        }
+    }
+}
+
+impl fmt::Display for ValidRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let format_bound = |(bound, operator)| match bound {
+            Bound::Included(limit) => Some(format!("{operator}= {limit}")),
+            Bound::Excluded(limit) => Some(format!("{operator} {limit}")),
+            Bound::Unbounded => None,
+        };
+        let bounds = [(self.bounds.0, '>'), (self.bounds.1, '<')].into_iter().filter_map(format_bound).join(" and ");
+        write!(formatter, "{}{bounds}", if self.applies_to_raw_value { "raw value " } else { "" })
+    }
+}
+
+impl DataType {
+    /// Describes the violation if `value`, whose raw value is `raw`, is in none of the valid ranges.
+    pub fn find_range_violation(&self, value: Number, raw: Number) -> Option<String> {
+        let is_inside =
+            |range: &ValidRange| range.bounds.contains(if range.applies_to_raw_value { &raw } else { &value });
+        let is_valid = self.ranges.is_empty() || self.ranges.iter().any(is_inside);
+        (!is_valid).then(|| format!("{value} is outside the valid range ({})", self.ranges.iter().join(", or ")))
+    }
+}
+
+/// Returns a string without its quotes, and any other value as JSON.
+pub fn format_plain(value: &Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
+}
+
+impl Scalar {
+    pub fn convert_to_raw(&self, value: &Value) -> Result<Number, String> {
+        let text = format_plain(value);
+        let round_raw = |raw: f64| match self.encoding {
+            NumberEncoding::Ieee754 => Number::Float(raw),
+            _ => Number::Integer((raw + 0.5).floor() as i128),
+        };
+        match &self.meaning {
+            Meaning::Number => Number::parse(&text),
+            Meaning::Calibrated { slope, intercept } => {
+                Ok(round_raw(slope * Number::parse(&text)?.to_float() + intercept))
+            }
+            Meaning::Enumeration(states) => {
+                match states.iter().filter(|(label, _)| *label == text).dedup().at_most_one() {
+                    Ok(Some((_, raw))) => Ok(Number::Integer(*raw)),
+                    Ok(None) => Err(format!("expected {}, found {text:?}", self.describe_values())),
+                    Err(_) => Err(format!("the label {text:?} has several values")),
+                }
+            }
+            Meaning::Boolean(labels) => {
+                let find_label = |labels: [&str; 2]| labels.iter().position(|label| label.eq_ignore_ascii_case(&text));
+                let index = [labels.each_ref().map(String::as_str), ["false", "true"]].into_iter().find_map(find_label);
+                let index = index.ok_or_else(|| format!("expected {}, found {text:?}", self.describe_values()))?;
+                Ok(Number::Integer(index as i128))
+            }
+            Meaning::UnixTime { scale_s, offset_s } => {
+                let time: Timestamp = text.parse().map_err(|error| format!("expected an RFC 3339 time: {error}"))?;
+                Ok(round_raw((time.as_microsecond() as f64 - offset_s * 1e6) / (scale_s * 1e6)))
+            }
+        }
+    }
+
+    pub fn convert_from_raw(&self, raw: Number) -> Result<Value, String> {
+        let describe_unknown_state = || format!("the raw value {raw} has no label");
+        match &self.meaning {
+            Meaning::Number => raw.to_value(),
+            Meaning::Calibrated { slope, intercept } => {
+                // Rounding to 13 digits removes the error of the division, as in 0.30000000000000004.
+                let exact = (raw.to_float() - intercept) / slope;
+                let rounded = Number::parse(&format!("{exact:.12e}"))?.to_value()?;
+                if self.convert_to_raw(&rounded)? == raw { Ok(rounded) } else { Number::Float(exact).to_value() }
+            }
+            Meaning::Enumeration(states) => {
+                let state = states.iter().find(|(_, known)| Number::Integer(*known) == raw);
+                Ok(state.ok_or_else(describe_unknown_state)?.0.as_str().into())
+            }
+            Meaning::Boolean(labels) => {
+                let label = usize::try_from(raw.to_integer()?).ok().and_then(|index| labels.get(index));
+                Ok(label.ok_or_else(describe_unknown_state)?.as_str().into())
+            }
+            Meaning::UnixTime { scale_s, offset_s } => {
+                let unix_us = (raw.to_float() * (scale_s * 1e6) + offset_s * 1e6).round();
+                let time = Timestamp::from_microsecond(unix_us as i64);
+                Ok(time.map_err(|_| format!("the raw value {raw} is not a time"))?.to_string().into())
+            }
+        }
+    }
+
+    pub fn get_integer_range(&self) -> RangeInclusive<i128> {
+        let sign_bit = 1 << (self.size_bits - 1);
+        match self.encoding {
+            NumberEncoding::Unsigned => 0..=2 * sign_bit - 1,
+            NumberEncoding::TwosComplement => -sign_bit..=sign_bit - 1,
+            _ => 1 - sign_bit..=sign_bit - 1,
+        }
+    }
+
+    /// Unlike Yamcs, which drops the high bits, this refuses a number that does not fit.
+    pub fn pack_raw(&self, raw: Number) -> Result<u64, String> {
+        if self.encoding == NumberEncoding::Ieee754 {
+            return match (self.size_bits, raw.to_float() as f32) {
+                (64, _) => Ok(raw.to_float().to_bits()),
+                (_, single) if single.is_finite() => Ok(single.to_bits().into()),
+                _ => Err(format!("{raw} does not fit a 32-bit float")),
+            };
+        }
+        let (integer, range, modulus) = (raw.to_integer()?, self.get_integer_range(), 1 << self.size_bits);
+        if !range.contains(&integer) {
+            return Err(format!("the raw value {integer} does not fit {} bits ({range:?})", self.size_bits));
+        }
+        Ok(match self.encoding {
+            _ if integer >= 0 => integer,
+            NumberEncoding::SignMagnitude => modulus / 2 - integer,
+            NumberEncoding::OnesComplement => modulus + integer - 1,
+            _ => modulus + integer,
+        } as u64)
+    }
+
+    pub fn unpack_raw(&self, bits: u64) -> Number {
+        let (integer, modulus) = (i128::from(bits), 1 << self.size_bits);
+        match self.encoding {
+            NumberEncoding::Ieee754 if self.size_bits == 64 => Number::Float(f64::from_bits(bits)),
+            NumberEncoding::Ieee754 => {
+                // The shortest decimal form shows 0.1 instead of 0.10000000149011612.
+                let single = f32::from_bits(bits as u32);
+                let shortest = single.to_string().parse().ok().filter(|double| *double as f32 == single);
+                Number::Float(shortest.unwrap_or(f64::from(single)))
+            }
+            NumberEncoding::Unsigned => Number::Integer(integer),
+            _ if integer < modulus / 2 => Number::Integer(integer),
+            NumberEncoding::SignMagnitude => Number::Integer(modulus / 2 - integer),
+            NumberEncoding::OnesComplement => Number::Integer(integer - modulus + 1),
+            NumberEncoding::TwosComplement => Number::Integer(integer - modulus),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Describes commands and the values that their arguments accept.
+
+use crate::model::*;
+use crate::scalar::format_plain;
+use itertools::Itertools;
+use serde::Serialize;
+
+const MAX_LISTED_LABEL_COUNT: usize = 32;
+const MAX_DESCRIBED_DEPTH: usize = 4;
+
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct CommandSummary {
+    pub name: String,
+    pub description: Option<String>,
+    pub arguments: Vec<ArgumentSummary>,
+    /// Why the command can be neither encoded nor decoded.
+    pub unsupported: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct ArgumentSummary {
+    pub name: String,
+    /// The type, the valid range and the unit, as text.
+    pub values: String,
+    pub unit: Option<String>,
+    pub default: Option<String>,
+}
+
+impl CommandSummary {
+    pub(crate) fn from_command(command: &Command) -> Self {
+        let summarize_argument = |field: &Field| ArgumentSummary {
+            name: field.name.clone(),
+            values: field.data_type.describe_values(),
+            unit: field.data_type.unit.clone(),
+            default: field.default.as_ref().map(format_plain),
+        };
+        let unsupported = command.entries.iter().find_map(|(_, entry)| match entry {
+            Entry::Unsupported(reason) => Some(reason.clone()),
+            Entry::Argument(index) => command.arguments[*index].data_type.check_support().err(),
+            Entry::Fixed(_) => None,
+        });
+        let arguments = command.list_free_arguments().map(summarize_argument).collect();
+        Self { name: command.name.clone(), description: command.description.clone(), arguments, unsupported }
+    }
+}
+
+impl DataType {
+    pub fn check_support(&self) -> Result<(), String> {
+        if let TypeKind::Unsupported(reason) = &self.kind { Err(reason.clone()) } else { Ok(()) }
+    }
+
+    pub fn describe_values(&self) -> String {
+        self.describe_at_depth(0)
+    }
+
+    fn describe_at_depth(&self, depth: usize) -> String {
+        let kind = match &self.kind {
+            _ if depth > MAX_DESCRIBED_DEPTH => "...".into(),
+            TypeKind::Scalar(scalar) => scalar.describe_values(),
+            TypeKind::String(_) => "string".into(),
+            TypeKind::Binary(_) => "hexadecimal bytes".into(),
+            TypeKind::Aggregate(members) => {
+                let describe_member =
+                    |member: &Field| format!("{:?}: {}", member.name, member.data_type.describe_at_depth(depth + 1));
+                format!("{{{}}}", members.iter().map(describe_member).join("; "))
+            }
+            TypeKind::Array { element, .. } => format!("[{}; ...]", element.describe_at_depth(depth + 1)),
+            TypeKind::Unsupported(_) => "unsupported".into(),
+        };
+        let subject = if matches!(self.kind, TypeKind::Scalar(_)) { "" } else { "length " };
+        let ranges = (!self.ranges.is_empty()).then(|| format!("{subject}{}", self.ranges.iter().join(", or ")));
+        [kind].into_iter().chain(ranges).chain(self.unit.iter().map(|unit| format!("in {unit}"))).join(", ")
+    }
+}
+
+impl Scalar {
+    pub fn describe_values(&self) -> String {
+        match (&self.meaning, self.encoding) {
+            (Meaning::Calibrated { .. }, _) | (Meaning::Number, NumberEncoding::Ieee754) => "number".into(),
+            (Meaning::Number, NumberEncoding::Unsigned) => format!("unsigned {}-bit integer", self.size_bits),
+            (Meaning::Number, _) => format!("signed {}-bit integer", self.size_bits),
+            (Meaning::Enumeration(states), _) => {
+                let labels = states.iter().take(MAX_LISTED_LABEL_COUNT).map(|(label, _)| label).join(" | ");
+                format!("one of {labels}{}", if states.len() > MAX_LISTED_LABEL_COUNT { " | ..." } else { "" })
+            }
+            (Meaning::Boolean([zero, one]), _) => format!("one of {zero} | {one}"),
+            (Meaning::UnixTime { .. }, _) => "RFC 3339 time".into(),
+        }
+    }
+}
