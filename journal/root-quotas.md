@@ -54,7 +54,15 @@ p99 ratio of the other centers to the floor, with `center-byzantine`:
 On real processes at speed 600, the first 35 hours of `short` had a p99 ratio of 1.03 with `delay`, and of 1.13 and 1.28 in two
 runs with `flood`, all without a violation. Other work kept the load average of the 32 cores between 35 and 170, so the runs do
 not show how much of that the flood caused. One candidate is that gateways verify every anchor that arrives over the WAN, which
-has no rate limit: 30 per second at that speed.
+had no rate limit: 30 per second at that speed.
+
+## The WAN and the validators' connections
+
+A count per message kind would need a limit for each kind, above what an honest reconnection sends, and would miss a message that
+is expensive because it is large. The gateway's driver instead measures the time that each message takes, with its part of the
+following poll, and charges it to the peer's key. A peer beyond 5% of mission time is not read until it is within its share again.
+Nothing is dropped, so no protocol needs a retransmission for it. At clock speeds of 20 and more, only the limit of 16 queued
+messages per peer has an effect.
 
 ## Wrong guesses
 

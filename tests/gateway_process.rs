@@ -27,6 +27,10 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_speed(50.0)
+    }
+
+    fn with_speed(speed: f64) -> Self {
         let pairs = (1..=4).flat_map(|number| CENTERS.map(|center| (NodeId(number), center)));
         let contacts = pairs.flat_map(|(satellite, center)| [(satellite, center), (center, satellite)]).map(
             |(sender, receiver)| Contact {
@@ -37,7 +41,7 @@ impl Fixture {
                 bytes_per_s: 100_000,
             },
         );
-        let mut options = ClusterOptions { speed: 50.0, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
+        let mut options = ClusterOptions { speed, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
         options.spec.validator_count = 4;
         let directory = TemporaryDirectory::create_directory().unwrap();
         let cluster = create_cluster(directory.get_path(), &options).unwrap();
@@ -213,4 +217,40 @@ async fn anchor_next_epoch_after_validators_are_replaced_with_same_keys() {
     wait_until("the next epoch is open", async || get_final_size().is_some()).await;
     submitter.submit_entries(vec![Entry::OperatorAction { bytes: b"next epoch".into() }]).await.unwrap();
     wait_until("the next epoch has a final anchor", async || get_final_size() > Some(0)).await;
+}
+
+/// A slow machine can only lower the CPU time that the gateway gets within the flood's wall time.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn limit_cpu_time_for_invalid_commands_of_one_validator() {
+    let (mut fixture, gateway) = (Fixture::with_speed(1.0), ProcessId::Gateway(CENTERS[0]));
+    fixture.start_processes(|id| id == gateway);
+    let (fleet, mut log) = (fixture.create_test_fleet(), orbital_fixtures::FillerLog::default());
+    let command = fleet.sign_command(TestFleet::create_order(TARGET, HOUSEKEEPING_APID, 1), &[]);
+    let index = log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, Entry::Command(Box::new(command))));
+    let mut receipt = fleet.sign_receipt(Checkpoint::read(&log, TestFleet::LOG, 1).unwrap(), 1..=4);
+    receipt.signatures[0].1 = receipt.signatures[1].1;
+    let bundle = TestFleet::create_bundle(&log, index, CommandFinality::GroundFinal(receipt));
+    let frames = vec![orbital_net::Frame::encode_message(&ToGateway::Command(Box::new(bundle))); 100];
+
+    let config_path =
+        fixture.cluster.get_config_path(ProcessId::Validator { center: CENTERS[0], number: ValidatorId(1) });
+    let keys = orbital_config::ValidatorConfig::read_file(&config_path).unwrap().node.read_secret_keys().unwrap();
+    let peer = orbital_net::RemotePeer {
+        address: fixture.cluster.get_address(gateway).unwrap(),
+        key: fleet.create_signer(KeyOwner::Gateway(CENTERS[0])).get_ed25519_key(),
+    };
+    let endpoint = orbital_net::Endpoint::new(&keys, fleet.context.genesis_hash);
+    let mut connection = endpoint.connect_peer(&peer, orbital_net::Service::Anchoring).await.unwrap();
+    let pid = fixture.supervisor.get_pid(gateway).unwrap();
+    let read_cpu_s = || orbital_workload::ProcessUsage::read_usage(pid).unwrap().cpu_s;
+    let (start, initial_cpu_s) = (Instant::now(), read_cpu_s());
+    let send_flood = async { while connection.writer.write_frames(&frames).await.is_ok() {} };
+    tokio::time::timeout(Duration::from_secs(6), send_flood).await.expect_err("the gateway keeps the connection");
+    let core_share = (read_cpu_s() - initial_cpu_s) / start.elapsed().as_secs_f64();
+    assert!(core_share < 0.5, "core_share is {core_share}");
+    assert_eq!(
+        fixture.create_client("operator-1").get_gateway_status(CENTERS[0]).await.unwrap().pending_command_count,
+        0
+    );
 }

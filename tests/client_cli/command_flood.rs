@@ -1,4 +1,4 @@
-//! Measures the memory of a validator and of `orbital serve` while one operator floods signed commands.
+//! One operator floods signed commands: the index, and the memory of a validator and of `orbital serve`.
 
 use crate::{TestCluster, create_command, get_stdout};
 use orbital_client::Client;
@@ -19,7 +19,7 @@ async fn log_commands(cluster: &TestCluster, operator: &str, nonces: Range<u32>)
         Entry::Command(Box::new(command))
     };
     let submitter = client.open_submitter(NodeId::FIRST_CENTER);
-    for batch in Vec::from_iter(nonces.map(create_entry)).chunks(200) {
+    for batch in Vec::from_iter(nonces.map(create_entry)).chunks(1_100) {
         submitter.submit_entries(batch.to_vec()).await.unwrap();
     }
 }
@@ -38,6 +38,17 @@ fn read_memory(directory: &Path, argument: &str) -> Option<String> {
         let status = fs::read_to_string(process.path().join("status")).ok().filter(|_| is_in_directory)?;
         status.lines().find_map(|line| Some(line.strip_prefix("RssAnon:")?.trim().to_owned()))
     })
+}
+
+/// A validator reads the control entries of a commit from its log, 1,024 at a time.
+#[test]
+fn index_every_command_of_a_commit_that_exceeds_one_page() {
+    let (cluster, runtime) = (TestCluster::create_with_passes(1), tokio::runtime::Runtime::new().unwrap());
+    get_stdout(cluster.run_orbital("cluster up --only validator"));
+    runtime.block_on(log_commands(&cluster, "operator-1", 0..1_101));
+    for id in [0, 1_023, 1_024, 1_099, 1_100].map(|nonce| create_order(nonce).compute_id().to_string()) {
+        assert!(get_stdout(cluster.run_orbital(&format!("command status {id} --json"))).contains(&id));
+    }
 }
 
 #[test]

@@ -18,12 +18,15 @@ pub struct CommandCatalog {
     /// The history under which `reports` were derived.
     registries: Option<RegistryHistory>,
     shares: PrincipalShares,
+    /// The time and the principal of each command's earliest order.
+    authors: HashMap<CommandId, (MissionTime, PrincipalId)>,
     evicted_principals: BTreeMap<LogId, BTreeSet<PrincipalId>>,
 }
 
 impl CommandCatalog {
     /// Creates a catalog that keeps about `max_share_bytes` of the newest orders of each submitting principal, and as
-    /// much of its governance operations. The default catalog keeps all.
+    /// much of its governance operations. Deliveries and outcomes leave with their order, and one gateway's about one
+    /// principal's orders take at most twice that share. The default catalog keeps all.
     pub fn with_share_limit(max_share_bytes: usize) -> Self {
         Self { shares: PrincipalShares::new(max_share_bytes), ..Self::default() }
     }
@@ -36,17 +39,22 @@ impl CommandCatalog {
     /// Adds an entry, or replaces the one at its location. Entries about neither a command nor governance are ignored.
     pub fn add_entry(&mut self, entry: LoggedEntry) {
         self.remove_entry(entry.location);
-        while let Some(location) = self.shares.find_excess_entry(&entry.leaf) {
-            self.evicted_principals.entry(location.log).or_default().insert(entry.leaf.client);
-            self.remove_entry(location);
-        }
-        self.shares.add_entry(&entry);
         self.operations.extend(LoggedOperation::from_leaf(&entry.leaf).map(|operation| (entry.location, operation)));
-        if matches!(entry.leaf.entry, Entry::Governance(_)) {
-            self.entries.insert(entry.location, entry);
+        let id = Self::get_command_id(&entry.leaf.entry);
+        if id.is_none() && !matches!(entry.leaf.entry, Entry::Governance(_)) {
             return;
         }
-        let Some(id) = Self::get_command_id(&entry.leaf.entry) else { return };
+        while let Some(location) = self.shares.find_excess_entry(&entry.leaf, self.get_author(id)) {
+            self.evict_entry(location);
+        }
+        self.shares.assign_entry(&entry, self.get_author(id));
+        let Some(id) = id else {
+            self.entries.insert(entry.location, entry);
+            return;
+        };
+        if matches!(entry.leaf.entry, Entry::Command(_)) {
+            self.record_author(id, &entry.leaf);
+        }
         if let Some(target) = Self::get_target_id(&entry.leaf.entry).filter(|_| holds_order(&entry.leaf.entry, id)) {
             self.requests_by_target.entry(target).or_default().insert(id);
             self.targets_by_request.insert(id, target);
@@ -149,6 +157,35 @@ impl CommandCatalog {
         order.compute_cancelled_id().or(order.compute_confirmed_id())
     }
 
+    fn get_author(&self, command: Option<CommandId>) -> Option<PrincipalId> {
+        self.authors.get(&command?).map(|(_, author)| *author)
+    }
+
+    /// An outcome can be read before its order, which may be in another log.
+    fn record_author(&mut self, command: CommandId, order_leaf: &Leaf) {
+        if self.authors.get(&command).is_none_or(|(time, _)| order_leaf.time < *time) {
+            self.authors.insert(command, (order_leaf.time, order_leaf.client));
+            for location in self.locations_by_command.get(&command).into_iter().flatten() {
+                self.shares.assign_entry(&self.entries[location], Some(order_leaf.client));
+            }
+        }
+    }
+
+    /// Removes an entry and, with a command's last order, every other entry about that command.
+    fn evict_entry(&mut self, location: EntryLocation) {
+        let is_order = |entry: &LoggedEntry| matches!(entry.leaf.entry, Entry::Command(_));
+        let entry = &self.entries[&location];
+        let (principal, command) =
+            (entry.leaf.client, Self::get_command_id(&entry.leaf.entry).filter(|_| is_order(entry)));
+        self.evicted_principals.entry(location.log).or_default().insert(principal);
+        self.remove_entry(location);
+        let command = command.filter(|command| !self.list_entries(command).any(is_order));
+        for location in command.and_then(|command| self.locations_by_command.get(&command).cloned()).unwrap_or_default()
+        {
+            self.remove_entry(location);
+        }
+    }
+
     fn remove_entry(&mut self, location: EntryLocation) {
         self.operations.remove(&location);
         let Some(entry) = self.entries.remove(&location) else { return };
@@ -164,6 +201,7 @@ impl CommandCatalog {
 
     fn remove_command(&mut self, id: CommandId) {
         self.locations_by_command.remove(&id);
+        self.authors.remove(&id);
         self.reports.remove(&id);
         self.stale_commands.remove(&id);
         if let Some(target) = self.targets_by_request.remove(&id) {

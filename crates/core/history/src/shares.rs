@@ -1,18 +1,35 @@
-//! Limits the memory that the orders and governance operations of one submitting principal take in a catalog.
+//! Limits the memory that the entries of one submitting principal take in a catalog.
 
 use crate::LoggedEntry;
 use orbital_protocol::*;
 use std::collections::{BTreeSet, HashMap};
 
-/// An estimate of the maps and the report of one entry, without the two copies of its content.
-const ENTRY_OVERHEAD_BYTES: usize = 2_048;
+/// An estimate of the maps and the report of one order, without the two copies of its content.
+const ORDER_OVERHEAD_BYTES: usize = 2_048;
+/// A delivery or outcome has no report of its own.
+const EVENT_OVERHEAD_BYTES: usize = 256;
+/// An honest gateway's events about one command take less than this multiple of the order, so they leave with it.
+const EVENT_SHARE_FACTOR: usize = 2;
+
+/// Entries evict only older entries with the same key.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum ShareKey {
+    Orders(PrincipalId),
+    Governance(PrincipalId),
+    /// The deliveries and outcomes that `gateway` logs about the commands of `author`. With a share for the gateway
+    /// alone, one operator's commands would evict the outcomes of another's.
+    Events {
+        gateway: PrincipalId,
+        author: Option<PrincipalId>,
+    },
+}
 
 /// The default value has no limit.
 #[derive(Default)]
 pub(crate) struct PrincipalShares {
     max_share_bytes: Option<usize>,
-    order_shares: HashMap<PrincipalId, Share>,
-    governance_shares: HashMap<PrincipalId, Share>,
+    shares: HashMap<ShareKey, Share>,
+    keys_by_location: HashMap<EntryLocation, ShareKey>,
 }
 
 #[derive(Default)]
@@ -26,39 +43,45 @@ impl PrincipalShares {
         Self { max_share_bytes: Some(max_share_bytes), ..Self::default() }
     }
 
-    pub(crate) fn add_entry(&mut self, entry: &LoggedEntry) {
-        if let Some(share) = self.select_share(&entry.leaf) {
-            share.entries.insert((entry.leaf.time, entry.location));
-            share.byte_count += estimate_bytes(&entry.leaf);
+    /// Adds `entry`, or moves it to another share. `author` first logged the command that it names, if that is known.
+    pub(crate) fn assign_entry(&mut self, entry: &LoggedEntry, author: Option<PrincipalId>) {
+        if self.max_share_bytes.is_none() {
+            return;
         }
+        self.remove_entry(entry);
+        let key = select_key(&entry.leaf, author);
+        self.keys_by_location.insert(entry.location, key);
+        let share = self.shares.entry(key).or_default();
+        share.entries.insert((entry.leaf.time, entry.location));
+        share.byte_count += estimate_bytes(&entry.leaf, key);
     }
 
     pub(crate) fn remove_entry(&mut self, entry: &LoggedEntry) {
-        if let Some(share) = self.select_share(&entry.leaf) {
-            share.entries.remove(&(entry.leaf.time, entry.location));
-            share.byte_count -= estimate_bytes(&entry.leaf);
-        }
+        let Some(key) = self.keys_by_location.remove(&entry.location) else { return };
+        let share = self.shares.get_mut(&key).expect("an assigned entry has a share");
+        share.entries.remove(&(entry.leaf.time, entry.location));
+        share.byte_count -= estimate_bytes(&entry.leaf, key);
     }
 
     /// Returns the oldest entry in the share of `leaf`, if that share is full.
-    pub(crate) fn find_excess_entry(&mut self, leaf: &Leaf) -> Option<EntryLocation> {
-        let max_share_bytes = self.max_share_bytes?;
-        let share = self.select_share(leaf).filter(|share| share.byte_count >= max_share_bytes)?;
+    pub(crate) fn find_excess_entry(&self, leaf: &Leaf, author: Option<PrincipalId>) -> Option<EntryLocation> {
+        let key = select_key(leaf, author);
+        let factor = if matches!(key, ShareKey::Events { .. }) { EVENT_SHARE_FACTOR } else { 1 };
+        let max_share_bytes = self.max_share_bytes?.saturating_mul(factor);
+        let share = self.shares.get(&key).filter(|share| share.byte_count >= max_share_bytes)?;
         share.entries.first().map(|(_, location)| *location)
-    }
-
-    /// Deliveries and outcomes have no share: one operator's commands could fill a gateway's, and evict others' outcomes.
-    fn select_share(&mut self, leaf: &Leaf) -> Option<&mut Share> {
-        self.max_share_bytes?;
-        let shares = match leaf.entry {
-            Entry::Command(_) => &mut self.order_shares,
-            Entry::Governance(_) => &mut self.governance_shares,
-            _ => return None,
-        };
-        Some(shares.entry(leaf.client).or_default())
     }
 }
 
-fn estimate_bytes(leaf: &Leaf) -> usize {
-    ENTRY_OVERHEAD_BYTES + 2 * codec::encode(leaf).len()
+fn select_key(leaf: &Leaf, author: Option<PrincipalId>) -> ShareKey {
+    match leaf.entry {
+        Entry::Command(_) => ShareKey::Orders(leaf.client),
+        Entry::Governance(_) => ShareKey::Governance(leaf.client),
+        _ => ShareKey::Events { gateway: leaf.client, author },
+    }
+}
+
+fn estimate_bytes(leaf: &Leaf, key: ShareKey) -> usize {
+    let is_event = matches!(key, ShareKey::Events { .. });
+    2 * codec::get_encoded_size(leaf) + if is_event { EVENT_OVERHEAD_BYTES } else { ORDER_OVERHEAD_BYTES }
 }

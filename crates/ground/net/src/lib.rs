@@ -9,10 +9,12 @@
 //! | [`Endpoint`] | a key and a genesis hash; dials and accepts [`Connection`]s |
 //! | [`FrameReader`], [`FrameWriter`] | the two halves of a connection |
 //! | [`FrameSender`] | a queue, bounded in bytes, that any thread can write frames to |
+//! | [`ProcessingBudget`] | one peer's share of the thread that handles its messages |
 //! | [`PeerConnection`] | a connection that redials by itself and reports [`PeerEvent`]s |
 //!
 //! [`ledger`] and [`gateway`] have the messages that clients exchange with nodes.
 
+mod budget;
 mod endpoint;
 mod error;
 mod frame;
@@ -23,6 +25,7 @@ mod queue;
 mod redial;
 mod tls;
 
+pub use budget::{ProcessingBudget, ProcessingPermit};
 pub use endpoint::{Connection, Endpoint, RemotePeer, Service, WIRE_VERSION, bind_listener};
 pub use error::NetError;
 pub use frame::{Frame, FrameReader, FrameWriter, MAX_FRAME_BYTES, decode_message};

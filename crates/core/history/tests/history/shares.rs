@@ -1,5 +1,6 @@
 //! In a catalog with a share limit, a flood evicts only the oldest entries of its own principal.
 
+use crate::ledger::{APPROVER, HOME, Ledger, OPERATOR};
 use orbital_fixtures::TestFleet;
 use orbital_history::{CommandCatalog, LoggedEntry};
 use orbital_protocol::*;
@@ -29,4 +30,47 @@ fn evict_only_oldest_orders_of_flooder() {
     assert_eq!([1, 200].map(|nonce| count_entries(&burn.create_cancellation([nonce; 16]))), [0, 1]);
     assert!((5..=10).contains(&catalog.list_requests(&burn.compute_id()).count()));
     assert_eq!(*catalog.get_evicted_principals(), [(log, [flooder].into())].into());
+}
+
+const GATEWAY: PrincipalId = PrincipalId(900);
+
+/// Logs an order as `author` and its outcome, at both centers, as `GATEWAY`.
+fn log_executed_command(ledger: &mut Ledger, author: PrincipalId) -> CommandId {
+    let (order, first_index) = (ledger.create_order(HOUSEKEEPING_APID), ledger.entries.len());
+    ledger.log_order(HOME, &order, &[author]);
+    ledger.log_outcome(&order, OutcomeKind::Executed);
+    for (entry, client) in ledger.entries[first_index..].iter_mut().zip([author, GATEWAY, GATEWAY]) {
+        entry.leaf.client = client;
+    }
+    order.compute_id()
+}
+
+#[test]
+fn evict_outcomes_with_their_order_and_keep_those_of_other_operators() {
+    let mut ledger = Ledger::new();
+    let other_command = log_executed_command(&mut ledger, APPROVER);
+    // The outcomes are read before their order.
+    ledger.entries.reverse();
+    let flood: Vec<_> = (0..200).map(|_| log_executed_command(&mut ledger, OPERATOR)).collect();
+    let mut catalog = CommandCatalog::with_share_limit(20_000);
+    ledger.entries.into_iter().for_each(|entry| catalog.add_entry(entry));
+    assert_eq!(catalog.list_entries(&other_command).count(), 3);
+    let mut entry_counts: Vec<_> = flood.iter().map(|command| catalog.list_entries(command).count()).collect();
+    assert!(entry_counts.iter().sum::<usize>() <= 30);
+    entry_counts.dedup();
+    assert_eq!(entry_counts, [0, 3]);
+}
+
+#[test]
+fn bound_outcomes_that_a_gateway_invents() {
+    let mut ledger = Ledger::new();
+    let command = log_executed_command(&mut ledger, OPERATOR);
+    let invented = ledger.create_order(HOUSEKEEPING_APID);
+    (0..500).for_each(|_| ledger.log_outcome(&invented, OutcomeKind::Executed));
+    ledger.entries[1..].iter_mut().for_each(|entry| entry.leaf.client = GATEWAY);
+    let mut catalog = CommandCatalog::with_share_limit(20_000);
+    ledger.entries.into_iter().for_each(|entry| catalog.add_entry(entry));
+    assert_eq!(catalog.list_entries(&command).count(), 3);
+    assert!(catalog.list_entries(&invented.compute_id()).count() < 100);
+    assert!(catalog.get_evicted_principals()[&HOME].contains(&GATEWAY));
 }

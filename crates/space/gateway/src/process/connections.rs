@@ -62,7 +62,8 @@ impl Drop for LinkGuard<'_> {
 }
 
 pub async fn serve_gateway(network: &Network, connection: Connection, peer: NodeId) -> anyhow::Result<()> {
-    let Connection { mut reader, writer, .. } = connection;
+    let Connection { peer_key, mut reader, writer, .. } = connection;
+    let budget = network.get_peer_budget(peer_key);
     let (link, _guard, dropped) = Link::new(network, writer);
     let (link_id, sender) = (link.id, link.sender.clone());
     network.send_input(Input::WanOpened { peer, link });
@@ -74,7 +75,8 @@ pub async fn serve_gateway(network: &Network, connection: Connection, peer: Node
     let read_messages = async {
         loop {
             if let WanFrame::Message(message) = timeout(WAN_SILENCE_TIMEOUT, reader.read_message()).await?? {
-                network.send_input(Input::WanMessage { peer, link_id, message });
+                let permit = budget.acquire_permit().await;
+                network.send_input(Input::WanMessage { peer, link_id, message, permit });
             }
         }
     };
@@ -91,7 +93,8 @@ pub async fn serve_validator(
     log: LogId,
     validator: ValidatorId,
 ) -> anyhow::Result<()> {
-    let Connection { mut reader, writer, .. } = connection;
+    let Connection { peer_key, mut reader, writer, .. } = connection;
+    let budget = network.get_peer_budget(peer_key);
     reader.set_max_frame_bytes(MAX_VALIDATOR_FRAME_BYTES);
     let (link, _guard, dropped) = Link::new(network, writer);
     let addresses = network.config.validators.iter().map(|peer| (peer.center, peer.number, peer.address));
@@ -100,7 +103,8 @@ pub async fn serve_validator(
     let read_messages = async {
         loop {
             let message = reader.read_message().await?;
-            network.send_input(Input::ValidatorMessage { log, validator, message });
+            let permit = budget.acquire_permit().await;
+            network.send_input(Input::ValidatorMessage { log, validator, message, permit });
         }
     };
     tokio::select! {

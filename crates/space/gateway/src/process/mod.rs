@@ -13,8 +13,8 @@ use ledger_writer::LedgerWriter;
 use network::Network;
 use orbital_config::{GatewayConfig, UptimeClock};
 use orbital_link::modem::FromModem;
-use orbital_net::Frame;
 use orbital_net::gateway::{GatewayRequest, GatewayResponse};
+use orbital_net::{Frame, ProcessingPermit};
 use orbital_protocol::{
     Hash, LogId, MissionTime, NodeId, PrincipalId, RootSnapshot, RootUpdate, ToGateway, ValidatorId,
 };
@@ -23,6 +23,7 @@ use orbital_relay::{NodeEvent, NodeSetup, Records};
 use orbital_storage::Directory;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 use tokio::sync::{oneshot, watch};
 
 /// What the modem thread and the network tasks report to the node's thread.
@@ -36,6 +37,7 @@ enum Input {
         peer: NodeId,
         link_id: u64,
         message: WanMessage,
+        permit: ProcessingPermit,
     },
     /// Nothing reads the connection of a gateway or validator any more.
     LinkClosed {
@@ -51,6 +53,7 @@ enum Input {
         log: LogId,
         validator: ValidatorId,
         message: ToGateway,
+        permit: ProcessingPermit,
     },
     ClientRequest {
         principal: PrincipalId,
@@ -86,6 +89,8 @@ pub struct GatewayProcess<Node> {
     validators: BTreeMap<(LogId, ValidatorId), Link>,
     /// Sent after the next commit.
     replies: Vec<(oneshot::Sender<GatewayResponse>, GatewayResponse)>,
+    /// The permits of the peers' messages since the last poll, which share its cost.
+    permits: Vec<ProcessingPermit>,
     ledger_writer: LedgerWriter,
     uptime: UptimeClock,
     _runtime: tokio::runtime::Runtime,
@@ -117,7 +122,8 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
 
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let _guard = runtime.enter();
-        let network = Arc::new(Network::new(config, genesis, head_receiver, host.create_input_sender())?);
+        let network =
+            Arc::new(Network::new(config, genesis, head_receiver, host.create_input_sender(), host.clock.get_speed())?);
         let listener = orbital_net::bind_listener(config.listen).and_then(tokio::net::TcpListener::into_std);
         runtime.spawn(
             network.clone().run_network(listener.with_context(|| format!("cannot listen on {}", config.listen))?),
@@ -133,6 +139,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             connected_gateways: network.connected_gateways.clone(),
             validators: BTreeMap::new(),
             replies: Vec::new(),
+            permits: Vec::new(),
             ledger_writer: LedgerWriter::new(network),
             _runtime: runtime,
         })
@@ -141,8 +148,11 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
     /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
     pub fn run_iteration(&mut self) -> anyhow::Result<()> {
         self.node.get_radio_mut().handle_uptime(self.host.clock.get_time(), self.uptime.get_uptime_ms());
+        let poll_start = Instant::now();
         let GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events } =
             self.node.poll_effects(self.host.clock.get_time());
+        let message_cost = poll_start.elapsed() / self.permits.len().max(1) as u32;
+        self.permits.drain(..).for_each(|permit| permit.record_cost(message_cost));
         self.host.commit_effects(writes, transmits, &events)?;
         if events.iter().any(|event| matches!(event, NodeEvent::Head { .. })) {
             self.head.send_replace(self.node.get_snapshot());
@@ -167,8 +177,8 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                 self.connected_gateways.send_replace(self.gateways.keys().copied().collect());
                 self.node.open_wan_session(now, peer);
             }
-            Input::WanMessage { peer, link_id, message } if self.is_current_link(peer, link_id) => {
-                self.node.handle_wan_message(now, peer, message);
+            Input::WanMessage { peer, link_id, message, permit } if self.is_current_link(peer, link_id) => {
+                self.run_metered(permit, |node| node.handle_wan_message(now, peer, message));
             }
             Input::WanMessage { .. } => {}
             Input::LinkClosed { link_id } => self.close_link(link_id),
@@ -180,8 +190,8 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                     self.validators.insert((log, validator), link);
                 }
             }
-            Input::ValidatorMessage { log, validator, message } => {
-                self.node.handle_validator_message(now, log, validator, message);
+            Input::ValidatorMessage { log, validator, message, permit } => {
+                self.run_metered(permit, |node| node.handle_validator_message(now, log, validator, message));
                 // Messages can still be queued when their connection is dropped.
                 if !self.validators.contains_key(&(log, validator)) {
                     self.node.close_validator_session(log, validator);
@@ -198,6 +208,13 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             }
             Input::EntriesLogged(ids) => ids.into_iter().for_each(|id| self.node.handle_entry_logged(id)),
         }
+    }
+
+    fn run_metered(&mut self, permit: ProcessingPermit, handle_message: impl FnOnce(&mut Node)) {
+        let start = Instant::now();
+        handle_message(&mut self.node);
+        permit.record_cost(start.elapsed());
+        self.permits.push(permit);
     }
 
     fn answer_request(&mut self, now: MissionTime, principal: PrincipalId, request: GatewayRequest) -> GatewayResponse {

@@ -3,7 +3,9 @@
 use super::{Input, connections};
 use crossbeam_channel::Sender;
 use orbital_config::{GatewayAddress, GatewayConfig, KeySeed};
-use orbital_net::{Connection, Endpoint, HEAD_PROBE_INTERVAL, PeerKey, RedialBackoff, RemotePeer, Service};
+use orbital_net::{
+    Connection, Endpoint, HEAD_PROBE_INTERVAL, PeerKey, ProcessingBudget, RedialBackoff, RemotePeer, Service,
+};
 use orbital_protocol::{codec::Statement, *};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -16,6 +18,8 @@ const LISTENER_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Each may buffer one upload.
 const MAX_CLIENT_COUNT: usize = 64;
 const MAX_CLIENT_COUNT_PER_PRINCIPAL: usize = MAX_CLIENT_COUNT / 2;
+/// The part of mission time that the node's thread spends on one gateway or validator. A hacked center has eight shares.
+const PEER_PROCESSING_SHARE: f64 = 0.05;
 
 /// What the registry says about a connection's key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,6 +47,8 @@ pub struct Network {
     inputs: Sender<Input>,
     client_permits: Semaphore,
     principal_permits: Mutex<BTreeMap<PrincipalId, Arc<Semaphore>>>,
+    clock_speed: f64,
+    peer_budgets: Mutex<BTreeMap<PeerKey, Arc<ProcessingBudget>>>,
 }
 
 impl Network {
@@ -51,6 +57,7 @@ impl Network {
         genesis: Arc<Genesis>,
         head: watch::Receiver<Arc<RootSnapshot>>,
         inputs: Sender<Input>,
+        clock_speed: f64,
     ) -> anyhow::Result<Self> {
         let paths = [&config.node.key].into_iter().chain(&config.node.next_key);
         let seeds: Vec<_> = paths.map(|path| orbital_config::read_key_file(path)).collect::<Result<_, _>>()?;
@@ -67,6 +74,8 @@ impl Network {
             inputs,
             client_permits,
             principal_permits: Mutex::default(),
+            clock_speed,
+            peer_budgets: Mutex::default(),
         })
     }
 
@@ -168,6 +177,12 @@ impl Network {
             result = serve_connection => tracing::debug!(?peer, ?result, "connection ended"),
             () = self.wait_until(|| self.identify_peer(&key, service) != Ok(peer)) => {}
         }
+    }
+
+    /// Returns the budget of a registered gateway or validator. A new connection does not refill it.
+    pub fn get_peer_budget(&self, key: PeerKey) -> Arc<ProcessingBudget> {
+        let create_budget = || ProcessingBudget::new(PEER_PROCESSING_SHARE * self.clock_speed.max(1.0));
+        self.peer_budgets.lock().entry(key).or_insert_with(create_budget).clone()
     }
 
     fn get_principal_permits(&self, principal: PrincipalId) -> Arc<Semaphore> {
