@@ -101,6 +101,13 @@ fn print_summary(report: &WorkloadReport) {
         "stalls      longest {} ms, per fault {:?}, {} client failovers",
         report.longest_stall_ms, report.fault_stalls_ms, report.failover_count
     );
+    if let Some(view_change_count) = report.view_change_count {
+        println!("views       {view_change_count} changes");
+    }
+    if report.hazardous_count > 0 {
+        let (latency, count) = (report.hazardous_latency_ms, report.hazardous_count);
+        println!("hazardous   p50 {} ms, p99 {} ms, over {count} commands", latency.p50, latency.p99);
+    }
     if report.validator_max_rss_bytes > 0 {
         let (core_count, rss_mib) =
             (report.max_validator_cpu_s / report.duration_s, report.validator_max_rss_bytes >> 20);

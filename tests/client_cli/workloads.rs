@@ -185,3 +185,18 @@ fn remove_processes_and_data_on_interrupt() {
     assert!(!child.wait().unwrap().success() && has_started);
     assert_eq!((count_nodes(), fs::read_dir(&temporary_directory).unwrap().count()), (0, 0));
 }
+
+/// Only lower bounds on latency and upper bounds on throughput hold on any machine.
+#[test]
+fn apply_network_conditions_and_delay_fault() {
+    let tables = "[network]\ndelay_ms = 3\nnode_mbit_s = 50\n\
+        [[fault]]\nkind = 'delay'\ndelay_ms = 40\nvalidators = ['leader', 'follower', 'follower', 2, 3, 4, 5]\nstart_s = 1\n\
+        [[fault]]\nkind = 'kill'\nvalidators = ['leader']\nstart_s = 3\n";
+    let text = format!("hazardous_rate = 5\n{}", format_workload(4, 500, tables));
+    let report = run_workload(tempfile::tempdir().unwrap().path(), &text, " --no-root");
+    // A receipt needs four messages between validators in a row.
+    assert!(report.latency_ms.p50 >= 4.0 * 43.0, "{:?}", report.latency_ms);
+    assert!(report.intervals.iter().all(|interval| interval.entries_per_s == 0.0 || interval.latency_ms.p50 >= 12.0));
+    assert!(report.view_change_count >= Some(1));
+    assert!(report.hazardous_count > 0 && report.hazardous_latency_ms.p50 >= 12.0);
+}

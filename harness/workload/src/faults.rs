@@ -1,115 +1,53 @@
 //! Applies a workload's faults to the validators of a local cluster.
 
 use crate::disk::{copy_directory, flip_stored_bit};
+use crate::network::EmulatedNetwork;
 use crate::pacing::LoadClock;
-use crate::proxy::{IsolationSwitch, TcpProxy};
 use crate::schedule::create_rng;
 use crate::specification::{Fault, FaultKind, FaultTarget, Workload};
 use crate::usage::ProcessUsage;
 use anyhow::Context;
 use orbital_cluster::{Cluster, ProcessId, Supervisor};
-use orbital_config::{ConfigFile, GatewayConfig, ValidatorAddress, ValidatorConfig};
 use orbital_protocol::{NodeId, ValidatorId};
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
 const BIT_FLIP_INTERVAL_S: f64 = 0.25;
 
-type Validator = (NodeId, ValidatorId);
+pub(crate) type Validator = (NodeId, ValidatorId);
 
-fn get_process_id((center, number): Validator) -> ProcessId {
+pub(crate) fn get_process_id((center, number): Validator) -> ProcessId {
     ProcessId::Validator { center, number }
 }
 
-fn list_validators(cluster: &Cluster) -> impl Iterator<Item = Validator> + use<> {
+pub(crate) fn list_validators(cluster: &Cluster) -> impl Iterator<Item = Validator> + use<> {
     cluster.get_process_ids().into_iter().filter_map(|id| match id {
         ProcessId::Validator { center, number } => Some((center, number)),
         _ => None,
     })
 }
 
-/// Returns the validators that `fault` may hit: all of its center if it names the leader.
+/// Returns the validators that `fault` may hit: all of its center if it names the leader or a follower.
 fn list_candidates<'a>(cluster: &Cluster, fault: &'a Fault) -> impl Iterator<Item = Validator> + use<'a> {
     list_validators(cluster).filter(|&(center, number)| {
         center == fault.center
             && fault
                 .validators
                 .iter()
-                .any(|target| matches!(target, FaultTarget::Leader) || *target == FaultTarget::Number(number))
+                .any(|target| !matches!(target, FaultTarget::Number(_)) || *target == FaultTarget::Number(number))
     })
 }
 
-fn collect_candidates(cluster: &Cluster, workload: &Workload, kind: FaultKind) -> BTreeSet<Validator> {
+pub(crate) fn collect_candidates(cluster: &Cluster, workload: &Workload, kind: FaultKind) -> BTreeSet<Validator> {
     workload
         .faults
         .iter()
         .filter(|fault| fault.kind == kind)
         .flat_map(|fault| list_candidates(cluster, fault))
         .collect()
-}
-
-/// Proxies on every connection of each validator that may be isolated. Other connections are direct.
-pub(crate) struct IsolationNetwork {
-    switches: BTreeMap<Validator, IsolationSwitch>,
-    proxies: Vec<TcpProxy>,
-    /// The addresses for clients.
-    pub client_addresses: Vec<ValidatorAddress>,
-    _runtime: tokio::runtime::Runtime,
-}
-
-impl IsolationNetwork {
-    /// Rewrites the configuration files of `cluster`, whose processes must not have started.
-    pub fn install_proxies(cluster: &Cluster, workload: &Workload) -> anyhow::Result<Self> {
-        let candidates = collect_candidates(cluster, workload, FaultKind::Isolate);
-        let thread_count = if candidates.is_empty() { 1 } else { std::thread::available_parallelism()?.get().min(4) };
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .thread_name("proxy")
-            .enable_all()
-            .build()?;
-        let handle = runtime.handle().clone();
-        let _context = handle.enter();
-        let switches = candidates.into_iter().map(|validator| (validator, IsolationSwitch::default())).collect();
-        let mut network = Self { switches, proxies: Vec::new(), client_addresses: Vec::new(), _runtime: runtime };
-        for validator @ (center, number) in list_validators(cluster) {
-            let (id, mut result) = (get_process_id(validator), Ok(()));
-            let mut address = cluster.get_address(id)?;
-            network.insert_proxy(&mut address, &[validator])?;
-            network.client_addresses.push(ValidatorAddress { center, number, address });
-            ValidatorConfig::update_file(&cluster.get_config_path(id), |config| {
-                result = (config.validators.iter_mut())
-                    .try_for_each(|peer| {
-                        network.insert_proxy(&mut peer.address, &[validator, (peer.center, peer.number)])
-                    })
-                    .and_then(|()| {
-                        config
-                            .gateways
-                            .iter_mut()
-                            .try_for_each(|gateway| network.insert_proxy(&mut gateway.address, &[validator]))
-                    });
-            })?;
-            result?;
-        }
-        for center in workload.list_centers() {
-            let path = cluster.get_config_path(ProcessId::Gateway(center));
-            GatewayConfig::update_file(&path, |config| config.validators.clone_from(&network.client_addresses))?;
-        }
-        Ok(network)
-    }
-
-    fn insert_proxy(&mut self, address: &mut SocketAddr, endpoints: &[Validator]) -> std::io::Result<()> {
-        let switches: Vec<_> = endpoints.iter().filter_map(|validator| self.switches.get(validator).cloned()).collect();
-        if !switches.is_empty() {
-            let proxy = TcpProxy::start_proxy(*address, switches, Duration::ZERO)?;
-            *address = proxy.get_address();
-            self.proxies.push(proxy);
-        }
-        Ok(())
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,7 +63,7 @@ pub(crate) struct FaultInjector<'a> {
     workload: &'a Workload,
     cluster: &'a Cluster,
     supervisor: &'a mut Supervisor,
-    network: &'a IsolationNetwork,
+    network: &'a EmulatedNetwork,
     /// Validators that run the test node, which is honest until its trigger file exists.
     byzantine_candidates: BTreeSet<Validator>,
     /// The validators of each fault, once it has started.
@@ -141,7 +79,7 @@ impl<'a> FaultInjector<'a> {
         workload: &'a Workload,
         cluster: &'a Cluster,
         supervisor: &'a mut Supervisor,
-        network: &'a IsolationNetwork,
+        network: &'a EmulatedNetwork,
     ) -> anyhow::Result<Self> {
         let mut injector = Self {
             workload,
@@ -177,13 +115,8 @@ impl<'a> FaultInjector<'a> {
                 Step::CopyDisk => list_candidates(self.cluster, fault)
                     .try_for_each(|validator| self.copy_disk(validator, fault_index))?,
                 Step::Start => {
-                    for target in &fault.validators {
-                        let number = match *target {
-                            FaultTarget::Leader => find_leader(fault.center)?,
-                            FaultTarget::Number(number) => number,
-                        };
-                        self.targets[fault_index].insert((fault.center, number));
-                    }
+                    let numbers = fault.resolve_targets(|| find_leader(fault.center))?;
+                    self.targets[fault_index] = numbers.into_iter().map(|number| (fault.center, number)).collect();
                     periods[fault_index].start = clock.get_time();
                 }
                 Step::FlipBit => {}
@@ -200,7 +133,8 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn apply_step(&mut self, step: Step, fault_index: usize, validator: Validator) -> anyhow::Result<()> {
-        let (kind, id) = (self.workload.faults[fault_index].kind, get_process_id(validator));
+        let Fault { kind, delay_ms, .. } = self.workload.faults[fault_index];
+        let (id, delay) = (get_process_id(validator), Duration::from_secs_f64(delay_ms.unwrap_or(0.0) / 1e3));
         tracing::info!(?kind, %id, ?step, "fault");
         match (kind, step) {
             (FaultKind::Kill | FaultKind::StaleDisk, Step::Start) => self.kill_validator(validator),
@@ -229,6 +163,8 @@ impl<'a> FaultInjector<'a> {
             (FaultKind::Pause, Step::End) if self.supervisor.is_running(id) => self.supervisor.resume_process(id)?,
             (FaultKind::Isolate, Step::Start) => self.network.switches[&validator].isolate_node(),
             (FaultKind::Isolate, Step::End) => self.network.switches[&validator].reconnect_node(),
+            (FaultKind::Delay, Step::Start) => *self.network.fault_delays[&validator].lock() += delay,
+            (FaultKind::Delay, Step::End) => *self.network.fault_delays[&validator].lock() -= delay,
             (FaultKind::BitFlip, Step::FlipBit) => {
                 let flipped = flip_stored_bit(&self.cluster.get_data_directory(id), &mut self.rng)?;
                 tracing::info!(?flipped, "flipped a bit");

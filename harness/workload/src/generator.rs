@@ -1,5 +1,6 @@
 //! Drives the real client, in an open or a closed loop, and records every result.
 
+use crate::commands::CommandIssuer;
 use crate::entries::{EntryFactory, compute_checksum};
 use crate::pacing::{LoadClock, run_open_loop};
 use crate::record::{
@@ -26,17 +27,20 @@ use tokio::runtime::{Handle, Runtime};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
 /// After the load, a center that gives no result for this long is taken to be down.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// A pacing thread creates and signs this much with less than half a core.
 const SUBMISSIONS_PER_PACER_S: f64 = 10_000.0;
 const ENTRIES_PER_PACER_S: f64 = 1_500_000.0;
 const CLOSED_LOOP_RETRY_DELAY: Duration = Duration::from_millis(100);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ERROR_TEXT_COUNT: usize = 16;
 
 /// The clients of a workload, connected to a running cluster.
 pub struct LoadGenerator {
     workload: Arc<Workload>,
     centers: Vec<Arc<CenterLoad>>,
+    /// The view of each center before the load.
+    initial_views: Vec<Option<u64>>,
     clock: Option<Arc<LoadClock>>,
     threads: Vec<JoinHandle<()>>,
     runtime: Runtime,
@@ -55,6 +59,8 @@ pub(crate) struct CenterLoad {
     /// The location after the newest acknowledged entry.
     pub log_end: Mutex<Option<EntryLocation>>,
     pub reads: Mutex<Vec<ReadRecord>>,
+    commands: Option<CommandIssuer>,
+    command_latencies: Mutex<Vec<Duration>>,
     errors: Mutex<BTreeMap<String, u64>>,
     acknowledged_count: AtomicU64,
     entries: EntryFactory,
@@ -109,8 +115,12 @@ impl LoadGenerator {
         let deadline = Instant::now() + CONNECT_TIMEOUT;
         for center in &centers {
             center.clients.iter().try_for_each(|client| client.wait_until_connected(&runtime, deadline))?;
+            if let Some(commands) = &center.commands {
+                wait_until_connected(&commands.submitter, &runtime, deadline).context("operator-1")?;
+            }
         }
-        Ok(Self { workload, centers, clock: None, threads: Vec::new(), runtime })
+        let initial_views = runtime.block_on(join_all(centers.iter().map(|center| center.fetch_view())));
+        Ok(Self { workload, centers, initial_views, clock: None, threads: Vec::new(), runtime })
     }
 
     /// Starts the load. Without `duration`, the workload's bursts repeat until [`Self::stop_load`]. Faults are ignored.
@@ -127,6 +137,10 @@ impl LoadGenerator {
                 }
             } else {
                 self.start_pacers(&center, &clock);
+            }
+            if center.commands.is_some() {
+                let (workload, center, clock) = (self.workload.clone(), center.clone(), clock.clone());
+                self.threads.push(std::thread::spawn(move || center.run_commands(&workload, &clock)));
             }
             if self.workload.read_rate > 0.0 {
                 let (workload, clock, runtime) = (self.workload.clone(), clock.clone(), self.runtime.handle().clone());
@@ -180,11 +194,14 @@ impl LoadGenerator {
 
     /// Ends the load now, unless it has ended, and waits for the outstanding results for as long as any arrive.
     pub fn stop_load(self) -> LoadRecord {
-        let Self { workload, centers, clock, threads, runtime } = self;
+        let Self { workload, centers, initial_views, clock, threads, runtime } = self;
         clock.iter().for_each(|clock| clock.stop_load());
         threads.into_iter().for_each(|thread| thread.join().expect("a pacing thread does not panic"));
         runtime.block_on(join_all(centers.iter().map(|center| center.drain_submissions())));
-        let centers = centers.iter().map(|center| center.take_record()).collect();
+        let final_views = runtime.block_on(join_all(centers.iter().map(|center| center.fetch_view())));
+        let view_change_counts =
+            initial_views.into_iter().zip(final_views).map(|(first, last)| last?.checked_sub(first?));
+        let centers = centers.iter().zip(view_change_counts).map(|(center, count)| center.take_record(count)).collect();
         let duration = clock.map_or(Duration::ZERO, |clock| clock.get_end());
         LoadRecord { workload, duration, centers, fault_periods: Vec::new(), runtime }
     }
@@ -235,6 +252,10 @@ impl CenterLoad {
             clients: (0..workload.client_count).map(create_client).collect::<anyhow::Result<_>>()?,
             log_end: Mutex::default(),
             reads: Mutex::default(),
+            commands: (workload.hazardous_rate > 0.0)
+                .then(|| CommandIssuer::new(cluster, &session, center))
+                .transpose()?,
+            command_latencies: Mutex::default(),
             errors: Mutex::default(),
             acknowledged_count: AtomicU64::new(0),
             entries: EntryFactory::new(workload.clone()),
@@ -347,8 +368,26 @@ impl CenterLoad {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 
-    fn take_record(&self) -> CenterRecord {
+    fn run_commands(&self, workload: &Workload, clock: &Arc<LoadClock>) {
+        if let Some(commands) = &self.commands {
+            *self.command_latencies.lock() = commands.run_commands(workload, self, clock);
+        }
+    }
+
+    /// Returns the highest view that more validators report than can lie about it.
+    async fn fetch_view(&self) -> Option<u64> {
+        let statuses = self.clients[0].client.get_validator_statuses(self.center, STATUS_TIMEOUT).await.ok()?;
+        let fault_count = statuses.len() - orbital_protocol::compute_quorum_size(statuses.len());
+        let mut views: Vec<_> = statuses.into_iter().filter_map(|(_, status)| Some(status.ok()?.view)).collect();
+        views.sort_unstable();
+        // The election of the first leader is not a view change.
+        views.into_iter().rev().nth(fault_count).map(|view| view.max(1))
+    }
+
+    fn take_record(&self, view_change_count: Option<u64>) -> CenterRecord {
         CenterRecord {
+            view_change_count,
+            command_latencies: std::mem::take(&mut self.command_latencies.lock()),
             center: self.center,
             clients: self
                 .clients
@@ -376,11 +415,14 @@ impl LoadClient {
     fn wait_until_connected(&self, runtime: &Runtime, deadline: Instant) -> anyhow::Result<()> {
         let submitter = self.submitter.read();
         let submitter = submitter.as_ref().context("the load is over")?;
-        runtime
-            .block_on(async { tokio::time::timeout_at(deadline.into(), submitter.wait_until_connected()).await })
-            .map_err(|_| {
-                let cause = submitter.get_last_failure().map_or("no answer".to_owned(), |error| error.to_string());
-                anyhow::anyhow!("client {} did not connect within {CONNECT_TIMEOUT:?}: {cause}", self.principal)
-            })
+        wait_until_connected(submitter, runtime, deadline).with_context(|| format!("client {}", self.principal))
     }
+}
+
+fn wait_until_connected(submitter: &Submitter, runtime: &Runtime, deadline: Instant) -> anyhow::Result<()> {
+    let connect = async { tokio::time::timeout_at(deadline.into(), submitter.wait_until_connected()).await };
+    runtime.block_on(connect).map_err(|_| {
+        let cause = submitter.get_last_failure().map_or("no answer".to_owned(), |error| error.to_string());
+        anyhow::anyhow!("did not connect within {CONNECT_TIMEOUT:?}: {cause}")
+    })
 }

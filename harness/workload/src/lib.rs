@@ -19,10 +19,12 @@
 //! These functions block and own their runtime, so call them outside any async context.
 
 mod checker;
+mod commands;
 mod disk;
 mod entries;
 mod faults;
 mod generator;
+mod network;
 mod pacing;
 mod proxy;
 mod reads;
@@ -31,6 +33,7 @@ mod replicas;
 mod report;
 mod run;
 mod schedule;
+mod shaping;
 mod specification;
 mod stalls;
 mod usage;
@@ -45,5 +48,5 @@ pub use replicas::ReplicaSelection;
 pub use report::{ClientGroupReport, IntervalReport, LatencySummary, WorkloadReport};
 pub use run::{LocalOptions, run_local_workload, run_remote_workload};
 pub use schedule::{Arrival, ArrivalSchedule, ShapeSampler, SubmissionShape, create_rng};
-pub use specification::{Burst, EntryKind, EntryMix, Fault, FaultKind, FaultTarget, Workload};
+pub use specification::{Burst, EntryKind, EntryMix, Fault, FaultKind, FaultTarget, NetworkConditions, Workload};
 pub use usage::ProcessUsage;

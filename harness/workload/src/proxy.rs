@@ -1,5 +1,6 @@
-//! A TCP proxy that can drop all traffic, as a network partition does.
+//! A TCP proxy that can delay traffic, cap it, or withhold all of it as a network partition does.
 
+use crate::shaping::{Shaping, sleep_precisely_until};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -10,7 +11,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
 
 const BUFFER_BYTES: usize = 64 << 10;
-const MAX_DELAYED_CHUNK_COUNT: usize = 256;
+const MAX_DELAYED_CHUNK_COUNT: usize = 1024;
 
 /// Counts the faults that isolate one node. Traffic flows while the count is 0.
 #[derive(Clone, Default)]
@@ -38,10 +39,20 @@ pub struct TcpProxy {
 impl TcpProxy {
     /// Starts the proxy on the current tokio runtime. `delay` is added in each direction.
     pub fn start_proxy(target: SocketAddr, switches: Vec<IsolationSwitch>, delay: Duration) -> std::io::Result<Self> {
+        let shaping = Shaping { delay, ..Shaping::default() };
+        Self::start_shaped_proxy(target, switches, [shaping.clone(), shaping])
+    }
+
+    /// The first of `shapings` applies toward `target`, and the second to its answers.
+    pub(crate) fn start_shaped_proxy(
+        target: SocketAddr,
+        switches: Vec<IsolationSwitch>,
+        shapings: [Shaping; 2],
+    ) -> std::io::Result<Self> {
         let listener = orbital_net::bind_listener((Ipv4Addr::LOCALHOST, 0).into())?;
         Ok(Self {
             address: listener.local_addr()?,
-            task: tokio::spawn(accept_connections(listener, Route { target, switches, delay })),
+            task: tokio::spawn(accept_connections(listener, Route { target, switches, shapings })),
         })
     }
 
@@ -74,7 +85,7 @@ async fn accept_connections(listener: TcpListener, route: Route) {
 struct Route {
     target: SocketAddr,
     switches: Vec<IsolationSwitch>,
-    delay: Duration,
+    shapings: [Shaping; 2],
 }
 
 impl Route {
@@ -86,30 +97,30 @@ impl Route {
         let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =
             (inbound.split(), outbound.split());
         tokio::join!(
-            self.forward_bytes(inbound_reader, outbound_writer),
-            self.forward_bytes(outbound_reader, inbound_writer)
+            self.forward_bytes(inbound_reader, outbound_writer, &self.shapings[0]),
+            self.forward_bytes(outbound_reader, inbound_writer, &self.shapings[1])
         );
         Ok(())
     }
 
-    async fn forward_bytes(&self, mut reader: ReadHalf<'_>, mut writer: WriteHalf<'_>) {
+    async fn forward_bytes(&self, mut reader: ReadHalf<'_>, mut writer: WriteHalf<'_>, shaping: &Shaping) {
         let (sender, mut receiver) = mpsc::channel(MAX_DELAYED_CHUNK_COUNT);
         let read_chunks = async move {
             let mut buffer = Vec::with_capacity(BUFFER_BYTES);
             while let Ok(1..) = reader.read_buf(&mut buffer).await {
                 wait_until_connected(&self.switches).await;
-                if sender.send((Instant::now() + self.delay, buffer.clone())).await.is_err() {
+                let (arrival_time, resume_time) = shaping.schedule_bytes(Instant::now(), buffer.len());
+                if sender.send((arrival_time, buffer.clone())).await.is_err() {
                     break;
                 }
                 buffer.clear();
+                sleep_precisely_until(resume_time).await;
             }
             wait_until_connected(&self.switches).await;
         };
         let write_chunks = async move {
             while let Some((arrival_time, chunk)) = receiver.recv().await {
-                if !self.delay.is_zero() {
-                    tokio::time::sleep_until(arrival_time).await;
-                }
+                sleep_precisely_until(arrival_time).await;
                 writer.write_all(&chunk).await?;
             }
             writer.shutdown().await

@@ -76,6 +76,9 @@ pub(crate) struct CenterRecord {
     /// In order of Zipf rank.
     pub clients: Vec<(PrincipalId, ClientRecord)>,
     pub reads: Vec<ReadRecord>,
+    pub command_latencies: Vec<Duration>,
+    /// `None` if too few validators reported their view.
+    pub view_change_count: Option<u64>,
     /// How often each error ended a submission or a read.
     pub errors: BTreeMap<String, u64>,
     /// Reads the logs and holds the statistics of the center's session.

@@ -33,12 +33,15 @@ pub struct WorkloadReport {
     pub root_final_count: u64,
     pub latency_ms: LatencySummary,
     pub read_latency_ms: LatencySummary,
+    pub hazardous_latency_ms: LatencySummary,
+    pub hazardous_count: u64,
     pub read_count: u64,
     pub root_final_read_count: u64,
     pub failed_read_count: u64,
     pub longest_stall_ms: f64,
     pub fault_stalls_ms: Vec<f64>,
     pub return_stalls_ms: Vec<f64>,
+    pub view_change_count: Option<u64>,
     pub failover_count: u64,
     pub overload_refusal_count: u64,
     pub validator_cpu_s: f64,
@@ -256,6 +259,7 @@ impl LoadRecord {
             self.centers.iter().flat_map(CenterRecord::list_acknowledged).map(|call| call.wait.end).max();
         let duration = self.duration.max(last_receipt_time.unwrap_or_default()).max(Duration::from_nanos(1));
         let reads = self.centers.iter().flat_map(|center| &center.reads);
+        let command_latencies = self.centers.iter().flat_map(|center| &center.command_latencies);
         let count_reads =
             |predicate: fn(&ReadResult) -> bool| reads.clone().filter(|read| predicate(&read.result)).count() as u64;
         let stalls: BTreeMap<_, _> = self.centers.iter().map(|center| (center.center, list_stalls(center))).collect();
@@ -270,6 +274,9 @@ impl LoadRecord {
             read_latency_ms: LatencySummary::from_samples(
                 reads.clone().map(|read| (read.wait.end - read.wait.start, 1)),
             ),
+            hazardous_count: command_latencies.clone().count() as u64,
+            hazardous_latency_ms: LatencySummary::from_samples(command_latencies.map(|latency| (*latency, 1))),
+            view_change_count: self.centers.iter().map(|center| center.view_change_count).sum(),
             read_count: count_reads(|_| true),
             root_final_read_count: count_reads(|result| {
                 matches!(result, ReadResult::Found { is_root_final: true, .. })

@@ -1,10 +1,11 @@
 //! Runs a whole workload: on a temporary local cluster, or against one that is already running.
 
-use crate::faults::{FaultInjector, IsolationNetwork};
+use crate::faults::FaultInjector;
 use crate::generator::{LoadGenerator, LoadProgress};
+use crate::network::EmulatedNetwork;
 use crate::replicas::ReplicaSelection;
 use crate::report::WorkloadReport;
-use crate::specification::Workload;
+use crate::specification::{NetworkConditions, Workload};
 use crate::usage::ProcessUsage;
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster};
 use orbital_config::{ConfigFile, ValidatorConfig};
@@ -47,7 +48,7 @@ pub fn run_local_workload(
             ValidatorConfig::update_file(&cluster.get_config_path(id), |config| config.mirror.enabled = false)?;
         }
     }
-    let network = IsolationNetwork::install_proxies(&cluster, workload)?;
+    let network = EmulatedNetwork::install_proxies(&cluster, workload)?;
     let mut supervisor = Supervisor::new(&cluster, &options.executable);
     supervisor.start_processes(|id| options.has_root && !matches!(id, ProcessId::Validator { .. }))?;
     let mut injector = FaultInjector::start_validators(workload, &cluster, &mut supervisor, &network)?;
@@ -83,7 +84,10 @@ pub fn run_remote_workload(
     cluster: &Cluster,
     show_progress: &(dyn Fn(LoadProgress) + Sync),
 ) -> anyhow::Result<WorkloadReport> {
-    anyhow::ensure!(workload.faults.is_empty(), "[[fault]] tables need a cluster that the workload starts itself");
+    anyhow::ensure!(
+        workload.faults.is_empty() && workload.network == NetworkConditions::default(),
+        "[[fault]] and [network] tables need a cluster that the workload starts itself"
+    );
     let mut generator = LoadGenerator::connect_clients(workload, cluster, None)?;
     let initial_cpu_s = read_own_cpu_s();
     let clock = generator.start_load(Some(Duration::from_secs_f64(workload.duration_s)));

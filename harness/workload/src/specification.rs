@@ -5,6 +5,7 @@ use orbital_protocol::{
     FleetSpec, MAX_ENTRY_BYTES, MAX_SUBMISSION_BYTES, MAX_SUBMISSION_ENTRY_COUNT, NodeId, Role, ValidatorId,
 };
 use serde::Deserialize;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 const FIRST_CENTER: u16 = NodeId::FIRST_CENTER.0;
@@ -12,6 +13,7 @@ const VALIDATOR_COUNT: u8 = 7;
 /// The most that an entry's encoding adds to its payload.
 const ENTRY_HEADER_BYTES: usize = 7;
 const MAX_DURATION_S: f64 = 1e8;
+const MAX_DELAY_MS: f64 = 60_000.0;
 
 /// What clients send to the ground ledgers, and which validators fail meanwhile. Times are wall-clock seconds.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -40,6 +42,11 @@ pub struct Workload {
     pub read_rate: f64,
     #[serde(default = "get_default_recent_fraction")]
     pub read_recent_fraction: f64,
+    /// Approved burns per second and center.
+    #[serde(default)]
+    pub hazardous_rate: f64,
+    #[serde(default)]
+    pub network: NetworkConditions,
     #[serde(rename = "entry")]
     pub entries: Vec<EntryMix>,
     #[serde(default, rename = "burst")]
@@ -58,6 +65,16 @@ fn get_default_outstanding_count() -> u32 {
 
 fn get_default_recent_fraction() -> f64 {
     0.8
+}
+
+/// The `[network]` table. It applies between the validators of each center.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConditions {
+    /// One way.
+    pub delay_ms: f64,
+    /// The cap on all that one validator sends to the others.
+    pub node_mbit_s: Option<f64>,
 }
 
 /// One `[[entry]]` table.
@@ -99,6 +116,29 @@ pub struct Fault {
     pub start_s: f64,
     /// `None`: the fault lasts until the end of the load.
     pub end_s: Option<f64>,
+    /// What [`FaultKind::Delay`] adds to all that its validators send.
+    pub delay_ms: Option<f64>,
+}
+
+impl Fault {
+    /// Returns the validators that the fault hits. Each `"follower"` is another one, and among the last to lead.
+    pub(crate) fn resolve_targets(
+        &self,
+        find_leader: impl FnOnce() -> anyhow::Result<ValidatorId>,
+    ) -> anyhow::Result<BTreeSet<ValidatorId>> {
+        let get_number =
+            |target: &FaultTarget| if let FaultTarget::Number(number) = target { Some(*number) } else { None };
+        let mut numbers: BTreeSet<_> = self.validators.iter().filter_map(get_number).collect();
+        let follower_count = self.validators.iter().filter(|target| **target == FaultTarget::Follower).count();
+        let has_leader = self.validators.contains(&FaultTarget::Leader);
+        if has_leader || follower_count > 0 {
+            let leader = find_leader()?;
+            let followers = (leader.0 + 1..=VALIDATOR_COUNT).chain(1..leader.0).rev().map(ValidatorId);
+            let followers: Vec<_> = followers.filter(|number| !numbers.contains(number)).take(follower_count).collect();
+            numbers.extend(followers.into_iter().chain(has_leader.then_some(leader)));
+        }
+        Ok(numbers)
+    }
 }
 
 fn get_default_center() -> NodeId {
@@ -115,6 +155,7 @@ pub enum FaultKind {
     StaleDisk,
     BitFlip,
     Byzantine,
+    Delay,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -122,6 +163,8 @@ pub enum FaultKind {
 pub enum FaultTarget {
     /// Whichever validator leads at the fault's `start_s`.
     Leader,
+    /// One that does not.
+    Follower,
     Number(ValidatorId),
 }
 
@@ -131,10 +174,13 @@ impl TryFrom<toml::Value> for FaultTarget {
     fn try_from(value: toml::Value) -> Result<Self, String> {
         match value {
             toml::Value::String(name) if name == "leader" => Ok(Self::Leader),
+            toml::Value::String(name) if name == "follower" => Ok(Self::Follower),
             toml::Value::Integer(number) if (1..=VALIDATOR_COUNT.into()).contains(&number) => {
                 Ok(Self::Number(ValidatorId(number as u8)))
             }
-            _ => Err(format!("validator {value} is neither \"leader\" nor a number from 1 to {VALIDATOR_COUNT}")),
+            _ => Err(format!(
+                "validator {value} is not \"leader\", \"follower\" or a number from 1 to {VALIDATOR_COUNT}"
+            )),
         }
     }
 }
@@ -201,6 +247,9 @@ impl Workload {
         check_range("satellite_zipf", self.satellite_zipf, 0.0, 100.0)?;
         check_range("read_rate", self.read_rate, 0.0, 1e6)?;
         check_range("read_recent_fraction", self.read_recent_fraction, 0.0, 1.0)?;
+        check_range("hazardous_rate", self.hazardous_rate, 0.0, 1e3)?;
+        check_range("network.delay_ms", self.network.delay_ms, 0.0, MAX_DELAY_MS)?;
+        self.network.node_mbit_s.map_or(Ok(()), |rate| check_range("network.node_mbit_s", rate, 0.1, 1e6))?;
         for (index, mix) in self.entries.iter().enumerate() {
             mix.validate_fields().with_context(|| format!("[[entry]] number {}", index + 1))?;
         }
@@ -228,6 +277,11 @@ impl Workload {
             (FIRST_CENTER + self.center_count - 1).into(),
         )?;
         ensure!(!fault.validators.is_empty(), "validators is empty");
+        match (fault.kind, fault.delay_ms) {
+            (FaultKind::Delay, Some(delay_ms)) => check_range("delay_ms", delay_ms, 0.0, MAX_DELAY_MS)?,
+            (FaultKind::Delay, None) => anyhow::bail!("kind = \"delay\" needs delay_ms"),
+            (_, delay_ms) => ensure!(delay_ms.is_none(), "delay_ms needs kind = \"delay\""),
+        }
         self.check_interval(fault.start_s, fault.end_s.unwrap_or(self.duration_s))
     }
 
@@ -320,7 +374,11 @@ pub(crate) mod tests {
         for (from, to, expected) in [
             ("client_zipf", "client_skew", "client_skew"),
             ("stale-disk", "meteor", "meteor"),
-            ("\"leader\"", "\"follower\"", "follower"),
+            ("\"leader\"", "\"observer\"", "observer"),
+            ("stale-disk", "delay", "needs delay_ms"),
+            ("start_s = 4", "start_s = 4\ndelay_ms = 5", "delay_ms needs kind"),
+            ("[[burst]]", "[network]\nnode_mbit_s = 0\n[[burst]]", "network.node_mbit_s = 0"),
+            ("[[burst]]", "[network]\nloss = 0.1\n[[burst]]", "loss"),
             ("\"leader\", 3", "8", "validator 8"),
             ("center = 1001", "center = 1002", "center = 1002"),
             ("end_s = 3.5", "end_s = 1", "end_s = 1"),
@@ -332,6 +390,13 @@ pub(crate) mod tests {
             let message = format!("{:#}", Workload::parse_text(&WORKLOAD_TOML.replace(from, to)).unwrap_err());
             assert!(message.contains(expected), "{message}");
         }
+    }
+
+    #[test]
+    fn resolve_each_follower_to_another_validator_that_does_not_lead() {
+        let text = WORKLOAD_TOML.replace(r#""leader", 3"#, r#""follower", 7, "follower""#);
+        let numbers = Workload::parse_text(&text).unwrap().faults[0].resolve_targets(|| Ok(ValidatorId(2))).unwrap();
+        assert_eq!(numbers, [1, 6, 7].map(ValidatorId).into());
     }
 
     #[test]
