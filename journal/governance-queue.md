@@ -69,6 +69,17 @@ Gateways and the HTTP API at first followed only the root head, which left a lea
 subtract the revocations in their pool. The API fetches them with its poll of each second and before its first answer; asking at
 every request would have doubled its queries.
 
+## The size of the records
+
+At 41 bytes per operation the registry exceeded one message after about 25,000 operations: three years of hourly plans. The records
+refuse a repetition, and tell a replay the root's order.
+
+| Option | Drawback |
+|---|---|
+| Drop old records | A replay must search for the order and the refusals of thousands of operations |
+| Fold them into one hash | The same search, and now only one order is right |
+| **Keep 2,048 records and one byte of each older one; a draft expires after 2,048 other operations** | The limit moves to about 900,000 operations, a century of hourly plans |
+
 ## Result
 
 Real processes, 4 satellites and 2 centers, 1,200 times real time, one run: with another operation pending, the leaked key's

@@ -69,6 +69,7 @@ async fn wait_for_effect(
                 "the root refused the operation, which conflicts with an earlier one; only its revocations, if any, are in effect"
             ),
             None if state.registry == *expected_registry => return Ok(()),
+            None if id.is_expired(&state.registry) => bail!(orbital_protocol::GovernanceError::Expired),
             None if id.is_superseded(&state.registry) => {
                 bail!("another operation has changed the registry; compare with `orbital governance registry`")
             }

@@ -102,6 +102,8 @@ pub enum GovernanceError {
     WrongSequence { sequence: u64, expected_sequence: u64 },
     #[error("the root has already taken this operation, at height {height}")]
     Repeated { height: u64 },
+    #[error("the root has taken {MAX_OPERATION_RECORD_COUNT} operations since this one was drafted; draft it again")]
+    Expired,
     #[error("{0} operations are already pending")]
     QueueFull(usize),
     #[error("operation has {0} bytes; the limit is {MAX_ENTRY_BYTES}")]

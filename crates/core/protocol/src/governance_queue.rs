@@ -6,6 +6,10 @@
 use crate::{codec::Statement, derive::*, governance::Draft, *};
 use std::collections::BTreeMap;
 
+/// The registry keeps the records of this many operations. A draft expires once as many others have been taken, so an
+/// operation whose record is gone cannot be taken again.
+pub const MAX_OPERATION_RECORD_COUNT: usize = 2048;
+
 /// Identifies an operation. Identifiers ascend in order of drafting.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct OperationId {
@@ -44,12 +48,31 @@ pub struct OperationRecord {
     pub result: OperationResult,
 }
 
+/// What remains of an old [`OperationRecord`]: seven bits of its hash, and whether it was refused. That is enough to
+/// guide a replay, whose result the head's registry verifies.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub(crate) struct OperationFingerprint(u8);
+
+impl OperationFingerprint {
+    fn new(record: &OperationRecord) -> Self {
+        Self(record.hash.0[0] & !1 | u8::from(record.result == OperationResult::Refused))
+    }
+
+    /// Returns a record to replay the operation with `hash` by, if that matches.
+    fn restore_record(self, hash: Hash) -> Option<OperationRecord> {
+        let result = if self.0 & 1 == 1 { OperationResult::Refused } else { OperationResult::Applied };
+        Some(OperationRecord { hash, height: 0, result }).filter(|record| Self::new(record) == self)
+    }
+}
+
 /// What the registry remembers of past operations. It is empty until the first queued one.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GovernanceHistory {
-    /// The first queued operation and every later operation, in the root's order.
+    /// The newest operations from the first queued one on, in the root's order.
     pub operations: Vec<OperationRecord>,
+    /// The operations that have left `operations`, in the root's order.
+    pub(crate) fingerprints: Vec<OperationFingerprint>,
     /// The last drafted operation that wrote each subject, in ascending order of subject.
     versions: Vec<(Subject, DraftOrder)>,
     /// The `governance_sequence` after each key's revocation. Only a draft from then on can register the key again.
@@ -81,12 +104,23 @@ impl OperationId {
     pub fn is_superseded(&self, registry: &Registry) -> bool {
         match self.order.drafted_unix_ms {
             None => self.order.sequence < registry.governance_sequence,
-            Some(_) => registry.find_operation_record(self.hash).is_some(),
+            Some(_) => self.is_expired(registry) || registry.find_operation_record(self.hash).is_some(),
         }
+    }
+
+    pub fn is_expired(&self, registry: &Registry) -> bool {
+        registry.governance_sequence.saturating_sub(self.order.sequence) >= MAX_OPERATION_RECORD_COUNT as u64
     }
 }
 
 impl GovernanceHistory {
+    fn add_record(&mut self, record: OperationRecord) {
+        if self.operations.len() >= MAX_OPERATION_RECORD_COUNT {
+            self.fingerprints.push(OperationFingerprint::new(&self.operations.remove(0)));
+        }
+        self.operations.push(record);
+    }
+
     fn get_version(&self, subject: Subject) -> Option<DraftOrder> {
         Some(self.versions[self.versions.binary_search_by_key(&subject, |version| version.0).ok()?].1)
     }
@@ -111,6 +145,19 @@ impl Registry {
     pub fn get_operation_record(&self, position: u64) -> Option<&OperationRecord> {
         let later_count = self.governance_sequence.checked_sub(position)?.checked_sub(1)?;
         self.extensions.governance.operations.iter().nth_back(later_count.try_into().ok()?)
+    }
+
+    /// Returns `None` if the operation `id` cannot be the one at `position`, and otherwise the record to replay it by.
+    pub(crate) fn match_operation(&self, position: u64, id: OperationId) -> Option<Option<OperationRecord>> {
+        if let Some(record) = self.get_operation_record(position) {
+            return (record.hash == id.hash).then_some(Some(*record));
+        }
+        let GovernanceHistory { operations, fingerprints, .. } = &self.extensions.governance;
+        let later_count = self.governance_sequence.checked_sub(position)?.checked_sub(1 + operations.len() as u64)?;
+        match fingerprints.iter().nth_back(later_count.try_into().ok()?) {
+            Some(fingerprint) => fingerprint.restore_record(id.hash).map(Some),
+            None => id.order.drafted_unix_ms.is_none().then_some(None),
+        }
     }
 
     pub fn find_operation_record(&self, hash: Hash) -> Option<&OperationRecord> {
@@ -230,13 +277,16 @@ impl GovernanceOperation {
         filter: ActionFilter,
         height: u64,
     ) -> Result<RootState, GovernanceError> {
-        let OperationId { order, hash } = self.compute_id();
+        let id @ OperationId { order, hash } = self.compute_id();
         let expected_sequence = state.registry.governance_sequence;
         if self.sequence > expected_sequence || (self.sequence < expected_sequence && !self.is_queued()) {
             return Err(GovernanceError::WrongSequence { sequence: self.sequence, expected_sequence });
         }
         if let Some(record) = state.registry.find_operation_record(hash) {
             return Err(GovernanceError::Repeated { height: record.height });
+        }
+        if id.is_expired(&state.registry) {
+            return Err(GovernanceError::Expired);
         }
         let mut draft = Draft::new(state);
         if !self.is_queued() && state.registry.extensions.governance.operations.is_empty() {
@@ -254,7 +304,7 @@ impl GovernanceOperation {
         if filter == ActionFilter::RevocationsOnly {
             result = OperationResult::Refused;
         }
-        draft.registry.extensions.governance.operations.push(OperationRecord { hash, height, result });
+        draft.registry.extensions.governance.add_record(OperationRecord { hash, height, result });
         draft.finish_operation(scheme, state)
     }
 }

@@ -3,7 +3,7 @@
 //! The history is rebuilt by replaying logged governance operations from genesis. It is verified when the replay
 //! arrives at the registry of a verified head, so the operations may come from any source.
 
-use crate::{codec::Statement, *};
+use crate::*;
 use std::collections::{BTreeSet, HashMap};
 
 /// How many competing replays are followed at once. A larger value is tried only if the smaller one discarded some.
@@ -51,8 +51,9 @@ impl RegistryHistory {
     ) -> Self {
         let mut operations: Vec<_> = operations.into_iter().collect();
         operations.sort_by_cached_key(|operation| (operation.logged_at, codec::encode(&operation.governance)));
+        let ids = operations.iter().map(|logged| logged.governance.operation.compute_id()).collect();
         let mut replay =
-            Replay { context, head_registry, operations: &operations, steps: Vec::new(), has_discarded: false };
+            Replay { context, head_registry, operations: &operations, ids, steps: Vec::new(), has_discarded: false };
         for width in SEARCH_WIDTHS {
             replay.replay_operations(genesis, head_registry.governance_sequence, width);
             if let Some(head_index) = replay.steps.iter().position(|step| step.state.registry == *head_registry) {
@@ -122,6 +123,8 @@ struct Replay<'a> {
     head_registry: &'a Registry,
     /// In order of `logged_at`.
     operations: &'a [LoggedOperation],
+    /// The identifier of each of `operations`.
+    ids: Vec<OperationId>,
     /// In order of `governance_sequence`.
     steps: Vec<ReplayStep>,
     has_discarded: bool,
@@ -165,7 +168,17 @@ impl Replay<'_> {
                     self.has_discarded = true;
                 }
             }
+            parent_indexes.clone().for_each(|index| self.discard_records(index));
             parent_indexes = parent_indexes.end..self.steps.len();
+        }
+    }
+
+    /// Keeps the memory of a long history linear. Its old records lack their heights, so no hash is lost by this.
+    fn discard_records(&mut self, step_index: usize) {
+        if !self.head_registry.extensions.governance.fingerprints.is_empty() {
+            let mut registry = (*self.steps[step_index].state.registry).clone();
+            registry.extensions.governance = GovernanceHistory::default();
+            self.steps[step_index].state.registry = Hashed::new(registry);
         }
     }
 
@@ -174,14 +187,12 @@ impl Replay<'_> {
     fn list_children(&self, parent_index: usize) -> Vec<ReplayStep> {
         let parent = &self.steps[parent_index];
         let mut children = Vec::new();
-        let record = self.head_registry.get_operation_record(parent.state.registry.governance_sequence);
+        let position = parent.state.registry.governance_sequence;
         for (index, LoggedOperation { logged_at, governance }) in self.operations.iter().enumerate() {
             let operation = &governance.operation;
-            if record.map_or(operation.is_queued(), |record| record.hash != operation.compute_hash()) {
-                continue;
-            }
+            let Some(record) = self.head_registry.match_operation(position, self.ids[index]) else { continue };
             // The sequence number rejects most operations, and costs less to check than their signatures.
-            let Ok(state) = operation.replay(&*self.context.scheme, &parent.state, record) else { continue };
+            let Ok(state) = operation.replay(&*self.context.scheme, &parent.state, record.as_ref()) else { continue };
             if governance.verify(self.context, &parent.state.registry.governance_keys).is_ok() {
                 children.push(ReplayStep {
                     state,

@@ -222,9 +222,37 @@ fn match_known_encoding() {
     let operation_hash = signed.operation.compute_id().hash;
     let registry = apply_operations(&fleet, &[signed]).registry;
     let expected = format!(
-        "01000000 01 01000000 {operation_hash} 0100000000000000 00 01000000 00 50000000 0000000000000000 \
+        "01000000 01 01000000 {operation_hash} 0100000000000000 00 00000000 01000000 00 50000000 0000000000000000 \
          01 0900000000000000 01000000 {key_hex} 0100000000000000"
     );
     assert_eq!(hex::encode(codec::encode(&registry.extensions)), expected.replace(' ', ""));
     assert_eq!(serde_json::from_str::<Hashed<Registry>>(&serde_json::to_string(&registry).unwrap()).unwrap(), registry);
+}
+
+#[test]
+fn keep_one_byte_per_old_operation_and_still_refuse_and_replay_it() {
+    let (fleet, mut operations) = (create_fleet(), Vec::new());
+    // The root takes each pair in reverse order of drafting, and refuses one operation in ten.
+    for sequence in (0..MAX_OPERATION_RECORD_COUNT as u64 + 400).step_by(2) {
+        let block_window = if sequence % 10 == 0 { 0 } else { 1 + sequence as u16 % 7 };
+        let principal = set_principal(OPERATOR, create_key(100 + (sequence % 100) as u8));
+        operations.push(fleet.sign_queued_governance(sequence, 1, vec![set_block_window(block_window)]));
+        operations.push(fleet.sign_queued_governance(sequence, 0, vec![principal]));
+    }
+    let mut state = apply_operations(&fleet, &operations);
+    let history_bytes = codec::get_encoded_size(&state.registry.extensions.governance);
+    assert!(history_bytes < 41 * MAX_OPERATION_RECORD_COUNT + 500, "history_bytes is {history_bytes}");
+    for signed in &operations {
+        assert!(signed.operation.compute_id().is_superseded(&state.registry));
+        assert!(state.apply_governance(&fleet.context, signed).is_err());
+    }
+    let reconstruct_history = |operations: &[SignedGovernance]| {
+        let log_operation = |governance| LoggedOperation { logged_at: MissionTime::ZERO, governance };
+        let logged = operations.iter().cloned().map(log_operation);
+        RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &state.registry, logged)
+    };
+    let history = reconstruct_history(&operations);
+    assert!(history.is_complete());
+    assert_eq!(history.list_client_keys(OPERATOR, MissionTime::ZERO).len(), 51);
+    assert!(!reconstruct_history(&operations[1..]).is_complete());
 }
