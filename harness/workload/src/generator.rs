@@ -351,7 +351,7 @@ impl CenterLoad {
 
     async fn drain_submissions(&self) {
         let count_pending =
-            |client: &LoadClient| client.submitter.read().as_ref().map_or(0, Submitter::get_pending_count);
+            |client: &LoadClient| client.submitter.read().as_ref().map_or(0, |submitter| submitter.get_pending_count());
         let (mut last_count, mut last_change_time) = (usize::MAX, Instant::now());
         while last_count > 0 && last_change_time.elapsed() < DRAIN_TIMEOUT {
             tokio::time::sleep(Duration::from_millis(20)).await;

@@ -1,23 +1,13 @@
 //! What a client remembers between runs.
 
 use crate::{ClientError, Session};
-use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{CheckpointCertificate, ForkEvidence, Hash, RootSnapshot, codec};
+use orbital_client_proto::SavedState;
+use orbital_protocol::codec;
 use std::io::{self, Write};
 use std::path::Path;
 
 const FILE_NAME: &str = "client-state";
 const FORMAT_VERSION: u8 = 1;
-const MAX_CERTIFICATES_PER_LOG: usize = 32;
-
-/// Everything in it is verified again on loading, so it needs no checksum.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct SavedState {
-    genesis_hash: Hash,
-    head: RootSnapshot,
-    certificates: Vec<CheckpointCertificate>,
-    evidence: Vec<ForkEvidence>,
-}
 
 impl Session {
     /// Merges the state saved in `directory`, if there is any, into this session. Fails if it has another genesis.
@@ -43,17 +33,6 @@ impl Session {
         })
     }
 
-    fn merge_state(&self, state: SavedState) -> Result<(), ClientError> {
-        let trust = &self.0.trust;
-        trust.accept_head(state.head)?;
-        for certificate in state.certificates {
-            // The file is one more source of samples, and each of its certificates takes its own slot.
-            let source = orbital_protocol::Ed25519PublicKey(certificate.get_checkpoint().root.0);
-            trust.sample_certificate(source, &trust.verify_certificate(&certificate)?.certificate);
-        }
-        state.evidence.into_iter().try_for_each(|evidence| trust.accept_evidence(evidence))
-    }
-
     /// Atomically replaces the state in `directory`, unless another process has saved a newer head there.
     pub fn save_state(&self, directory: &Path) -> Result<(), ClientError> {
         let path = directory.join(FILE_NAME);
@@ -75,19 +54,5 @@ impl Session {
             lock.sync_all()
         };
         write_file().map_err(create_error)
-    }
-
-    fn collect_state(&self) -> SavedState {
-        let trust = &self.0.trust;
-        let audits = trust.audits.lock().clone();
-        let certificates = audits
-            .values()
-            .flat_map(|audit| audit.reference.iter().chain(audit.samples.values()).take(MAX_CERTIFICATES_PER_LOG));
-        SavedState {
-            genesis_hash: self.get_context().genesis_hash,
-            head: (*self.get_head()).clone(),
-            certificates: certificates.map(|certificate| (**certificate).clone()).collect(),
-            evidence: trust.list_pending_evidence().iter().map(|evidence| (**evidence).clone()).collect(),
-        }
     }
 }

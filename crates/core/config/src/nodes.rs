@@ -4,8 +4,8 @@
 //! address, so an entry may point at a proxy, and a missing entry removes that link.
 
 use crate::{ClockConfig, ConfigError, ConfigFile, FormatVersion, MissionClock};
-pub use orbital_protocol::ledger::ValidatorAddress;
 use orbital_protocol::{Genesis, NodeId, SecretKeys, ValidatorId};
+pub use orbital_protocol::{gateway::GatewayAddress, ledger::ValidatorAddress};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
@@ -53,14 +53,6 @@ impl NodeFiles {
             [&mut self.genesis, &mut self.key, &mut self.data_directory, &mut self.clock, &mut self.log_directory];
         paths.into_iter().chain(&mut self.next_key).collect()
     }
-}
-
-/// The TCP address at which the gateway of `center` is reached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct GatewayAddress {
-    pub center: NodeId,
-    pub address: SocketAddr,
 }
 
 /// The `[radio]` table: the UDP path between a node and its modem, which is the link emulator on test hardware.

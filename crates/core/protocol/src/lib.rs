@@ -19,6 +19,7 @@ mod entry;
 mod evidence;
 mod extension;
 mod fleet;
+pub mod gateway;
 mod gateway_message;
 mod genesis;
 mod governance;

@@ -18,7 +18,6 @@ mod budget;
 mod endpoint;
 mod error;
 mod frame;
-pub mod gateway;
 mod head_probe;
 mod peer;
 mod queue;
@@ -30,7 +29,7 @@ pub use endpoint::{Connection, Endpoint, RemotePeer, Service, WIRE_VERSION, bind
 pub use error::NetError;
 pub use frame::{Frame, FrameReader, FrameWriter, MAX_FRAME_BYTES, decode_message};
 pub use head_probe::HEAD_PROBE_INTERVAL;
-pub use orbital_protocol::ledger;
+pub use orbital_protocol::{gateway, ledger};
 pub use peer::{PeerConnection, PeerEvent, PeerOptions};
 pub use queue::{FrameSender, SendError};
 pub use redial::RedialBackoff;

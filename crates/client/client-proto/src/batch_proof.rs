@@ -1,0 +1,58 @@
+//! Proves entries to a third party: many at once, or the last one of a log.
+
+use crate::channel::{Channel, expect_response};
+use crate::query::{Agreement, Query};
+use crate::{Client, ClientError, ProvenEntry, VerifiedBatch};
+use orbital_protocol::ledger::{EntryLocation, Refusal, Request};
+use orbital_protocol::{BatchProof, Leaf, LogId, PrincipalId, codec};
+use std::sync::Arc;
+
+impl Client {
+    /// Proves the entries of `batch` for which `is_selected(index, leaf)` holds, in log order, with one proof per status.
+    pub async fn prove_batch(
+        &self,
+        batch: &VerifiedBatch,
+        is_selected: impl Fn(u64, &Leaf) -> bool,
+    ) -> Result<Vec<BatchProof>, ClientError> {
+        let EntryLocation { log, index: start_index } = batch.start;
+        let mut selection: Vec<_> =
+            batch.leaves.iter().zip(start_index..).map(|(leaf, index)| is_selected(index, leaf)).collect();
+        let mut proofs = Vec::new();
+        while let Some(offset) = selection.iter().rposition(|is_selected| *is_selected) {
+            let location = EntryLocation { log, index: start_index + offset as u64 };
+            let last_entry = self.get_entry(location, Some(batch.leaves[offset].compute_hash())).await?.proof;
+            let first_offset = offset.min(last_entry.get_status_start_index().saturating_sub(start_index) as usize);
+            let leaves = (0..offset)
+                .map(|offset| (codec::encode(&batch.leaves[offset]), offset >= first_offset && selection[offset]));
+            let proof = BatchProof::new(last_entry, batch.frontiers[0].clone(), leaves);
+            // Both trees are certified, so they can differ only in a fork.
+            proof.verify_runs().map_err(|_| ClientError::Forked(log))?;
+            proofs.push(proof);
+            selection.truncate(first_offset);
+        }
+        proofs.reverse();
+        Ok(proofs)
+    }
+
+    /// Returns the last entry of an active `log`, or `None` if the log has at most `known_size` entries. The result
+    /// accounts for every entry that was ground-final before the call.
+    pub async fn find_last_entry(&self, log: LogId, known_size: u64) -> Result<Option<ProvenEntry>, ClientError> {
+        // Each validator proves the size that it reports, so one that overstates it delays only its own answer.
+        let fetch_last_entry = |channel: Arc<Channel>| async move {
+            let status = expect_response!(channel, Request::GetStatus, Status);
+            let size = if status.log == log {
+                status.size
+            } else {
+                let request = Request::FindSubmission { log, client: PrincipalId::LEDGER, sequence: Some(0) };
+                let closing = expect_response!(channel, request, Location).ok_or(Refusal::Pending)?;
+                closing.index.saturating_add(1)
+            };
+            if size <= known_size {
+                return Ok(None);
+            }
+            self.fetch_entry(channel, EntryLocation { log, index: size - 1 }, None).await.map(Some)
+        };
+        let answers = self.query_validators(Query::new(log, Agreement::Quorum), fetch_last_entry).await?;
+        Ok(answers.into_iter().flatten().max_by_key(|proven| proven.entry.index))
+    }
+}

@@ -1,0 +1,139 @@
+//! One key's handle on a session: its identity, its connections and the root head.
+
+use crate::channel::{Channel, expect_response};
+use crate::machine::Scheduler;
+use crate::session::ValidatorSlot;
+use crate::submit::Route;
+use crate::trust::TrustStore;
+use crate::{ClientError, ClientKeys, ClientMachine, Session, Timeouts};
+use orbital_protocol::ledger::{Request, ValidatorAddress};
+use orbital_protocol::{Ed25519PublicKey, NodeId, PrincipalId, RootSnapshot};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Reads, submits and issues commands with one key. Cloning is cheap.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<ClientState>);
+
+pub(crate) struct ClientState {
+    pub session: Session,
+    pub keys: ClientKeys,
+    pub scheduler: Arc<Mutex<Scheduler>>,
+    /// Per center, the index of the validator that gave the last usable answer.
+    pub preferred_validators: Mutex<BTreeMap<NodeId, usize>>,
+    /// Per center, when a read that a command lookup can do without last timed out.
+    pub timeout_times: Mutex<BTreeMap<NodeId, Duration>>,
+    /// Per center, the connections that relayed submissions have used.
+    pub idle_routes: Mutex<BTreeMap<NodeId, Vec<Route>>>,
+}
+
+impl Drop for ClientState {
+    fn drop(&mut self) {
+        Scheduler::notify_driver(&self.scheduler, |scheduler| scheduler.effects.is_finished = true);
+    }
+}
+
+impl Client {
+    /// Returns a client, and the machine that its driver must run. Connections are opened on first use.
+    pub fn new(session: Session, keys: ClientKeys) -> (Self, ClientMachine) {
+        let (clock, scheduler) = (session.0.clock.clone(), Arc::<Mutex<Scheduler>>::default());
+        let mut machine = ClientMachine { clock, scheduler: scheduler.clone(), tasks: Default::default() };
+        let (preferred_validators, timeout_times, idle_routes) = Default::default();
+        let client =
+            Self(Arc::new(ClientState { session, keys, scheduler, preferred_validators, timeout_times, idle_routes }));
+        machine.handle_operation(crate::monitor::run_monitor(&client));
+        (client, machine)
+    }
+
+    pub fn get_session(&self) -> &Session {
+        &self.0.session
+    }
+
+    /// Returns the principal or gateway that the newest head lists for the client's key.
+    pub fn get_principal(&self) -> Result<PrincipalId, ClientError> {
+        let key = self.0.keys.signer.get_ed25519_key();
+        let registry = &self.get_session().get_head().state.registry;
+        let principals = registry.principals.iter().map(|(id, principal)| (*id, principal.key));
+        let gateways =
+            registry.centers.iter().map(|(id, center)| (PrincipalId::from_gateway(*id), center.gateway.ed25519));
+        let mut clients = principals.chain(gateways);
+        clients.find_map(|(id, client_key)| (client_key == key).then_some(id)).ok_or(ClientError::UnknownKey(key))
+    }
+
+    pub(crate) fn get_trust(&self) -> &TrustStore {
+        &self.0.session.0.trust
+    }
+
+    pub(crate) fn get_timeouts(&self) -> Timeouts {
+        self.0.session.0.timeouts
+    }
+
+    /// Returns the session's connection to a validator, dialing if there is none.
+    pub(crate) async fn get_channel(&self, slot: &ValidatorSlot) -> Result<Arc<Channel>, ClientError> {
+        let mut pooled = slot.channel.lock().await;
+        // A validator that holds two keys answers under its new one only on a connection that asked for it.
+        let current_key = self.get_current_key(&slot.address);
+        if let Some((_, channel)) = pooled.as_ref().filter(|(key, channel)| *key == current_key && channel.is_usable())
+        {
+            return Ok(channel.clone());
+        }
+        *pooled = None;
+        let channel = Arc::new(self.dial_validator(slot.address).await?);
+        Ok(pooled.insert((current_key, channel)).1.clone())
+    }
+
+    fn get_current_key(&self, validator: &ValidatorAddress) -> Option<Ed25519PublicKey> {
+        let head = self.get_session().get_head();
+        Some(head.state.registry.centers.get(&validator.center)?.epochs.last()?.get_keys(validator.number)?.ed25519)
+    }
+
+    /// Opens a new connection to a validator of any epoch. A replaced one can still serve what carries a proof.
+    pub(crate) async fn dial_validator(&self, validator: ValidatorAddress) -> Result<Channel, ClientError> {
+        let channel = Channel::open_channel(self, validator, self.get_current_key(&validator)).await?;
+        if self.is_validator_key(validator.center, &channel.key) {
+            return Ok(channel);
+        }
+        // The validators may have been replaced since the session's head. A head verifies from genesis, so it is the
+        // one thing that can be taken from an unknown server.
+        self.fetch_head(&channel).await?;
+        match self.is_validator_key(validator.center, &channel.key) {
+            true => Ok(channel),
+            false => Err(ClientError::UnknownServer(channel.key)),
+        }
+    }
+
+    fn is_validator_key(&self, center: NodeId, key: &Ed25519PublicKey) -> bool {
+        let head = self.get_session().get_head();
+        let mut epochs = head.state.registry.centers.get(&center).into_iter().flat_map(|center| &center.epochs);
+        epochs.any(|validators| validators.find_validator(key).is_some())
+    }
+
+    /// Takes the validator's root head if it is newer than the session's.
+    pub(crate) async fn fetch_head(&self, channel: &Channel) -> Result<(), ClientError> {
+        let _single_fetch = channel.head_lock.lock().await;
+        let known = self.get_session().get_head();
+        let request = Request::GetHead {
+            known_position: known.head.header.get_position(),
+            known_registry_hash: known.state.registry.get_hash(),
+        };
+        match expect_response!(channel, request, Head) {
+            Some(update) => self.get_trust().accept_head(update.into_snapshot(&known)),
+            None => Ok(()),
+        }
+    }
+
+    /// Fetches the validator's head unless `is_known` holds, before or after a concurrent fetch.
+    pub(crate) async fn fetch_head_unless(
+        &self,
+        channel: &Channel,
+        is_known: impl Fn(&RootSnapshot) -> bool,
+    ) -> Result<(), ClientError> {
+        if is_known(&self.get_session().get_head()) {
+            return Ok(());
+        }
+        drop(channel.head_lock.lock().await);
+        if is_known(&self.get_session().get_head()) { Ok(()) } else { self.fetch_head(channel).await }
+    }
+}

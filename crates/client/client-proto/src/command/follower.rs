@@ -1,0 +1,182 @@
+//! Reads the commands of all centers, and afterwards only what has changed.
+
+use crate::{Client, ClientError, CommandReport, Job};
+use futures::channel::oneshot;
+use futures::future::join_all;
+use orbital_history::{CommandCatalog, FleetKeys};
+use orbital_protocol::*;
+use parking_lot::Mutex;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A log that was not read to its end. Its commands may be missing, and so may news about those of other logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct UnreadLog {
+    #[serde(flatten)]
+    pub log: LogId,
+    pub reason: String,
+    /// Whether every entry that survives was read: the log's mirror, or the part of the log that is not lost.
+    #[serde(skip)]
+    pub is_remainder_read: bool,
+}
+
+/// A [`CommandCatalog`] of every log, with the position up to which each has been read. Clones share both.
+#[derive(Clone)]
+pub struct CommandFollower {
+    client: Client,
+    /// It stays locked while signatures are verified, so waiting for it must not block a thread of the runtime.
+    catalog: Arc<futures::lock::Mutex<CommandCatalog>>,
+    logs: Arc<Mutex<BTreeMap<LogId, LogProgress>>>,
+}
+
+#[derive(Default)]
+struct LogProgress {
+    /// Held by the task that reads the log.
+    read_lock: Arc<futures::lock::Mutex<()>>,
+    /// Every control entry below this index is in the catalog.
+    next_index: u64,
+    /// Those below this index were root-final when they were read.
+    final_index: u64,
+    /// The root's record and whether a fork was known, before the other entries were read. Their status holds until
+    /// either changes.
+    ruling: Option<(EpochRecord, bool)>,
+}
+
+impl Client {
+    /// Creates a follower that has read nothing yet.
+    pub fn follow_commands(&self) -> CommandFollower {
+        CommandFollower { client: self.clone(), catalog: Arc::default(), logs: Arc::default() }
+    }
+
+    /// Like [`Self::follow_commands`], for a long-running process: see [`CommandCatalog::with_share_limit`].
+    pub fn follow_commands_with_limit(&self, max_share_bytes: usize) -> CommandFollower {
+        CommandFollower {
+            catalog: Arc::new(CommandCatalog::with_share_limit(max_share_bytes).into()),
+            ..self.follow_commands()
+        }
+    }
+
+    /// Returns a report for every command that `center` has logged, oldest first, and the logs of any center that
+    /// could not be read, whose entries are missing from the result.
+    pub async fn list_command_reports(&self, center: NodeId) -> Result<(Vec<CommandReport>, Vec<LogId>), ClientError> {
+        self.refresh_head(center).await?;
+        let follower = self.follow_commands();
+        let unread_logs = follower.read_logs(Duration::MAX).await;
+        let reports = follower.list_reports(Some(center), &unread_logs).await;
+        Ok((reports, unread_logs.into_iter().map(|unread| unread.log).collect()))
+    }
+}
+
+impl CommandFollower {
+    /// Reads every log of the session's head to its end, and returns those for which that failed or took longer than
+    /// `timeout`. A read that takes longer continues in the background.
+    pub async fn read_logs(&self, timeout: Duration) -> Vec<UnreadLog> {
+        let read_log = |log: LogId| async move {
+            let read_in_task = async {
+                let read_lock = self.logs.lock().entry(log).or_default().read_lock.clone();
+                let (guard, follower) = (read_lock.lock_owned().await, self.clone());
+                let (sender, result) = oneshot::channel();
+                let read = async move {
+                    let _guard = guard;
+                    let _timed_out = sender.send(follower.read_log(log).await);
+                };
+                self.client.add_effect(|effects| effects.jobs.push(Job::Read(Box::pin(read))));
+                result.await
+            };
+            let result = self.client.limit_time(timeout, read_in_task).await;
+            let is_remainder_read = match result {
+                Some(Ok(Err(ClientError::MirrorEnded(_)))) => self.get_next_index(log) > 0,
+                Some(Ok(Ok(()) | Err(ClientError::Refused(crate::Refusal::Unavailable)))) => true,
+                _ => false,
+            };
+            let reason = match result {
+                Some(Ok(Ok(()))) if self.client.get_session().is_contested(log) => {
+                    "the log has forked, and the branch that was not read may still win".to_owned()
+                }
+                Some(Ok(Ok(()))) => return None,
+                Some(Ok(Err(error))) => error.to_string(),
+                Some(Err(error)) => error.to_string(),
+                None => format!("the read has not finished within {} ms", timeout.as_millis()),
+            };
+            Some(UnreadLog { log, reason, is_remainder_read })
+        };
+        let logs: Vec<_> = self.client.get_session().get_head().state.chain.logs.keys().copied().collect();
+        join_all(logs.into_iter().map(read_log)).await.into_iter().flatten().collect()
+    }
+
+    /// Returns the index below which every control entry of `log` has been read.
+    pub fn get_next_index(&self, log: LogId) -> u64 {
+        self.logs.lock().get(&log).map_or(0, |progress| progress.next_index)
+    }
+
+    /// Brings the reports up to date with the entries that have been read. Reads pause until the result is dropped.
+    pub async fn lock_catalog(&self) -> impl Deref<Target = CommandCatalog> + use<> {
+        let (client, mut catalog) = (self.client.clone(), self.catalog.clone().lock_owned().await);
+        let update_reports = move || {
+            let registries = client.update_registry_history(catalog.list_operations().cloned());
+            catalog.update_reports(FleetKeys { verifier: &client.get_trust().verifier, registries: &registries });
+            catalog
+        };
+        self.client.run_computation(update_reports).await
+    }
+
+    /// Lists the commands of `center`, or of all centers, oldest first. `unread_logs` is the result of [`Self::read_logs`].
+    pub async fn list_reports(&self, center: Option<NodeId>, unread_logs: &[UnreadLog]) -> Vec<CommandReport> {
+        let catalog = self.lock_catalog().await;
+        let is_selected = |report: &&CommandReport| catalog.find_first_location(report, center).is_some();
+        let mut reports: Vec<_> = catalog.list_reports().filter(is_selected).cloned().collect();
+        for report in &mut reports {
+            report.unread_centers = UnreadLog::list_centers(unread_logs);
+        }
+        reports.sort_by_key(|report| (report.issued_at, report.location));
+        reports
+    }
+
+    /// Entries whose status may have changed stay in the catalog until a page replaces them, so that an outage of a
+    /// center does not remove its commands.
+    async fn read_log(&self, log: LogId) -> Result<(), ClientError> {
+        let mut start = self.rewind_to_stale_entries(log);
+        while start.index < u64::MAX {
+            let page = self.client.collect_control_entries(start).await?;
+            let end = EntryLocation { log, index: page.last().map_or(u64::MAX, |(last, _)| last.index + 1) };
+            let mut catalog = self.catalog.lock().await;
+            let mut logs = self.logs.lock();
+            let progress = logs.entry(log).or_default();
+            catalog.remove_entries(start..end);
+            for (location, proven) in page {
+                if proven.entry.status == EntryStatus::RootFinal && progress.final_index == progress.next_index {
+                    progress.final_index = location.index + 1;
+                }
+                progress.next_index = location.index + 1;
+                catalog.add_entry(proven.entry.into());
+            }
+            start = end;
+        }
+        Ok(())
+    }
+
+    /// Returns the location from which `log` must be read.
+    fn rewind_to_stale_entries(&self, log: LogId) -> EntryLocation {
+        let session = self.client.get_session();
+        let ruling =
+            session.get_head().state.get_record(log).map(|record| (record, session.get_evidence(log).is_some()));
+        let mut logs = self.logs.lock();
+        let progress = logs.entry(log).or_default();
+        if progress.ruling != ruling {
+            (progress.ruling, progress.next_index) = (ruling, progress.final_index);
+        }
+        EntryLocation { log, index: progress.next_index }
+    }
+}
+
+impl UnreadLog {
+    /// Lists the distinct centers of `unread_logs`, which are in order of log.
+    pub fn list_centers(unread_logs: &[Self]) -> Vec<NodeId> {
+        let mut centers: Vec<_> = unread_logs.iter().map(|unread| unread.log.center).collect();
+        centers.dedup();
+        centers
+    }
+}

@@ -1,0 +1,167 @@
+//! Looks up one command at every center.
+
+use crate::{Client, ClientError, CommandReport};
+use futures::future::{join_all, try_join_all};
+use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
+use orbital_protocol::ledger::{MAX_LOCATION_COUNT, Request};
+use orbital_protocol::*;
+use std::sync::Arc;
+
+/// A lookup waits this many failover timeouts for a center other than the caller's.
+const OTHER_CENTER_TIMEOUT_FACTOR: u32 = 60;
+/// The same, for one request timeout after that center has failed to answer.
+const FAILED_CENTER_TIMEOUT_FACTOR: u32 = 5;
+
+impl Client {
+    /// Collects the entries about a command from a quorum of the validators of every center, and verifies each.
+    ///
+    /// `center` gets the whole request timeout and the others less; [`CommandReport::unread_centers`] lists those that
+    /// did not answer. The call fails only if no center that answers has the order.
+    pub async fn get_command_report(&self, center: NodeId, id: CommandId) -> Result<CommandReport, ClientError> {
+        self.get_session().get_current_log(center)?;
+        let centers = self.list_centers();
+        let mut lookup = Lookup { client: self, home: center, centers, catalog: Default::default(), home_error: None };
+        lookup.add_commands(&[id]).await?;
+        lookup.add_commands(&Vec::from_iter(lookup.catalog.list_requests(&id))).await?;
+        let registries = self.fetch_registry_history(&self.list_centers()).await;
+        let keys = FleetKeys { verifier: &self.get_trust().verifier, registries: &registries };
+        let Some(mut report) = lookup.catalog.create_report(keys, id) else {
+            return Err(lookup.home_error.unwrap_or(ClientError::CommandNotFound { center, command: id }));
+        };
+        report.unread_centers = self.list_centers();
+        let mirrored_logs = self.get_session().list_mirrored_logs();
+        let is_mirrored = |center: &NodeId| mirrored_logs.iter().any(|log| log.center == *center);
+        report.unread_centers.retain(|center| !lookup.centers.contains(center) || is_mirrored(center));
+        Ok(report)
+    }
+
+    /// Fails if a cancellation with authority over the command has been logged at any center that answers.
+    pub async fn check_not_cancelled(&self, center: NodeId, command: CommandId) -> Result<(), ClientError> {
+        let report = match self.get_command_report(center, command).await {
+            Err(ClientError::CommandNotFound { .. }) => return Ok(()),
+            result => result?,
+        };
+        match report.find_authorized_cancellation() {
+            Some(request) => Err(ClientError::CancellationRequested { command, cancellation: request.id }),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn list_centers(&self) -> Vec<NodeId> {
+        self.get_session().get_head().state.registry.centers.keys().copied().collect()
+    }
+
+    /// Returns the history of the registry up to the session's head, from `operations` and those of earlier calls.
+    pub(super) fn update_registry_history(
+        &self,
+        operations: impl Iterator<Item = LoggedOperation>,
+    ) -> Arc<RegistryHistory> {
+        let trust = self.get_trust();
+        let mut known = trust.registry_history.lock();
+        let head_registry = trust.get_head().state.registry.clone();
+        if !known.is_complete() || *known.get_head_registry() != head_registry {
+            let operations =
+                known.get_versions().iter().filter_map(|version| version.operation.clone()).chain(operations);
+            *known =
+                Arc::new(RegistryHistory::reconstruct(trust.get_context(), &trust.genesis, &head_registry, operations));
+        }
+        known.clone()
+    }
+
+    async fn fetch_registry_history(&self, centers: &[NodeId]) -> Arc<RegistryHistory> {
+        let known = self.update_registry_history(std::iter::empty());
+        if known.is_complete() {
+            return known;
+        }
+        let entries = self.find_governance_entries(centers).await;
+        self.update_registry_history(entries.iter().filter_map(|entry| LoggedOperation::from_leaf(&entry.leaf)))
+    }
+
+    /// Reads governance entries of `centers` until they lead to the head's registry, or there are no more. A log that
+    /// does not answer is skipped, since the replay shows whether an operation is missing.
+    pub(super) async fn find_governance_entries(&self, centers: &[NodeId]) -> Vec<LoggedEntry> {
+        let (trust, head) = (self.get_trust(), self.get_session().get_head());
+        let mut logs: Vec<_> =
+            head.state.chain.logs.keys().copied().filter(|log| centers.contains(&log.center)).collect();
+        let is_complete = |entries: &[LoggedEntry]| {
+            let operations = entries.iter().filter_map(|entry| LoggedOperation::from_leaf(&entry.leaf));
+            RegistryHistory::reconstruct(trust.get_context(), &trust.genesis, &head.state.registry, operations)
+                .is_complete()
+        };
+        let (mut entries, mut skip_count) = (Vec::new(), 0);
+        while !logs.is_empty() && !is_complete(&entries) {
+            let fetch_page = |log: LogId| async move {
+                let is_expected = |_: &EntryLocation, leaf: &Leaf| matches!(leaf.entry, Entry::Governance(_));
+                let page = self.collect_entries(log, Request::FindGovernance { log, skip_count }, is_expected);
+                (log, self.limit_optional_read(log.center, page).await.unwrap_or_default())
+            };
+            for (log, page) in join_all(std::mem::take(&mut logs).into_iter().map(fetch_page)).await {
+                logs.extend((page.len() >= MAX_LOCATION_COUNT as usize).then_some(log));
+                entries.extend(page.into_iter().map(|(_, proven)| LoggedEntry::from(proven.entry)));
+            }
+            skip_count = skip_count.saturating_add(MAX_LOCATION_COUNT);
+        }
+        entries
+    }
+
+    /// Limits a read without which the caller can continue, so that one dead center does not slow down every lookup.
+    async fn limit_optional_read<T>(
+        &self,
+        center: NodeId,
+        read: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        let timeouts = self.get_timeouts();
+        let has_failed =
+            self.0.timeout_times.lock().get(&center).is_some_and(|time| self.get_time() - *time < timeouts.request);
+        let factor = if has_failed { FAILED_CENTER_TIMEOUT_FACTOR } else { OTHER_CENTER_TIMEOUT_FACTOR };
+        let result = self.limit_request(center, timeouts.failover * factor, read).await;
+        if matches!(result, Err(ClientError::Timeout { .. })) && !has_failed {
+            self.0.timeout_times.lock().insert(center, self.get_time());
+        }
+        result
+    }
+
+    /// Returns the copies, cancellations, confirmations, deliveries and outcomes of a command in the logs of `center`.
+    async fn find_command_entries(&self, center: NodeId, id: CommandId) -> Result<Vec<LoggedEntry>, ClientError> {
+        let is_expected = |_: &EntryLocation, leaf: &Leaf| {
+            [CommandCatalog::get_command_id(&leaf.entry), CommandCatalog::get_target_id(&leaf.entry)]
+                .contains(&Some(id))
+        };
+        let log = self.get_session().get_current_log(center)?;
+        let entries = self.collect_entries(log, Request::FindCommand { command: id }, is_expected).await?;
+        Ok(entries.into_iter().map(|(_, proven)| proven.entry.into()).collect())
+    }
+}
+
+struct Lookup<'a> {
+    client: &'a Client,
+    home: NodeId,
+    /// The centers that have answered every request so far.
+    centers: Vec<NodeId>,
+    catalog: CommandCatalog,
+    home_error: Option<ClientError>,
+}
+
+impl Lookup<'_> {
+    async fn add_commands(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
+        let (client, home) = (self.client, self.home);
+        let query_center = |center: NodeId| async move {
+            let entries = try_join_all(ids.iter().map(|id| client.find_command_entries(center, *id)));
+            (center, if center == home { entries.await } else { client.limit_optional_read(center, entries).await })
+        };
+        for (center, result) in join_all(std::mem::take(&mut self.centers).into_iter().map(query_center)).await {
+            match result {
+                Ok(entries) => {
+                    self.centers.push(center);
+                    for entry in entries.into_iter().flatten() {
+                        self.catalog.add_entry(entry);
+                    }
+                }
+                Err(error @ ClientError::ConflictingHeads { .. }) => return Err(error),
+                Err(error) if center == home => self.home_error = Some(error),
+                Err(error) => tracing::debug!(%center, %error, "cannot look up a command"),
+            }
+        }
+        Ok(())
+    }
+}

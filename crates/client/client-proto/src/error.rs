@@ -1,0 +1,116 @@
+//! The client's error type.
+
+use orbital_protocol::ledger::{EntryLocation, Refusal};
+use orbital_protocol::{CommandError, CommandId, Ed25519PublicKey, Hash, LogId, NodeId, OutcomeKind, SubmissionError};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum ClientError {
+    /// Nothing was signed or sent. Retry after a delay.
+    #[error("overloaded: {submission_count} submissions of {byte_count} bytes are waiting for a receipt; retry later")]
+    Overloaded { submission_count: usize, byte_count: usize },
+    #[error(transparent)]
+    InvalidSubmission(#[from] SubmissionError),
+    #[error(transparent)]
+    InvalidCommand(#[from] CommandError),
+    #[error(transparent)]
+    InvalidHistoryQuery(#[from] orbital_history::HistoryError),
+    /// As the result of an operation, enough validators agree on it that an honest one is among them.
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    /// The submission may still be logged: look it up by its sequence number before repeating its entries.
+    #[error("the result of submission {sequence} to {log} is unknown: {cause}")]
+    UnknownResult { log: LogId, sequence: u64, cause: Box<ClientError> },
+    /// The submission was never signed, so it is not logged.
+    #[error("the submission was cancelled before it was sent")]
+    Cancelled,
+    #[error("the submitter was dropped")]
+    SubmitterDropped,
+    #[error("{0} has forked; use another center until governance has replaced its validators")]
+    Forked(LogId),
+    #[error("the root has closed {} below index {}, so that entry is orphaned", .0.log, .0.index)]
+    Orphaned(EntryLocation),
+    #[error("{log} has no entry at index {index}", log = .0.log, index = .0.index)]
+    EntryNotFound(EntryLocation),
+    #[error("entries of {log} from index {index} on may have lost a fork; the subscription continues from there", log = .0.log, index = .0.index)]
+    SubscriptionRewound(EntryLocation),
+    #[error("center {center} has not logged command {command}")]
+    CommandNotFound { center: NodeId, command: CommandId },
+    #[error("too late: the satellite has already reported command {command} as {kind:?}")]
+    CommandFinished { command: CommandId, kind: OutcomeKind },
+    #[error(
+        "command {command} cannot be approved, because cancellation {cancellation} has been logged; issue a new command"
+    )]
+    CancellationRequested { command: CommandId, cancellation: CommandId },
+    #[error("the validity window of command {0} has ended, or its execution time and tolerance have passed")]
+    CommandExpired(CommandId),
+    #[error("command {command} is {stage}; only a held command can be confirmed")]
+    CommandNotHeld { command: CommandId, stage: crate::CommandStage },
+    #[error("center {center} gave no verifiable answer within {timeout_ms} ms ({failures})")]
+    Timeout { center: NodeId, timeout_ms: u128, failures: String },
+    /// The log's own validators may hold more.
+    #[error("center {} is unreachable, and its mirrors have no further entries of {}", .0.center, .0)]
+    MirrorEnded(LogId),
+    #[error("no validator of center {center} accepts a connection ({failures})")]
+    Unreachable { center: NodeId, failures: String },
+    #[error("center {0} is not in the registry, or the client has no address for it")]
+    UnknownCenter(NodeId),
+    #[error("key {0} belongs to no principal in the registry")]
+    UnknownKey(Ed25519PublicKey),
+    #[error("the server's key {0} is not that of a validator of the center")]
+    UnknownServer(Ed25519PublicKey),
+    /// The server is faulty: an honest one never sends this answer.
+    #[error("invalid answer: {0}")]
+    InvalidAnswer(String),
+    #[error(
+        "two final root blocks have height {height}: {known_hash} and {other_hash}; more than a third of the satellites are faulty"
+    )]
+    ConflictingHeads { height: u64, known_hash: Hash, other_hash: Hash },
+    #[error("{} was written for genesis {saved_hash}, but the genesis file has hash {genesis_hash}", path.display())]
+    GenesisChanged { path: PathBuf, saved_hash: Hash, genesis_hash: Hash },
+    #[error("cannot use the client state file {}: {reason}", path.display())]
+    StateFile { path: PathBuf, reason: String },
+    #[error("blob has {size} bytes, expected 1..={max_size}")]
+    InvalidBlobSize { size: usize, max_size: usize },
+    #[error("no gateway accepted the request ({0})")]
+    GatewaysFailed(String),
+    #[error(transparent)]
+    Connection(Arc<dyn std::error::Error + Send + Sync>),
+    #[error(transparent)]
+    Config(Arc<dyn std::error::Error + Send + Sync>),
+}
+
+impl ClientError {
+    /// Returns whether the same call may succeed later, and has had no effect.
+    pub fn is_retryable(&self) -> bool {
+        matches!(
+            self,
+            Self::Overloaded { .. }
+                | Self::Timeout { .. }
+                | Self::MirrorEnded(_)
+                | Self::Unreachable { .. }
+                | Self::Connection(_)
+        )
+    }
+
+    /// Returns whether the error is a verified fact about an entry, and not a failure of the validator that answered.
+    pub(crate) fn is_ruling(&self) -> bool {
+        matches!(self, Self::Orphaned(_) | Self::Forked(_))
+    }
+
+    pub fn from_closed_connection(reason: &'static str) -> Self {
+        Self::Connection(Arc::new(std::io::Error::other(reason)))
+    }
+
+    pub(crate) fn from_invalid_answer(reason: impl ToString) -> Self {
+        Self::InvalidAnswer(reason.to_string())
+    }
+}
+
+// `#[from]` would also make the refusal the source, and an error chain would print it twice.
+impl From<Refusal> for ClientError {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}

@@ -1,0 +1,161 @@
+//! Requests to gateways.
+
+use crate::{Client, ClientError, CommandReport, CommandStage};
+use futures::StreamExt;
+use futures::channel::oneshot;
+use futures::stream::FuturesUnordered;
+use orbital_contact_plan::ContactPlan;
+use orbital_forecast::{DEFAULT_MISS_PROBABILITY, Forecast, ForecastInput, compute_forecast};
+use orbital_protocol::gateway::{GatewayAddress, GatewayRequest, GatewayResponse, GatewayStatus, MAX_BLOB_BYTES};
+use orbital_protocol::ledger::Refusal;
+use orbital_protocol::{BlobId, CommandClass, Ed25519PublicKey, EntryLocation, MissionTime, NodeId, VoteProgress};
+use std::sync::Arc;
+
+/// One request on a connection of its own.
+pub struct GatewayCall {
+    pub gateway: GatewayAddress,
+    /// The key that the gateway must prove.
+    pub key: Ed25519PublicKey,
+    pub request: Arc<GatewayRequest>,
+    /// The driver abandons the call once this is cancelled.
+    pub response: oneshot::Sender<Result<GatewayResponse, ClientError>>,
+}
+
+impl Client {
+    /// Uploads a software image or contact plan to every gateway that the client can reach, since any antenna may
+    /// carry it. Returns its identifier and the centers that stored it; fails if none did.
+    pub async fn upload_blob(&self, bytes: Vec<u8>) -> Result<(BlobId, Vec<NodeId>), ClientError> {
+        let blob = BlobId::from_bytes(&bytes).filter(|_| (1..=MAX_BLOB_BYTES).contains(&bytes.len()));
+        let blob = blob.ok_or(ClientError::InvalidBlobSize { size: bytes.len(), max_size: MAX_BLOB_BYTES })?;
+        let is_stored = |response| (response == GatewayResponse::BlobStored(blob)).then_some(());
+        let answers = self.query_gateways(GatewayRequest::UploadBlob(bytes), usize::MAX, is_stored).await?;
+        Ok((blob, answers.into_iter().map(|(center, ())| center).collect()))
+    }
+
+    /// Returns the contact plan that the session's head names, from the first gateway that has it.
+    pub async fn get_contact_plan(&self) -> Result<ContactPlan, ClientError> {
+        let expected = self.get_session().get_head().state.registry.contact_plan;
+        let decode_plan = |response| match response {
+            GatewayResponse::Plan(bytes) if BlobId::from_bytes(&bytes) == Some(expected) => {
+                ContactPlan::decode(&bytes).ok()
+            }
+            _ => None,
+        };
+        Ok(self.query_gateways(GatewayRequest::GetPlan, 1, decode_plan).await?.swap_remove(0).1)
+    }
+
+    /// Sends `request` to every gateway, and returns from 1 to `max_count` answers that `accept_response` accepts.
+    pub(crate) async fn query_gateways<T>(
+        &self,
+        request: GatewayRequest,
+        max_count: usize,
+        accept_response: impl Fn(GatewayResponse) -> Option<T>,
+    ) -> Result<Vec<(NodeId, T)>, ClientError> {
+        let request = &Arc::new(request);
+        let mut responses = FuturesUnordered::new();
+        for gateway in &self.get_session().0.gateways {
+            responses.push(async move { (gateway.center, self.send_gateway_request(gateway, request).await) });
+        }
+        let (mut answers, mut failures) = (Vec::new(), Vec::new());
+        while answers.len() < max_count
+            && let Some((center, response)) = responses.next().await
+        {
+            match response.map(&accept_response) {
+                Ok(Some(answer)) => answers.push((center, answer)),
+                Ok(None) => failures.push(format!("gateway {center}: the answer is not the expected one")),
+                Err(error) => failures.push(format!("gateway {center}: {error}")),
+            }
+        }
+        match (answers.is_empty(), failures.is_empty()) {
+            (false, _) => Ok(answers),
+            (true, false) => Err(ClientError::GatewaysFailed(failures.join("; "))),
+            (true, true) => Err(ClientError::GatewaysFailed("the client has no gateway address".into())),
+        }
+    }
+
+    /// Asks the gateway of `center` for its own, unproven account of its state.
+    pub async fn get_gateway_status(&self, center: NodeId) -> Result<GatewayStatus, ClientError> {
+        match self.query_gateway(center, &GatewayRequest::GetStatus).await? {
+            GatewayResponse::Status(status) => Ok(status),
+            _ => Err(ClientError::from_invalid_answer("expected Status")),
+        }
+    }
+
+    /// Predicts when a hazardous command becomes root-final and reaches its target, from `plan` and the votes that the
+    /// gateway of its center has seen. For a command that awaits approval it assumes approval at `now`. Returns `None`
+    /// for an untimed routine command, and for one that the target has answered or that can no longer be sent.
+    pub async fn forecast_command(
+        &self,
+        report: &CommandReport,
+        plan: &ContactPlan,
+        now: MissionTime,
+    ) -> Result<Option<Forecast>, ClientError> {
+        use CommandStage::{AwaitingApproval, AwaitingRoot, AwaitingUplink, Uplinked};
+        let is_in_progress = matches!(report.stage, AwaitingApproval | AwaitingRoot | AwaitingUplink | Uplinked);
+        let is_routine = report.class == CommandClass::Routine;
+        if (is_routine && report.command.order.execute_at.is_none()) || !is_in_progress {
+            return Ok(None);
+        }
+        // The approved copy does not exist yet, so no block covers its index.
+        let (index, logged_at) =
+            if report.stage == AwaitingApproval { (u64::MAX, now) } else { (report.location.index, report.logged_at) };
+        let (log, order) = (report.location.log, &report.command.order);
+        let mut progress = self.get_vote_progress(log.center, EntryLocation { log, index }).await?;
+        // A routine command does not wait for the root.
+        progress.is_final |= is_routine;
+        Ok(Some(compute_forecast(&ForecastInput {
+            now,
+            plan,
+            registry: &self.get_session().get_head().state.registry,
+            center: log.center,
+            target: order.satellite,
+            logged_at,
+            not_after: order.get_start_deadline(),
+            progress: &progress,
+            miss_probability: DEFAULT_MISS_PROBABILITY,
+        })))
+    }
+
+    /// Returns the unproven account that the gateway of `center` gives of the root's votes on the entry at `location`.
+    pub async fn get_vote_progress(
+        &self,
+        center: NodeId,
+        location: EntryLocation,
+    ) -> Result<VoteProgress, ClientError> {
+        let EntryLocation { log, index } = location;
+        match self.query_gateway(center, &GatewayRequest::GetVoteProgress { log, index }).await? {
+            GatewayResponse::VoteProgress(progress) => Ok(progress),
+            _ => Err(ClientError::from_invalid_answer("expected VoteProgress")),
+        }
+    }
+
+    pub(crate) async fn query_gateway(
+        &self,
+        center: NodeId,
+        request: &GatewayRequest,
+    ) -> Result<GatewayResponse, ClientError> {
+        let gateway = self.get_session().0.gateways.iter().find(|gateway| gateway.center == center);
+        self.send_gateway_request(gateway.ok_or(ClientError::UnknownCenter(center))?, &Arc::new(request.clone())).await
+    }
+
+    async fn send_gateway_request(
+        &self,
+        gateway: &GatewayAddress,
+        request: &Arc<GatewayRequest>,
+    ) -> Result<GatewayResponse, ClientError> {
+        let head = self.get_session().get_head();
+        let center =
+            head.state.registry.centers.get(&gateway.center).ok_or(ClientError::UnknownCenter(gateway.center))?;
+        let (sender, response) = oneshot::channel();
+        let call =
+            GatewayCall { gateway: *gateway, key: center.gateway.ed25519, request: request.clone(), response: sender };
+        self.add_effect(|effects| effects.gateway_calls.push(call));
+        let exchange_messages = async {
+            match response.await.map_err(|_| ClientError::from_closed_connection("the driver has stopped"))?? {
+                GatewayResponse::Refused(reason) => Err(Refusal::Invalid(reason).into()),
+                response => Ok(response),
+            }
+        };
+        self.limit_request(gateway.center, self.get_timeouts().request, exchange_messages).await
+    }
+}

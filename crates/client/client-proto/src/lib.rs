@@ -1,0 +1,53 @@
+//! Every decision of a client, without I/O, threads or a runtime. `orbital-client` drives it with tokio and TLS, and
+//! the simulator on virtual time.
+//!
+//! Each operation is an `async fn`, which the compiler turns into a state machine. An operation waits only for its
+//! [`ClientMachine`] and that machine's [`Connection`]s, so equal inputs, times and seeds give equal effects.
+//!
+//! # Rules
+//!
+//! 1. The session keeps the newest root head that it has verified, and refreshes it from every center it can reach.
+//! 2. An entry is ground-final only if a quorum certified a tree that holds it, that tree extends the head's anchor,
+//!    and the epoch is still active. An answer that was made under an older head is evaluated under the newer one.
+//! 3. Certificates are compared with each other and with the anchor. Evidence of a fork goes to every center.
+//! 4. An answer without a proof counts only from enough validators: absence from 5 of 7, a refusal from 3 of 7.
+//! 5. A signed submission is repeated unchanged until its result is known, so it is logged at most once.
+//! 6. While a center is down, its mirrors answer reads. They prove entries, and never an absence.
+
+mod batch_proof;
+mod channel;
+mod client;
+mod command;
+mod error;
+mod gateway;
+mod governance;
+mod machine;
+mod mirror;
+mod mirror_report;
+mod monitor;
+mod note;
+mod proof;
+mod query;
+mod read;
+mod session;
+mod submit;
+mod subscription;
+mod tree;
+mod trust;
+
+pub use channel::Connection;
+pub use client::Client;
+pub use command::{CommandFollower, CommandReport, CommandStage, OrderOptions, UnreadLog};
+pub use error::ClientError;
+pub use gateway::GatewayCall;
+pub use machine::{ClientMachine, Clock, Effects, Job};
+pub use mirror_report::MirrorReport;
+pub use note::SignedNote;
+pub use orbital_forecast::{Estimate, Forecast, WindowWarning};
+pub use orbital_protocol::ledger::{EntryLocation, MirrorStatus, Refusal, ValidatorStatus};
+pub use proof::ProvenEntry;
+pub use read::VerifiedBatch;
+pub use session::{Session, SessionOptions, SessionStatistics, Timeouts};
+pub use submit::{Acknowledgement, ClientKeys, SubmissionLookup, SubmitLimits, Submitter};
+pub use subscription::Subscription;
+pub use trust::SavedState;

@@ -1,0 +1,255 @@
+//! Reads one entry with a proof of its status under the session's newest head.
+
+use crate::channel::{Channel, expect_response};
+use crate::machine::wait_until;
+use crate::query::{Agreement, Query};
+use crate::tree::fetch_prefix_proof;
+use crate::trust::check_same_block;
+use crate::{Client, ClientError};
+use futures::{FutureExt, select_biased};
+use orbital_merkle::{CompactRange, NodeSource, SourceError, hash_leaf, prove_inclusion};
+use orbital_protocol::ledger::{EntryLocation, Refusal, Request};
+use orbital_protocol::{
+    Checkpoint, CheckpointCertificate, EntryProof, EntryStatus, GroundCertificate, Hash, RootSnapshot, Verdict,
+    VerifiedEntry, WinningLeaf,
+};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// After a ruling, validators of the losing branch answer `Unavailable` until they have fetched the winner.
+const WINNER_FETCH_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// An entry, its status, and the proof that `orbital verify` accepts.
+#[derive(Clone, Debug)]
+pub struct ProvenEntry {
+    pub entry: VerifiedEntry,
+    pub proof: EntryProof,
+}
+
+impl Client {
+    /// Reads the entry at `location`. After a fork, `leaf_hash` selects a branch's entry; without it, validators
+    /// answer from the winning branch.
+    ///
+    /// Fails with [`ClientError::EntryNotFound`] if a quorum has no such index, and with [`Refusal::Unavailable`] if
+    /// the root has anchored the index and a quorum does not have its data. The proof that an entry lost needs the
+    /// winner's data too. If the root has closed the epoch below the index and no validator can prove the entry, it
+    /// fails with [`ClientError::Orphaned`], which follows from the verified head alone.
+    pub async fn get_entry(
+        &self,
+        location: EntryLocation,
+        leaf_hash: Option<Hash>,
+    ) -> Result<ProvenEntry, ClientError> {
+        let (log, is_uncertified) = (location.log, &AtomicBool::new(false));
+        let read_entry = async |asks_all| {
+            let fetch_entry = |channel| async move {
+                let result = self.fetch_entry(channel, location, leaf_hash).await.and_then(|proven| {
+                    let is_replaced = matches!(proven.proof.verdict, Verdict::Orphaned { winner: Some(_), .. });
+                    if is_replaced && leaf_hash.is_none() { Err(Refusal::Unavailable.into()) } else { Ok(proven) }
+                });
+                is_uncertified.fetch_or(matches!(result, Err(ClientError::Refused(Refusal::Pending))), Relaxed);
+                result
+            };
+            let answers = self
+                .query_with_mirrors(Query { asks_all, ..Query::new(log, Agreement::One) }, fetch_entry, || true)
+                .await;
+            answers.map(|mut answers| answers.swap_remove(0))
+        };
+        let get_log_state = || self.get_session().get_head().state.chain.logs.get(&log).cloned();
+        let is_cut_off =
+            || get_log_state().is_some_and(|state| !state.status.is_active() && location.index >= state.get_size());
+        let mut result = read_entry(self.is_anchored(location)).await;
+        if matches!(result, Err(ClientError::Refused(Refusal::NotFound))) {
+            self.refresh_head_from(log.center).await?;
+            if self.get_trust().get_evidence(log).is_some()
+                || get_log_state().is_some_and(|state| !state.status.is_active())
+            {
+                result = read_entry(true).await;
+            }
+        }
+        match result {
+            Err(ClientError::Refused(Refusal::NotFound)) => Err(match leaf_hash {
+                Some(_) if is_cut_off() => ClientError::Orphaned(location),
+                None if self.is_anchored(location) => Refusal::Unavailable.into(),
+                _ => ClientError::EntryNotFound(location),
+            }),
+            Err(ClientError::Timeout { .. }) if is_uncertified.load(Relaxed) && is_cut_off() => {
+                Err(ClientError::Orphaned(location))
+            }
+            result => result,
+        }
+    }
+
+    /// Waits, without a timeout, until the entry is root-final or orphaned. It outlasts outages of the center.
+    /// Without `leaf_hash` it follows the entry that it reads first, so a winner never stands in for a loser.
+    pub async fn wait_until_ruled(
+        &self,
+        location: EntryLocation,
+        mut leaf_hash: Option<Hash>,
+    ) -> Result<ProvenEntry, ClientError> {
+        let mut result = self.get_entry(location, leaf_hash).await;
+        let mut unavailable_since = None;
+        loop {
+            match &result {
+                Ok(answer) if matches!(answer.entry.status, EntryStatus::RootFinal | EntryStatus::Orphaned) => {
+                    return result;
+                }
+                Ok(answer) => leaf_hash = Some(hash_leaf(&answer.proof.leaf_bytes)),
+                Err(ClientError::Timeout { .. } | ClientError::MirrorEnded(_)) => {}
+                Err(ClientError::Refused(Refusal::Unavailable)) => {
+                    let deadline = *unavailable_since.get_or_insert(self.get_time()) + WINNER_FETCH_TIMEOUT;
+                    if self.get_time() >= deadline {
+                        return result;
+                    }
+                    self.sleep_for(self.get_timeouts().failover).await;
+                }
+                Err(_) => return result,
+            }
+            self.wait_for_ruling(location).await;
+            result = self.get_entry(location, leaf_hash).await;
+        }
+    }
+
+    /// Waits until the session's head has anchored `location` or closed its epoch. Of all concurrent waiters for a
+    /// center, one polls its validators in turn.
+    async fn wait_for_ruling(&self, EntryLocation { log, index }: EntryLocation) {
+        let is_ruled = || {
+            let head = self.get_session().get_head();
+            head.state.chain.logs.get(&log).is_some_and(|state| index < state.get_size() || !state.status.is_active())
+        };
+        let poll_heads = async {
+            let Some(validators) = self.get_session().0.validators.get(&log.center) else { return };
+            let _single_poller = self.get_session().0.head_pollers[&log.center].lock().await;
+            for slot in validators.iter().cycle() {
+                let fetch_head = async { self.fetch_head(&*self.get_channel(slot).await?).await };
+                if let Some(Err(error)) = self.limit_time(self.get_timeouts().failover * 20, fetch_head).await {
+                    self.get_session().record_failure(&slot.address, &error);
+                }
+                self.sleep_for(HEAD_POLL_INTERVAL).await;
+            }
+        };
+        select_biased! {
+            () = wait_until(&self.get_trust().change, is_ruled).fuse() => {}
+            () = poll_heads.fuse() => {}
+        }
+    }
+
+    pub(crate) async fn fetch_entry(
+        &self,
+        channel: Arc<Channel>,
+        EntryLocation { log, index }: EntryLocation,
+        leaf_hash: Option<Hash>,
+    ) -> Result<ProvenEntry, ClientError> {
+        let trust = self.get_trust();
+        let mut proof = *expect_response!(channel, Request::GetEntry { log, index, leaf_hash }, Entry);
+        let mut entry = proof.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
+        if (entry.log, entry.index) != (log, index)
+            || leaf_hash.is_some_and(|hash| hash != hash_leaf(&proof.leaf_bytes))
+        {
+            return Err(ClientError::InvalidAnswer(format!(
+                "the proof is for another entry, index {} of {}",
+                entry.index, entry.log
+            )));
+        }
+        let position = proof.root_record.head.header.get_position();
+        let is_known = |head: &RootSnapshot| head.head.header.get_position() >= position;
+        // A validator on a losing branch proves a contested entry under an older head than its own.
+        self.fetch_head_unless(&channel, |head| entry.status != EntryStatus::Contested && is_known(head)).await?;
+        let head = trust.get_head();
+        if !is_known(&head) {
+            return Err(ClientError::from_invalid_answer("the validator withholds the head that its proof names"));
+        }
+        check_same_block(&head, &proof.root_record.head.header)?;
+        let ground = match &proof.verdict {
+            Verdict::RootFinal {} | Verdict::Orphaned { .. } => return Ok(ProvenEntry { entry, proof }),
+            Verdict::GroundFinal { ground, .. } => ground.clone(),
+            Verdict::Contested { ground, evidence } => {
+                trust.accept_evidence((**evidence).clone())?;
+                ground.clone()
+            }
+        };
+        trust.sample_certificate(channel.key, &Arc::new(ground.certificate.clone()));
+        let has_same_record = head.state.get_record(log).as_ref() == Some(&proof.root_record.record);
+        if !has_same_record || (entry.status == EntryStatus::GroundFinal && trust.get_evidence(log).is_some()) {
+            self.rebase_proof(&channel, &mut proof, ground, &head).await?;
+            entry = proof.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
+        }
+        Ok(ProvenEntry { entry, proof })
+    }
+
+    /// Rewrites a ground-final or contested proof for what the session knows and the validator does not: a newer
+    /// `head`, or evidence. A validator that was paused or is cut off from the root thus cannot serve a stale status.
+    async fn rebase_proof(
+        &self,
+        channel: &Arc<Channel>,
+        proof: &mut EntryProof,
+        ground: GroundCertificate,
+        head: &RootSnapshot,
+    ) -> Result<(), ClientError> {
+        let tree = proof.get_checkpoint();
+        proof.root_record = head.prove_record(tree.log).ok_or(ClientError::UnknownCenter(tree.log.center))?;
+        proof.handovers = head.handovers.clone();
+        let anchor = proof.root_record.record.checkpoint;
+        let state = &head.state.chain.logs[&tree.log];
+        if proof.index < anchor.size {
+            let (leaf_hash, inclusion) = match proof.verdict {
+                // The validator may be on the losing branch.
+                Verdict::Contested { .. } => {
+                    let index = proof.index;
+                    let fetch = |channel: Arc<Channel>| async move { fetch_inclusion(&channel, index, &anchor).await };
+                    self.query_any_branch(tree.log.center, fetch).await.ok_or(Refusal::Unavailable)?
+                }
+                _ => fetch_inclusion(channel, proof.index, &anchor).await?,
+            };
+            if leaf_hash == hash_leaf(&proof.leaf_bytes) {
+                (proof.tree_size, proof.root, proof.inclusion) = (anchor.size, anchor.root, inclusion);
+                proof.verdict = Verdict::RootFinal {};
+            } else {
+                proof.verdict = Verdict::Orphaned { ground, winner: Some(WinningLeaf { leaf_hash, inclusion }) };
+            }
+            return Ok(());
+        }
+        if !state.status.is_active() {
+            proof.verdict = Verdict::Orphaned { ground, winner: None };
+            return Ok(());
+        }
+        let (extension, _) = fetch_prefix_proof(channel, anchor.size, &tree).await?;
+        if let Some(certificate) = state.certificate.clone().map(CheckpointCertificate::Anchor) {
+            match self.compare_certificates(&certificate, &ground.certificate, Some(&extension), channel).await {
+                Ok(()) | Err(ClientError::Forked(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        proof.verdict = match self.get_trust().get_evidence(tree.log) {
+            Some(evidence) => Verdict::Contested { ground, evidence: Box::new((*evidence).clone()) },
+            None => Verdict::GroundFinal { ground, extension },
+        };
+        Ok(())
+    }
+}
+
+/// Returns the leaf hash at `index` of `tree` and its inclusion proof, from the splits before and after that leaf.
+async fn fetch_inclusion(channel: &Channel, index: u64, tree: &Checkpoint) -> Result<(Hash, Vec<Hash>), ClientError> {
+    let (before, _) = fetch_prefix_proof(channel, index, tree).await?;
+    let mut ranges = vec![before.prefix, before.suffix];
+    if index + 1 < tree.size {
+        let (after, _) = fetch_prefix_proof(channel, index + 1, tree).await?;
+        ranges.extend([after.prefix, after.suffix]);
+    }
+    let source = RangeSource(ranges);
+    let leaf_hash = source.get_subtree_hash(0, index).map_err(ClientError::from_invalid_answer)?;
+    Ok((leaf_hash, prove_inclusion(&source, index, tree.size).map_err(ClientError::from_invalid_answer)?))
+}
+
+struct RangeSource(Vec<CompactRange>);
+
+impl NodeSource for RangeSource {
+    fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash, SourceError> {
+        let mut subtrees = self.0.iter().flat_map(CompactRange::list_subtrees);
+        let subtree = subtrees.find(|subtree| (subtree.0, subtree.1) == (level, index));
+        subtree
+            .map(|subtree| subtree.2)
+            .ok_or_else(|| SourceError(format!("no subtree at level {level}, index {index}")))
+    }
+}

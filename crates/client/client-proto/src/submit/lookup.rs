@@ -1,0 +1,79 @@
+//! Finds out whether a submission without a receipt is in the log.
+
+use super::Acknowledgement;
+use crate::channel::{Channel, expect_response};
+use crate::query::{Agreement, Query};
+use crate::{Client, ClientError, EntryLocation};
+use orbital_protocol::ledger::Request;
+use orbital_protocol::{Ed25519Signature, Submission};
+use std::sync::Arc;
+
+/// What a log holds under a submission's client and sequence number.
+#[derive(Clone, Debug)]
+pub enum SubmissionLookup {
+    Logged(Acknowledgement),
+    /// A submission with other entries has the sequence number.
+    Taken,
+    Absent,
+}
+
+impl Client {
+    /// The result accounts for every submission that was ground-final before the call.
+    pub async fn look_up_submission(&self, submission: &Submission) -> Result<SubmissionLookup, ClientError> {
+        self.search_entries(submission, false).await
+    }
+
+    /// Returns whether the submission at `location` has `signature`. No proof covers it, but the honest validators are a
+    /// majority of any quorum.
+    pub(super) async fn has_logged_signature(
+        &self,
+        location: EntryLocation,
+        signature: Ed25519Signature,
+    ) -> Result<bool, ClientError> {
+        let fetch_signature = |channel: Arc<Channel>| async move {
+            Ok(expect_response!(channel, Request::GetSubmissionSignature(location), SubmissionSignature))
+        };
+        let signatures = self.query_validators(Query::new(location.log, Agreement::Quorum), fetch_signature).await?;
+        Ok(2 * signatures.iter().filter(|logged| **logged == signature).count() > signatures.len())
+    }
+
+    /// With `is_closed_as_planned`, absence counts only from validators that hold the closing entry.
+    pub(super) async fn search_entries(
+        &self,
+        submission: &Submission,
+        is_closed_as_planned: bool,
+    ) -> Result<SubmissionLookup, ClientError> {
+        let Submission { log, client: principal, sequence, ref entries } = *submission;
+        let Some((start, first_leaf)) =
+            self.search_submission(log, principal, Some(sequence), is_closed_as_planned).await?
+        else {
+            return Ok(SubmissionLookup::Absent);
+        };
+        let mut position = 0;
+        loop {
+            let location = EntryLocation { log, index: start.index + position as u64 };
+            let batch = match self.read_entries(location, (entries.len() - position) as u32).await {
+                Err(ClientError::EntryNotFound(_)) => return Ok(SubmissionLookup::Taken),
+                batch => batch?,
+            };
+            for leaf in &batch.leaves {
+                if (leaf.client, leaf.sequence, &leaf.entry) != (principal, sequence, &entries[position]) {
+                    return Ok(SubmissionLookup::Taken);
+                }
+                position += 1;
+            }
+            if position == entries.len() {
+                return Ok(SubmissionLookup::Logged(Acknowledgement {
+                    log,
+                    client: principal,
+                    sequence,
+                    first_index: start.index,
+                    entry_count: entries.len() as u32,
+                    time: first_leaf.time,
+                    first_leaf_hash: first_leaf.compute_hash(),
+                    certificate: batch.certificate,
+                }));
+            }
+        }
+    }
+}

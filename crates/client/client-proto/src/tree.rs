@@ -1,0 +1,145 @@
+//! Decides whether a certified tree agrees with the root.
+
+use crate::channel::{Channel, expect_response};
+use crate::{Client, ClientError};
+use orbital_merkle::PrefixProof;
+use orbital_protocol::ledger::{CertifiedTree, EntryLocation, Request};
+use orbital_protocol::{Checkpoint, CheckpointCertificate, Hash, LogId, RecordProof, RootSnapshot};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+/// A tree that a quorum certified and that agrees with the anchor in the session's head.
+#[derive(Clone, Debug)]
+pub(crate) struct AcceptedTree {
+    pub certificate: Arc<CheckpointCertificate>,
+    pub root_final_size: u64,
+    /// Entries below this index are at least ground-final. It is below the tree's size if the root has closed the
+    /// epoch there, or if the log is contested from there on.
+    pub final_size: u64,
+    is_active: bool,
+}
+
+impl AcceptedTree {
+    /// Fails unless every entry below `end_index` is final.
+    pub fn check_final(&self, end_index: u64) -> Result<(), ClientError> {
+        let log = self.certificate.get_checkpoint().log;
+        match (end_index <= self.final_size, self.is_active) {
+            (true, _) => Ok(()),
+            (false, true) => Err(ClientError::Forked(log)),
+            (false, false) => Err(ClientError::Orphaned(EntryLocation { log, index: end_index - 1 })),
+        }
+    }
+}
+
+pub(crate) fn get_anchor_size(head: &RootSnapshot, log: LogId) -> Option<u64> {
+    head.state.chain.logs.get(&log).map(|state| state.get_size())
+}
+
+impl Client {
+    /// Verifies a tree of `log` that arrived on `channel`. It sends a request only if the session's head and the
+    /// validator's have different anchors.
+    pub(crate) async fn accept_tree(
+        &self,
+        log: LogId,
+        tree: &CertifiedTree,
+        channel: &Channel,
+    ) -> Result<AcceptedTree, ClientError> {
+        let checkpoint = *tree.certificate.get_checkpoint();
+        if checkpoint.log != log {
+            return Err(ClientError::InvalidAnswer(format!(
+                "the certificate is for {}, expected {log}",
+                checkpoint.log
+            )));
+        }
+        let server_anchor_size = tree.extension.as_ref().map_or(0, |proof| proof.prefix.get_end());
+        let is_known = |head: &RootSnapshot| get_anchor_size(head, log).is_some_and(|size| size >= server_anchor_size);
+        self.fetch_head_unless(channel, is_known).await?;
+        let trust = self.get_trust();
+        let verified = trust.verify_certificate(&tree.certificate)?;
+        trust.sample_certificate(channel.key, &verified.certificate);
+
+        let head = trust.get_head();
+        let state = head.state.chain.logs.get(&log).ok_or(ClientError::UnknownCenter(log.center))?;
+        let anchor_size = state.get_size();
+        if let Some(anchor) = &state.certificate
+            && verified.consistent_anchor_size.load(Ordering::Relaxed) != anchor_size
+        {
+            let anchor = CheckpointCertificate::Anchor(anchor.clone());
+            let extension = tree.extension.as_ref().filter(|_| server_anchor_size == anchor_size);
+            self.compare_certificates(&anchor, &verified.certificate, extension, channel).await?;
+            verified.consistent_anchor_size.store(anchor_size, Ordering::Relaxed);
+        }
+        let is_active = state.status.is_active();
+        let is_undisputed = is_active && trust.get_evidence(log).is_none();
+        let final_size = if is_undisputed { checkpoint.size } else { checkpoint.size.min(anchor_size) };
+        Ok(AcceptedTree {
+            certificate: verified.certificate.clone(),
+            root_final_size: anchor_size,
+            final_size,
+            is_active,
+        })
+    }
+
+    /// Verifies that the tree of `certificate` was once the root's anchor. Root finality is never reverted, so it needs
+    /// no comparison with the newest anchor, whose entries may be lost.
+    pub(crate) async fn accept_older_anchor(
+        &self,
+        certificate: &CheckpointCertificate,
+        root_record: &RecordProof,
+        channel: &Channel,
+    ) -> Result<AcceptedTree, ClientError> {
+        let (trust, anchor) = (self.get_trust(), root_record.record.checkpoint);
+        if *certificate.get_checkpoint() != anchor {
+            return Err(ClientError::from_invalid_answer("the root record is for another tree"));
+        }
+        let position = root_record.head.header.get_position();
+        self.fetch_head_unless(channel, |head| head.head.header.get_position() >= position).await?;
+        root_record.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
+        crate::trust::check_same_block(&trust.get_head(), &root_record.head.header)?;
+        let certificate = trust.verify_certificate(certificate)?.certificate.clone();
+        Ok(AcceptedTree { certificate, root_final_size: anchor.size, final_size: anchor.size, is_active: false })
+    }
+
+    /// Checks that the smaller of two verified trees is a prefix of the larger one. If it is not, records the evidence
+    /// and fails with [`ClientError::Forked`]. `extension`, if given, splits `second` at the size of `first`.
+    pub(crate) async fn compare_certificates(
+        &self,
+        first: &CheckpointCertificate,
+        second: &CheckpointCertificate,
+        extension: Option<&PrefixProof>,
+        channel: &Channel,
+    ) -> Result<(), ClientError> {
+        let is_first_smaller = first.get_checkpoint().size <= second.get_checkpoint().size;
+        let (smaller, larger) = if is_first_smaller { (first, second) } else { (second, first) };
+        let (prefix, tree) = (smaller.get_checkpoint(), larger.get_checkpoint());
+        let (proof, prefix_root) = match extension.filter(|_| is_first_smaller) {
+            _ if prefix.size == tree.size => (None, tree.root),
+            Some(proof) => {
+                let root = proof.compute_prefix_root(prefix.size, tree.size, tree.root);
+                (Some(proof.clone()), root.map_err(ClientError::from_invalid_answer)?)
+            }
+            None => {
+                let (proof, root) = fetch_prefix_proof(channel, prefix.size, tree).await?;
+                (Some(proof), root)
+            }
+        };
+        if prefix_root == prefix.root {
+            return Ok(());
+        }
+        self.get_trust().accept_conflict(smaller, larger, proof)?;
+        Err(ClientError::Forked(tree.log))
+    }
+}
+
+/// Returns the verified split of `tree` at `prefix_size`, and the root of that prefix.
+pub(crate) async fn fetch_prefix_proof(
+    channel: &Channel,
+    prefix_size: u64,
+    tree: &Checkpoint,
+) -> Result<(PrefixProof, Hash), ClientError> {
+    let request = Request::GetPrefixProof { log: tree.log, prefix_size, tree_size: tree.size };
+    let proof = expect_response!(channel, request, PrefixProof);
+    let root =
+        proof.compute_prefix_root(prefix_size, tree.size, tree.root).map_err(ClientError::from_invalid_answer)?;
+    Ok((proof, root))
+}

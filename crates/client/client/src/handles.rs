@@ -1,0 +1,74 @@
+//! The handles of `orbital-client-proto`, with the constructors that need files or a runtime.
+
+use crate::{ClientError, SessionOptions, SubmitLimits, Timeouts};
+use derive_more::Deref;
+use orbital_client_proto as proto;
+use orbital_config::ClientProfile;
+use orbital_net::Endpoint;
+use orbital_protocol::{Genesis, NodeId, SecretKeys};
+use std::sync::Arc;
+use tokio::time::Instant;
+
+/// Genesis, the newest root head, verified certificates and the connections for reads. Clones share them.
+#[derive(Clone, Deref)]
+pub struct Session(#[deref] proto::Session, Instant);
+
+/// Reads, submits and issues commands with one key. Cloning is cheap.
+#[derive(Clone, Deref)]
+pub struct Client(#[deref] proto::Client, Session);
+
+/// One key's ordered pipeline to one center: see [`proto::Submitter`].
+#[derive(Deref)]
+pub struct Submitter(#[deref] proto::Submitter, Client);
+
+impl Session {
+    /// `genesis` is the trust root. No answer from a server ever replaces it.
+    pub fn new(genesis: &Genesis, options: SessionOptions) -> Self {
+        let origin = Instant::now();
+        Self(proto::Session::new(genesis, options, Arc::new(move || origin.elapsed()), rand::random()), origin)
+    }
+
+    /// Must be called inside a tokio runtime, which must outlive the client. Connections are opened on first use.
+    pub fn create_client(&self, keys: SecretKeys) -> Client {
+        let endpoint = Endpoint::new(&keys, self.get_context().genesis_hash);
+        let (client, machine) = proto::Client::new(self.0.clone(), keys.into());
+        tokio::spawn(crate::driver::run_machine(machine, endpoint, self.1));
+        Client(client, self.clone())
+    }
+}
+
+impl Client {
+    /// Creates a session of its own, with the profile's genesis, key and saved state. Must be called inside a tokio
+    /// runtime.
+    pub fn from_profile(profile: &ClientProfile) -> Result<Self, ClientError> {
+        Self::from_profile_with_timeouts(profile, Timeouts::default())
+    }
+
+    pub fn from_profile_with_timeouts(profile: &ClientProfile, timeouts: Timeouts) -> Result<Self, ClientError> {
+        let convert_error = |error| ClientError::Config(Arc::new(error));
+        let options =
+            SessionOptions { timeouts, ..SessionOptions::new(profile.validators.clone(), profile.gateways.clone()) };
+        let session = Session::new(&orbital_config::read_genesis(&profile.genesis).map_err(convert_error)?, options);
+        session.load_state(&profile.data_directory)?;
+        Ok(session.create_client(orbital_config::read_secret_keys(&profile.key).map_err(convert_error)?))
+    }
+
+    pub fn get_session(&self) -> &Session {
+        &self.1
+    }
+
+    /// Starts connecting in the background. Submissions may be made at once.
+    pub fn open_submitter(&self, center: NodeId) -> Submitter {
+        self.open_submitter_with_limits(center, SubmitLimits::default())
+    }
+
+    pub fn open_submitter_with_limits(&self, center: NodeId, limits: SubmitLimits) -> Submitter {
+        Submitter(self.0.open_submitter_with_limits(center, limits), self.clone())
+    }
+}
+
+impl Submitter {
+    pub fn get_client(&self) -> &Client {
+        &self.1
+    }
+}

@@ -1,0 +1,107 @@
+//! The messages between a client and a gateway.
+//!
+//! The gateway answers each [`GatewayRequest`] with one [`GatewayResponse`], in order.
+
+use crate::{
+    BlobId, ChainStatus, Hash, LinkReport, LogId, MissionTime, NodeId, RootSnapshot, RootUpdate, SignedGovernance,
+    View, VoteProgress,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+
+/// The largest software image or contact plan. At 16 kbps it needs about 10 passes of 8 minutes.
+pub const MAX_BLOB_BYTES: usize = crate::MAX_BLOB_BYTES as usize;
+
+/// The TCP address at which the gateway of `center` is reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayAddress {
+    pub center: NodeId,
+    pub address: SocketAddr,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GatewayRequest {
+    /// Answered by [`GatewayResponse::Status`].
+    GetStatus,
+    /// Answered by [`GatewayResponse::Head`]. `known_position` is `BlockHeader::get_position` of the client's head.
+    GetHead { known_position: (u32, u64), known_registry_hash: Hash },
+    /// Stores a blob durably under its SHA-256 digest. Needs the operator, approver or relay role. Idempotent. Answered by
+    /// [`GatewayResponse::BlobStored`].
+    UploadBlob(Vec<u8>),
+    /// Answered by [`GatewayResponse::Plan`].
+    GetPlan,
+    /// Answered by [`GatewayResponse::VoteProgress`].
+    GetVoteProgress { log: LogId, index: u64 },
+    /// Answered by [`GatewayResponse::PendingOperations`].
+    GetPendingOperations,
+    /// Answered by [`GatewayResponse::RecoveryReport`].
+    GetRecoveryReport,
+    /// Answered by [`GatewayResponse::Dictionary`], if the registry names the blob as a dictionary.
+    GetDictionary(BlobId),
+    /// Answered by [`GatewayResponse::LinkReport`].
+    GetLinkReport,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GatewayResponse {
+    Status(GatewayStatus),
+    /// `None`: the gateway's head is not newer than the client's.
+    Head(Option<Box<RootUpdate>>),
+    BlobStored(BlobId),
+    Refused(String),
+    /// The encoding of the contact plan that the gateway's head names. Check it against the registry.
+    Plan(Vec<u8>),
+    VoteProgress(VoteProgress),
+    /// The governance operations that are not final yet.
+    PendingOperations(Vec<SignedGovernance>),
+    /// An encoded `orbital_root::RecoveryReport`, and the final head at that moment.
+    RecoveryReport {
+        head: Box<RootSnapshot>,
+        report: Vec<u8>,
+    },
+    /// Check it against the requested digest.
+    Dictionary(Vec<u8>),
+    LinkReport(LinkReport),
+}
+
+/// A gateway's own account of its state. Nothing in it is proven.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct GatewayStatus {
+    pub center: NodeId,
+    pub time: MissionTime,
+    pub root_view: View,
+    /// The height of its final head.
+    pub root_height: u64,
+    /// The satellites toward which its transmitter is up.
+    pub satellites_in_contact: Vec<NodeId>,
+    /// Commands that it holds and for which it has no terminal outcome.
+    pub pending_command_count: u32,
+    /// Uplinks, expiries and outcomes that no ledger has confirmed yet.
+    pub unlogged_entry_count: u32,
+    /// Uplinks, expiries and outcomes that it keeps because they are not proven root-final yet.
+    pub unproven_entry_count: u32,
+    pub outcome_chains: Vec<ChainStatus>,
+    /// Images of its pending commands, or the plan, that it lacks. Upload one again if every gateway lists it.
+    pub missing_blobs: Vec<BlobId>,
+    /// The other gateways that it is connected to.
+    pub connected_gateways: Vec<NodeId>,
+    /// The blocks above its final head, lowest first.
+    pub blocks_in_flight: Vec<BlockVotes>,
+    /// The greatest height that each satellite has voted for, as far as the gateway has heard since its start.
+    pub satellite_last_vote_heights: Vec<(NodeId, u64)>,
+    /// How far each satellite's clock was ahead of the gateway's in their last two-way pass since the gateway's start.
+    pub satellite_clock_offsets_ms: Vec<(NodeId, i64)>,
+    /// Absent in a fleet without a sequencer.
+    pub sequencer_leader: Option<NodeId>,
+}
+
+/// The satellites whose newest vote in the gateway's view is for this height or a greater one. Once the gateway holds
+/// a certificate for the block, the count is at least the quorum.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct BlockVotes {
+    pub height: u64,
+    pub prepare_count: u32,
+    pub commit_count: u32,
+}
