@@ -4,9 +4,11 @@ use anyhow::ensure;
 use orbital_protocol::MAX_CENTER_COUNT;
 use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
 use orbital_scenario::{FleetSize, Report, Scenario};
-use orbital_simulator::{RandomRun, SimulationOptions};
+use orbital_simulator::{RandomRun, SeedSummary, SimulationOptions};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+
+const OUTSIDE_FAULT_MODEL: &str = "outside the fault model: more than f satellites lost votes that no gateway had seen";
 
 /// Run or generate a scenario: days of passes, faults and hazardous commands.
 #[derive(clap::Args)]
@@ -161,16 +163,21 @@ fn run_random_seeds(arguments: &RandomArguments) -> anyhow::Result<()> {
         println!("{run}");
         let result = run.simulate_run()?;
         println!("{}", result.report);
+        if result.has_left_fault_model {
+            println!("{OUTSIDE_FAULT_MODEL}");
+        }
         return result.verdict;
     }
     let job_count = arguments.job_count.map_or_else(std::thread::available_parallelism, Ok)?;
     let seeds = first_seed..first_seed + u64::from(arguments.seed_count);
-    let failure_count = RandomRun::check_seeds(seeds, job_count, |seed, error| println!("seed {seed}: {error:#}"));
+    let SeedSummary { failure_count, seeds_outside_fault_model } =
+        RandomRun::check_seeds(seeds, job_count, |seed, error| println!("seed {seed}: {error:#}"));
+    seeds_outside_fault_model.iter().for_each(|seed| println!("seed {seed}: {OUTSIDE_FAULT_MODEL}"));
     ensure!(
         failure_count == 0,
         "{failure_count} of {} seeds failed; replay one with --seed SEED",
         arguments.seed_count
     );
-    println!("{} seeds passed.", arguments.seed_count);
+    println!("{} seeds passed.", arguments.seed_count as usize - seeds_outside_fault_model.len());
     Ok(())
 }

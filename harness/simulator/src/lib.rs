@@ -14,7 +14,7 @@ mod space;
 
 pub use ground::{Branch, ForkOptions};
 pub use options::{ByzantineBehavior, DiskState, FleetConfigurator, SimulationOptions};
-pub use random::{RandomRun, RunResult};
+pub use random::{RandomRun, RunResult, SeedSummary};
 pub use simulation::Simulation;
 
 use orbital_scenario::{Report, Scenario};

@@ -143,6 +143,11 @@ impl Simulation {
         (readmission.requests.len() > committee.members.len() - committee.get_quorum_size()).then_some(readmission)
     }
 
+    /// Counts the satellites that `readmission` makes faulty, because they had voted above what the gateways reported.
+    pub fn count_faulty_readmitted_satellites(&self, readmission: &Readmission) -> usize {
+        self.space.lost_votes.count_faulty_satellites(readmission)
+    }
+
     pub fn get_operators(&self) -> &Operators {
         &self.ground.operators
     }

@@ -59,17 +59,7 @@ impl RandomRun {
         let faulty_count = usize::from(fleet.satellite_count) - fleet.get_root_quorum();
         if random.random_ratio(1, 10) {
             let wiped_count = random.random_range(faulty_count + 1..=fleet.satellite_count.into());
-            let mut nodes = fleet.get_satellites().sample(random, wiped_count);
-            // Crosslinks can finalize a block of which no gateway knows. P2 then needs one of its voters to keep its disk.
-            if self
-                .scenario
-                .actual
-                .get_contacts()
-                .iter()
-                .any(|contact| contact.sender.is_satellite() && contact.receiver.is_satellite())
-            {
-                nodes.truncate(fleet.get_root_quorum() - 1);
-            }
+            let nodes = fleet.get_satellites().sample(random, wiped_count);
             return self.add_fault(random, FaultKind::SatelliteWipe { nodes });
         }
         for (index, node) in fleet.get_satellites().sample(random, faulty_count).into_iter().enumerate() {

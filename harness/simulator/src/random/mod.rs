@@ -13,14 +13,14 @@ use disruption::Disruption;
 use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_protocol::*;
 use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
-use orbital_scenario::{FleetSize, Report, Scenario};
+use orbital_scenario::{FleetSize, Promise, Report, Scenario};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::{fmt, thread};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -37,6 +37,15 @@ pub struct RunResult {
     pub report: Report,
     /// Names the first violation, or the first thing that had to complete and did not.
     pub verdict: anyhow::Result<()>,
+    /// The run ended with conflicting final blocks, after a readmission had made more than `f` satellites faulty.
+    pub has_left_fault_model: bool,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct SeedSummary {
+    pub failure_count: u64,
+    /// These seeds neither passed nor failed: see [`RunResult::has_left_fault_model`].
+    pub seeds_outside_fault_model: Vec<u64>,
 }
 
 pub struct RandomRun {
@@ -111,38 +120,48 @@ impl RandomRun {
         let fault_end = self.scenario.get_fault_times().last().copied().unwrap_or_default().max(FAULT_END);
         simulation.run_until(fault_end)?;
         let mut readmitted_requests = Vec::new();
+        let fleet = self.scenario.fleet;
+        let tolerated_count = usize::from(fleet.satellite_count) - fleet.get_root_quorum();
+        let mut faulty_count = 0;
         // Most runs are complete long before the end.
         loop {
             simulation.run_until(simulation.get_time().add_ms(CHECK_INTERVAL_MS))?;
             let report = simulation.create_report();
+            let has_conflict = report.violations.first().is_some_and(|violation| violation.promise == Promise::P2);
+            if has_conflict && faulty_count > tolerated_count {
+                return Ok(RunResult { report, verdict: Ok(()), has_left_fault_model: true });
+            }
             let verdict = self.check_report(&simulation, &report);
             if verdict.is_ok() || !report.violations.is_empty() || simulation.get_time() == DURATION {
-                return Ok(RunResult { report, verdict });
+                return Ok(RunResult { report, verdict, has_left_fault_model: false });
             }
             if let Some(readmission) = simulation.plan_readmission()
                 && readmission.requests != readmitted_requests
             {
                 tracing::debug!(now = %simulation.get_time(), ?readmission);
                 readmitted_requests.clone_from(&readmission.requests);
+                faulty_count = faulty_count.max(simulation.count_faulty_readmitted_satellites(&readmission));
                 simulation
                     .submit_governance(NodeId::FIRST_CENTER, vec![GovernanceAction::ReadmitSatellites(readmission)])?;
             }
         }
     }
 
-    /// Generates, runs and checks every seed on `job_count` threads, and returns the number of failures.
+    /// Generates, runs and checks every seed on `job_count` threads.
     pub fn check_seeds(
         seeds: Range<u64>,
         job_count: NonZeroUsize,
         report_failure: impl Fn(u64, anyhow::Error) + Sync,
-    ) -> u64 {
-        let (next_seed, failure_count) = (AtomicU64::new(seeds.start), AtomicU64::new(0));
-        let check_seed = |seed| {
-            let run = Self::generate(seed);
-            if let Err(error) = run.simulate_run().and_then(|result| result.verdict) {
-                failure_count.fetch_add(1, Ordering::Relaxed);
+    ) -> SeedSummary {
+        let (next_seed, summary) = (AtomicU64::new(seeds.start), Mutex::new(SeedSummary::default()));
+        let lock_summary = || summary.lock().expect("no thread panics while it holds the summary");
+        let check_seed = |seed| match Self::generate(seed).simulate_run() {
+            Err(error) | Ok(RunResult { verdict: Err(error), .. }) => {
+                lock_summary().failure_count += 1;
                 report_failure(seed, error);
             }
+            Ok(result) if result.has_left_fault_model => lock_summary().seeds_outside_fault_model.push(seed),
+            Ok(_) => {}
         };
         let run_job = || {
             while let Some(seed) = Some(next_seed.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)) {
@@ -152,7 +171,7 @@ impl RandomRun {
             }
         };
         thread::scope(|scope| (0..job_count.get()).for_each(|_| drop(scope.spawn(run_job))));
-        failure_count.into_inner()
+        std::mem::take(&mut *lock_summary())
     }
 }
 

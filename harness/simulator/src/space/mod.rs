@@ -3,12 +3,14 @@
 mod disk;
 mod effects;
 mod host;
+mod lost_votes;
 
 use crate::context::Context;
 use crate::ground::GroundEvent;
 use crate::{ByzantineBehavior, DiskState, SimulationOptions};
 use disk::RecordDisk;
 use host::{Host, HostId, Software};
+use lost_votes::LostVotes;
 use orbital_contact_plan::ContactPlan;
 use orbital_emulator::{Channel, ChannelEvent};
 use orbital_gateway::{GatewayMachine, WanMessage};
@@ -77,6 +79,7 @@ pub(crate) struct Space {
     wan_session_count: u64,
     /// The hosts that have had input since their last poll.
     unpolled: BTreeSet<HostId>,
+    pub lost_votes: LostVotes,
 }
 
 impl Space {
@@ -99,6 +102,7 @@ impl Space {
             wan_sessions: BTreeMap::new(),
             wan_session_count: 0,
             unpolled: BTreeSet::new(),
+            lost_votes: LostVotes::default(),
         };
         context.observer.observe_view(0, orbital_root::get_first_view(&space.genesis.registry));
         context.schedule_after(STORAGE_INTERVAL_MS, SpaceEvent::StorageMeasurementDue);
@@ -232,7 +236,11 @@ impl Space {
             }
         }
         let software = host.get_software();
-        self.replace_processes(context, node, software, !matches!(disk_state, DiskState::Intact));
+        let has_lost_disk = !matches!(disk_state, DiskState::Intact);
+        self.replace_processes(context, node, software, has_lost_disk);
+        if has_lost_disk {
+            self.lost_votes.record_disk_loss(node);
+        }
         self.update_wan_sessions(context);
     }
 
@@ -261,6 +269,9 @@ impl Space {
         self.twin_links.retain(|link| link.0 != node);
         self.hosts.remove(&ids[1]);
         let host = self.hosts.entry(ids[0]).or_default();
+        if let Some(relay) = host.get_relay().filter(|_| node.is_satellite()) {
+            self.lost_votes.record_stop(node, relay.get_replica());
+        }
         host.process = None;
         context.observer.observe_restart(node);
         let Some(software) = software else { return };

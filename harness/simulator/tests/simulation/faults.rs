@@ -2,7 +2,7 @@
 
 use super::*;
 use CommandStatus::Executed;
-use orbital_simulator::{ByzantineBehavior, DiskState, RandomRun};
+use orbital_simulator::{ByzantineBehavior, DiskState, RandomRun, SeedSummary};
 
 const COMMANDS: [(f64, NodeId, u16); 3] = [(1.0, CENTERS[0], 1), (3.0, CENTERS[1], 2), (9.0, CENTERS[2], 3)];
 
@@ -171,11 +171,14 @@ fn apply_known_settings_and_name_invalid_ones() {
 #[test]
 fn keep_promises_on_random_seeds() {
     let job_count = std::thread::available_parallelism().unwrap();
-    assert_eq!(RandomRun::check_seeds(0..24, job_count, |seed, error| println!("seed {seed}: {error:#}")), 0);
+    assert_eq!(
+        RandomRun::check_seeds(0..24, job_count, |seed, error| println!("seed {seed}: {error:#}")),
+        SeedSummary::default()
+    );
 }
 
 #[test]
 fn keep_promises_when_only_gateway_forges_time() {
     let job_count = std::num::NonZeroUsize::MIN;
-    assert_eq!(RandomRun::check_seeds(5352..5353, job_count, |_, error| println!("{error:#}")), 0);
+    assert_eq!(RandomRun::check_seeds(5352..5353, job_count, |_, error| println!("{error:#}")), SeedSummary::default());
 }
