@@ -6,4 +6,5 @@ cd "$(dirname "$0")/.."
 
 cargo test --locked --workspace --no-fail-fast
 tools/set_up_python.sh
-target/python/bin/pytest -q python/tests
+# Each worker starts its own clusters and browsers. Below 4 cores, the tests run in one process.
+target/python/bin/pytest -q --numprocesses $(($(nproc) / 4)) --dist loadfile python/tests

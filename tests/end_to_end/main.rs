@@ -3,6 +3,7 @@
 //! Each test runs until its condition holds, within a plan that is many times longer than necessary. A slow machine
 //! misses passes and takes longer, but gets the same result.
 
+mod arm_satellite;
 mod mission_gate;
 mod scenarios;
 
@@ -68,9 +69,13 @@ fn create_scenario(commands: &[(u64, u16, u16)], faults: &str) -> Scenario {
 }
 
 fn start_testbed(scenario: &Scenario) -> Testbed {
+    start_testbed_with_executable(scenario, env!("CARGO_BIN_EXE_orbital").into())
+}
+
+fn start_testbed_with_executable(scenario: &Scenario, executable: std::path::PathBuf) -> Testbed {
     orbital_config::initialize_logging();
     let options = RunOptions {
-        executable: env!("CARGO_BIN_EXE_orbital").into(),
+        executable,
         speed: SPEED,
         workload: Some(Workload::parse_text(WORKLOAD).unwrap()),
         directory: std::env::var_os("ORBITAL_KEEP_DIRECTORY").map(Into::into),

@@ -15,7 +15,7 @@ fn get_head(testbed: &Testbed, center: NodeId) -> Arc<RootSnapshot> {
 }
 
 /// Runs until the outcomes of the commands with `indexes` are logged, and checks that nothing broke a promise.
-fn finish_run(mut testbed: Testbed, indexes: &[usize]) -> Report {
+pub fn finish_run(mut testbed: Testbed, indexes: &[usize]) -> Report {
     testbed.run_until(|testbed| indexes.iter().all(|&index| testbed.is_command_finished(index))).unwrap();
     let report = testbed.create_report().unwrap();
     println!("{report}\n{:#?}", report.commands);

@@ -54,7 +54,8 @@ impl BatchHasher {
             self.compress_pending();
         }
         let length = 1 + first.len() + second.len();
-        let blocks = self.pending.push_mut([0; 2 * BLOCK_BYTES]);
+        self.pending.push([0; 2 * BLOCK_BYTES]);
+        let blocks = self.pending.last_mut().expect("an element was just pushed");
         blocks[0] = prefix;
         blocks[1..][..first.len()].copy_from_slice(first);
         blocks[1 + first.len()..length].copy_from_slice(second);
