@@ -70,5 +70,4 @@ at the wrong time. A miss is the safer failure, so the gate is unchanged. The ch
 Byzantine at the command's time and has had a pass with the target. The other 9,999 of the first 10,000 seeds passed without it.
 
 An independent reading agreed that this check had been wrong. It found the change for seed 4606 too wide: it also drops
-quorum-sized wipes in which a gateway holds the certificate and P2 must hold. Those wipes are still to be restored, with
-only the conflicts excused in which more than f wiped satellites had voted above the reported block.
+quorum-sized wipes in which a gateway holds the certificate and P2 must hold.

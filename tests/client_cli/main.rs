@@ -3,6 +3,7 @@
 mod command_flood;
 mod commands;
 mod entries;
+mod forwarding;
 mod governance;
 mod history;
 mod history_timing;

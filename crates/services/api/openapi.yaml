@@ -380,7 +380,7 @@ components:
       description: From `accepted` on, the value is one that the target has signed.
       enum: [awaiting-approval, withdrawn, awaiting-root, awaiting-uplink, uplinked, window-ended, outcome-unknown, contested,
              orphaned, accepted, executed, failed, expired, cancelled, cancelled-too-late, wrong-incarnation,
-             predecessor-failed, unauthorized, held, missed, effect-unknown, wrong-boot]
+             predecessor-failed, unauthorized, held, missed, effect-unknown, wrong-boot, forwarded]
     Signers:
       type: array
       description: The principals whose signatures verify, under the names and keys of their time.

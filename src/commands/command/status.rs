@@ -71,7 +71,7 @@ pub async fn report_command(
     value["forecast"] = serde_json::to_value(forecast)?;
     session.print_result(&value, format_report(session, &report, forecast)?)?;
     ensure!(
-        !wait || report.get_terminal_outcome() == Some(OutcomeKind::Executed),
+        !wait || report.get_terminal_outcome().is_some_and(OutcomeKind::is_success),
         "command {id} ended as {}",
         report.stage
     );

@@ -199,11 +199,36 @@ pub struct SatelliteConfig {
     pub plan: PathBuf,
     pub node: NodeFiles,
     pub radio: RadioConfig,
+    /// Without this table, the binary only records the commands that the gate releases.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forwarding: Option<ForwardingConfig>,
 }
 
 impl ConfigFile for SatelliteConfig {
     fn get_paths(&mut self) -> Vec<&mut PathBuf> {
-        self.node.get_paths().into_iter().chain([&mut self.plan]).collect()
+        let image_directory = self.forwarding.as_mut().and_then(|forwarding| forwarding.image_directory.as_mut());
+        self.node.get_paths().into_iter().chain([&mut self.plan]).chain(image_directory).collect()
+    }
+}
+
+/// The `[forwarding]` table: where a satellite sends the commands that the gate releases.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ForwardingConfig {
+    /// The UDP port of the command handler, which takes one CCSDS packet per datagram.
+    pub address: SocketAddr,
+    /// The size of the handler's receive buffer in bytes. A longer packet fails instead of being truncated.
+    #[serde(default = "ForwardingConfig::get_default_max_packet_size")]
+    pub max_packet_size: usize,
+    /// Receives the image of each software load. Without it, software loads fail.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub image_directory: Option<PathBuf>,
+}
+
+impl ForwardingConfig {
+    /// Returns the default of `CI_LAB_PLATFORM_MAX_INGEST` in cFS.
+    fn get_default_max_packet_size() -> usize {
+        768
     }
 }
 

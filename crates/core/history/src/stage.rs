@@ -49,7 +49,7 @@ impl std::str::FromStr for CommandStage {
 /// replace the execution.
 pub(crate) fn get_precedence(kind: OutcomeKind) -> u8 {
     match kind {
-        OutcomeKind::Executed => 4,
+        OutcomeKind::Executed | OutcomeKind::Forwarded => 4,
         OutcomeKind::Failed => 3,
         _ if kind.is_effect_unknown() => 1,
         _ if kind.is_terminal() => 2,

@@ -287,6 +287,8 @@ pub enum OutcomeKind {
     EffectUnknown,
     /// For a confirmation: the satellite has restarted since the boot that it names.
     WrongBoot,
+    /// The command was passed to a command handler that acknowledges nothing. It is not repeated.
+    Forwarded,
 }
 
 impl OutcomeKind {
@@ -296,7 +298,12 @@ impl OutcomeKind {
 
     /// Returns whether this terminal outcome leaves open if the command took effect.
     pub fn is_effect_unknown(self) -> bool {
-        matches!(self, Self::Failed | Self::WrongIncarnation | Self::EffectUnknown)
+        matches!(self, Self::Failed | Self::WrongIncarnation | Self::EffectUnknown | Self::Forwarded)
+    }
+
+    /// Returns whether the flight software took the command and reported no error.
+    pub fn is_success(self) -> bool {
+        matches!(self, Self::Executed | Self::Forwarded)
     }
 }
 

@@ -258,7 +258,7 @@ impl ClusterWriter<'_> {
             }
             ProcessId::Satellite(satellite) => {
                 let node = self.write_node_key(id, KeyOwner::Satellite(satellite))?;
-                SatelliteConfig { version, satellite, plan, node, radio }.write_file(&path)?;
+                SatelliteConfig { version, satellite, plan, node, radio, forwarding: None }.write_file(&path)?;
                 let result = orbital_satellite::provision_directory(&data_directory).map_err(std::io::Error::other);
                 result.map_err(ClusterError::from_io("provision", &data_directory))?;
             }

@@ -19,6 +19,8 @@ pub struct Execution {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ExecutionResult {
     Succeeded,
+    /// The command was passed on without an error, to a receiver that does not acknowledge it.
+    Forwarded,
     /// The command failed, or its effect is unknown. It is not repeated.
     Failed,
     /// The command was not started, because [`Execution::max_delay_ms`] had passed.

@@ -1,6 +1,6 @@
 //! The command line of `orbital-satellite` and `orbital satellite`.
 
-use crate::{ExecutionLog, provision_directory, run_satellite};
+use crate::{ExecutionLog, UdpForwarder, provision_directory, run_satellite};
 use orbital_config::{ConfigFile, SatelliteConfig};
 use std::path::PathBuf;
 
@@ -22,5 +22,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.provision {
         return provision_directory(&config.node.data_directory);
     }
-    run_satellite(&config, ExecutionLog::open(&config.node.log_directory)?)
+    match config.forwarding.clone() {
+        Some(forwarding) => run_satellite(&config, UdpForwarder::new(forwarding)),
+        None => run_satellite(&config, ExecutionLog::open(&config.node.log_directory)?),
+    }
 }

@@ -9,6 +9,7 @@ mod execution_log;
 mod node;
 mod process;
 mod reporter;
+mod udp_forwarder;
 
 pub use execution_log::{ExecutionLog, ExecutionRecord, read_executions};
 pub use node::{
@@ -16,3 +17,4 @@ pub use node::{
 };
 pub use orbital_command::{Execution, ExecutionRequest, ExecutionResult, FlightSoftware};
 pub use process::{SatelliteProcess, provision_directory, run_satellite};
+pub use udp_forwarder::UdpForwarder;

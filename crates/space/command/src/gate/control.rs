@@ -64,7 +64,8 @@ impl Gate {
             Some(Stage::Started | Stage::Finished { .. }) => {}
         }
         Some(match self.state.records[&target].stage {
-            Stage::Started | Stage::Finished { kind: OutcomeKind::Executed | OutcomeKind::Failed, .. } => {
+            Stage::Started
+            | Stage::Finished { kind: OutcomeKind::Executed | OutcomeKind::Forwarded | OutcomeKind::Failed, .. } => {
                 OutcomeKind::CancelledTooLate
             }
             Stage::Finished { kind, .. } if kind.is_effect_unknown() => OutcomeKind::EffectUnknown,

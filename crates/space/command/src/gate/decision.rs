@@ -56,10 +56,10 @@ impl Gate {
         Decision::Start { image, max_delay_ms }
     }
 
-    /// Returns `None` if `order` has no predecessor or that has been executed.
+    /// Returns `None` if `order` has no predecessor or that has been executed or forwarded.
     pub(super) fn check_predecessor(&self, order: &CommandOrder) -> Option<Decision> {
         match self.state.get_stage(&order.predecessor?) {
-            Some(Stage::Finished { kind: OutcomeKind::Executed, .. }) => None,
+            Some(Stage::Finished { kind, .. }) if kind.is_success() => None,
             Some(Stage::Finished { .. }) => Some(Decision::Refuse(OutcomeKind::PredecessorFailed)),
             _ => Some(Decision::Wait),
         }

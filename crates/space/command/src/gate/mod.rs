@@ -302,6 +302,7 @@ impl Gate {
         (self.running_command, self.poll_time) = (None, MissionTime::ZERO);
         let kind = match result {
             ExecutionResult::Succeeded => OutcomeKind::Executed,
+            ExecutionResult::Forwarded => OutcomeKind::Forwarded,
             ExecutionResult::Failed => OutcomeKind::Failed,
             ExecutionResult::Missed if self.may_have_run(command) => OutcomeKind::EffectUnknown,
             ExecutionResult::Missed => OutcomeKind::Missed,

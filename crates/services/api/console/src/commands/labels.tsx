@@ -15,6 +15,7 @@ export const STAGES: Record<string, [Severity, string]> = {
   accepted: ["pending", "The satellite holds it until its time, predecessor or image arrives."],
   held: ["bad", "The satellite has restarted and cannot tell whether it ran. Check telemetry, then confirm or cancel."],
   executed: ["good", "The satellite has executed it."],
+  forwarded: ["good", "The satellite passed it to its command handler, which does not answer; check telemetry."],
   withdrawn: ["neutral", "It was cancelled before its approval, and cannot be approved."],
   cancelled: ["neutral", "The satellite has cancelled it. It never ran."],
   "cancelled-too-late": ["bad", "The command that it cancels had already started."],
