@@ -227,6 +227,18 @@ fn deliver_without_return_path() {
 }
 
 #[test]
+fn deliver_in_one_way_pass_after_peer_stalled_in_earlier_pass() {
+    let mut pair = Pair::new(&format!("{TWO_WAY_PLAN}\na contact +5000 +5480 0 1 2000"), 0.0, 1);
+    // At 400 times real time, this is a stall of up to 200 ms.
+    pair.max_jitter_ms = 80_000;
+    pair.run_until(1_000_000);
+    pair.max_jitter_ms = 0;
+    let sent = pair.queue_messages(0, 2_000);
+    pair.run_until(5_040_000);
+    assert!(pair.nodes[1].received == sent);
+}
+
+#[test]
 fn wait_longer_for_silent_peer_on_accelerated_clock() {
     let mut pair = Pair::new(ONE_WAY_PLAN, 0.0, 1);
     pair.nodes[0].endpoint = Node::new(0, 1).endpoint.with_clock_speed(600.0);

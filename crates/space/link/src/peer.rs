@@ -128,7 +128,10 @@ impl Peer {
     pub fn handle_carrier(&mut self, bytes_per_s: Option<u32>, events: &mut VecDeque<Event>) {
         match (&mut self.transmitter, bytes_per_s.filter(|&rate| rate > 0)) {
             (Some(transmitter), Some(rate)) => transmitter.pacer.bytes_per_s = rate,
-            (None, Some(rate)) => self.start_stream(Pacer::new(rate), None),
+            (None, Some(rate)) => {
+                self.round_trip.start_pass();
+                self.start_stream(Pacer::new(rate), None);
+            }
             (_, None) => drop(self.stop_stream(events)),
         }
     }

@@ -23,6 +23,14 @@ impl RoundTripEstimator {
         };
     }
 
+    /// Discards an estimate that exceeds the initial timeout. It may stem from one stall of the peer, and a one-way pass
+    /// yields no sample that would correct it, so the handshake would outlast every later one-way pass.
+    pub fn start_pass(&mut self) {
+        if self.get_timeout_ms(0) > INITIAL_TIMEOUT_MS {
+            *self = Self::default();
+        }
+    }
+
     /// Returns the timeout that follows `timeout_count` consecutive timeouts.
     pub fn get_timeout_ms(&self, timeout_count: u32) -> u64 {
         let timeout_ms =
