@@ -131,7 +131,7 @@ impl Attacker {
                     requests.into_iter().filter_map(|request| self.forge_corrupt_chunk(request)).collect();
                 self.queue_messages(peer, chunks);
             }
-            Message::Courier(_) | Message::Briefing(_) => {}
+            _ => {}
         }
     }
 

@@ -92,8 +92,12 @@ pub fn format_report(
     } else if report.stage == CommandStage::WindowEnded && !report.is_authorized {
         write!(text, "\nThe validity window ended before approval; issue a new command.")?;
     } else if report.stage == CommandStage::Reported(OutcomeKind::Held) {
-        write!(text, "\nThe satellite has restarted, and cannot tell whether it ran the command before.")?;
-        write!(text, "\nIf telemetry shows that it did not, run: orbital command confirm {}", report.id)?;
+        write!(text, "\nThe satellite has restarted, and cannot tell whether it ran or cancelled the command before.")?;
+        write!(
+            text,
+            "\nIf telemetry shows that it did not run, and nobody has cancelled it at any center, run: orbital command confirm {}",
+            report.id
+        )?;
     } else if report.get_terminal_outcome().is_some_and(OutcomeKind::is_effect_unknown) {
         write!(text, "\nThe effect is unknown: the command may have run, and will not run from now on.")?;
     } else if report.stage == CommandStage::OutcomeUnknown {

@@ -279,7 +279,7 @@ pub enum OutcomeKind {
     /// A key was revoked or the class changed between acceptance and execution. For a cancellation or confirmation
     /// also: its signers have no authority over its command.
     Unauthorized,
-    /// The command could have run before this boot, and its record could be lost. It waits for a confirmation.
+    /// An earlier boot could have run or cancelled the command, and its record could be lost. It waits for a confirmation.
     Held,
     /// A timed command could not start within its tolerance.
     Missed,

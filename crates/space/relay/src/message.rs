@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_command::courier;
+use orbital_protocol::NodeId;
 use orbital_protocol::codec::{self, DecodeError};
 
 pub const MESSAGE_FORMAT_VERSION: u8 = 2;
@@ -11,6 +12,11 @@ pub enum Message {
     Root(orbital_root::Message),
     Courier(courier::Message),
     Briefing(courier::Briefing),
+    /// Between gateways: asks for an [`Self::Attestation`] to forward to `satellite`.
+    AttestationRequest {
+        satellite: NodeId,
+    },
+    Attestation(courier::SignedAttestation),
 }
 
 impl Message {

@@ -1,5 +1,6 @@
 //! The composition of radio, root replica and courier.
 
+use crate::attestations::AttestationExchange;
 use crate::{
     Briefings, Message, NodeEvent, NodeSetup, Radio, RecordName, RecordValue, Records, StoredState, Transmit, Write,
 };
@@ -31,6 +32,10 @@ struct Protocols {
     replica: Replica,
     courier: Courier,
     briefings: Briefings,
+    /// Has sessions only on a gateway.
+    attestations: AttestationExchange,
+    node: NodeId,
+    signers: Vec<Arc<dyn Signer>>,
     sessions: BTreeMap<NodeId, Traffic>,
 }
 
@@ -74,7 +79,15 @@ impl Relay {
         Self {
             radio: Radio::from_head(&setup, replica.get_snapshot()),
             snapshot: replica.get_snapshot().clone(),
-            protocols: Protocols { replica, courier, briefings: Briefings::default(), sessions: BTreeMap::new() },
+            protocols: Protocols {
+                replica,
+                courier,
+                briefings: Briefings::default(),
+                attestations: AttestationExchange::default(),
+                node: setup.node,
+                signers: setup.signers.clone(),
+                sessions: BTreeMap::new(),
+            },
             setup,
             verifier,
             root,
@@ -150,6 +163,9 @@ impl Relay {
         self.protocols.replica.open_session(now, peer, root_kind);
         self.protocols.courier.open_session(now, peer, kind);
         self.protocols.briefings.open_session(peer, kind);
+        if self.setup.node.is_center() {
+            self.protocols.attestations.open_session(peer);
+        }
         self.protocols.sessions.insert(peer, Traffic::default());
     }
 
@@ -157,6 +173,7 @@ impl Relay {
         if self.protocols.sessions.remove(&peer).is_some() {
             self.protocols.replica.close_session(peer);
             self.protocols.courier.close_session(peer);
+            self.protocols.attestations.close_session(peer);
             self.schedule_courier_write();
         }
     }
@@ -166,6 +183,19 @@ impl Relay {
         match message {
             Message::Root(message) => self.protocols.replica.handle_message(now, peer, message),
             Message::Briefing(briefing) => self.protocols.briefings.handle_briefing(now, peer, briefing, is_fresh),
+            Message::AttestationRequest { satellite } => self.protocols.attestations.handle_request(peer, satellite),
+            Message::Attestation(signed) if signed.attestation.satellite != self.setup.node => {
+                self.protocols.attestations.handle_answer(peer, signed);
+            }
+            Message::Attestation(signed) => {
+                self.follow_head(now);
+                match signed.is_authentic(self.verifier.get_context(), &self.root.registry) {
+                    true => self.protocols.briefings.insert_attestation(signed.attestation),
+                    false => {
+                        tracing::debug!(%peer, gateway = %signed.attestation.gateway, "dropped an attestation with an invalid signature")
+                    }
+                }
+            }
             Message::Courier(message) => {
                 self.follow_head(now);
                 self.protocols.courier.handle_message(now, peer, message, is_fresh);
@@ -307,11 +337,15 @@ impl Relay {
 }
 
 impl Protocols {
-    /// The priority order: the briefing, the courier's inventory and cancellations, root traffic, then the courier's other data.
+    /// The priority order: the briefing, the courier's inventory and cancellations, root traffic, attestations
+    /// (whose keys the newest head names), then the courier's other data.
     fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
         let traffic = self.sessions.get_mut(&peer)?;
         if self.briefings.is_due(now, peer) {
             self.briefings.record_sent(now, peer);
+            if self.node.is_center() && self.courier.has_open_command(peer) {
+                self.attestations.request_attestations(peer);
+            }
             let head_position = self.replica.get_snapshot().head.header.get_position();
             return Some(Message::Briefing(self.courier.create_briefing(now, peer, head_position)));
         }
@@ -319,10 +353,17 @@ impl Protocols {
         let urgency = if is_courier_turn { Urgency::Normal } else { Urgency::Immediate };
         let message = (self.courier.poll_message(now, peer, urgency).map(Message::Courier))
             .or_else(|| self.replica.poll_message(now, peer).map(Message::Root))
+            .or_else(|| {
+                self.attestations.poll_message(peer, |satellite| {
+                    let key = self.replica.get_final_state().registry.get_node_keys(self.node)?.ed25519;
+                    let signer = self.signers.iter().find(|signer| signer.get_ed25519_key() == key)?;
+                    Some(self.courier.create_attestation(now, satellite).sign(self.replica.get_context(), &**signer))
+                })
+            })
             .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(Message::Courier))?;
         *match message {
             Message::Root(_) => &mut traffic.root_bytes,
-            Message::Courier(_) | Message::Briefing(_) => &mut traffic.courier_bytes,
+            _ => &mut traffic.courier_bytes,
         } += codec::get_encoded_size(&message);
         Some(message)
     }

@@ -117,6 +117,9 @@ impl SatelliteNode {
                 self.gate.handle_briefing(peer, briefing, is_fresh);
             }
         }
+        for attestation in self.relay.get_briefings_mut().take_attestations() {
+            self.gate.handle_attestation(attestation);
+        }
     }
 
     fn adopt_returned_outcomes(&mut self) {

@@ -98,6 +98,23 @@ fn never_execute_cancelled_burn_after_rollback_to_before_cancellation() {
 }
 
 #[test]
+fn execute_burn_after_outage_only_with_attestation_of_gateway_without_pass() {
+    for (is_gateway_down, expected) in [(false, vec![Accepted, Executed]), (true, vec![Accepted, Held, Missed])] {
+        let (mut fleet, execute_at_ms) = (VirtualFleet::start(), 9 * HOUR_MS + 20 * MINUTE_MS);
+        let order = create_timed_burn(&mut fleet, execute_at_ms, None);
+        let burn = submit_until_accepted(&mut fleet, &order);
+        fleet.stop_node(TARGET);
+        run_to_time(&mut fleet, 9 * HOUR_MS);
+        if is_gateway_down {
+            fleet.stop_node(CENTERS[1]);
+        }
+        fleet.start_node(TARGET);
+        fleet.run_for(2 * HOUR_MS);
+        assert_eq!(fleet.ground.list_outcomes(TARGET, burn), expected);
+    }
+}
+
+#[test]
 fn never_repeat_burn_that_no_peer_has_heard_of() {
     for (tolerance_ms, expected) in [(None, EffectUnknown), (Some(30 * HOUR_MS), Held)] {
         let mut fleet = VirtualFleet::start();

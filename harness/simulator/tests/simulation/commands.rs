@@ -53,9 +53,10 @@ fn never_execute_cancelled_burn_after_rollback_and_briefing_of_partitioned_gatew
 }
 
 #[test]
-fn execute_burn_after_outage_only_if_briefing_gateway_reaches_its_center() {
-    // Center 1001 logs the burn, and the only pass after the outage is over center 1002.
-    for (split_index, is_execution_expected) in [(2, true), (1, false)] {
+fn execute_burn_after_outage_only_if_briefing_gateway_reaches_every_center() {
+    // Center 1001 logs the burn, and the only pass after the outage is over center 1002. Center 1003 could have logged
+    // a cancellation.
+    for (split_index, is_execution_expected) in [(3, true), (2, false), (1, false)] {
         let mut scenario = read_bundled_scenario("cancelled-burn");
         scenario.commands[0].cancel_time = None;
         let sides = vec![CENTERS[..split_index].to_vec(), CENTERS[split_index..].to_vec()];
@@ -63,6 +64,7 @@ fn execute_burn_after_outage_only_if_briefing_gateway_reaches_its_center() {
             create_fault(FaultKind::WanPartition { sides }, 5.0, Some(20.0)),
             create_fault(FaultKind::SatelliteDown { nodes: vec![NodeId(4)] }, 10.0, Some(12.0)),
         ];
+        scenario.faults.retain(|fault| split_index < 3 || !matches!(fault.kind, FaultKind::WanPartition { .. }));
         let report = run_without_violation(&scenario);
         assert_eq!(report.commands[0].executed_s.is_some(), is_execution_expected, "split_index {split_index}");
     }

@@ -1,6 +1,6 @@
 //! The first message of a pass, and which commands the courier withholds because they are cancelled.
 
-use super::{Courier, Tag};
+use super::{Attestation, Courier, Tag};
 use crate::gate::get_command;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -31,39 +31,72 @@ pub enum CommandList {
     Uncancelled(Vec<Tag>),
 }
 
-impl Briefing {
+impl CommandList {
     /// Returns whether the sender knows no cancellation of the command with `tag`.
     pub fn excludes_cancellation(&self, tag: Tag) -> bool {
-        match &self.commands {
-            CommandList::Cancelled(tags) => !tags.contains(&tag),
-            CommandList::Uncancelled(tags) => tags.contains(&tag),
+        match self {
+            Self::Cancelled(tags) => !tags.contains(&tag),
+            Self::Uncancelled(tags) => tags.contains(&tag),
         }
     }
 
     /// Returns whether the sender states that it knows a cancellation of the command with `tag`.
     pub fn lists_cancellation(&self, tag: Tag) -> bool {
-        matches!(&self.commands, CommandList::Cancelled(tags) if tags.contains(&tag))
+        matches!(self, Self::Cancelled(tags) if tags.contains(&tag))
+    }
+
+    pub fn is_within_limit(&self) -> bool {
+        let (Self::Cancelled(tags) | Self::Uncancelled(tags)) = self;
+        tags.len() <= MAX_TAG_COUNT
+    }
+}
+
+impl Briefing {
+    /// See [`CommandList::excludes_cancellation`].
+    pub fn excludes_cancellation(&self, tag: Tag) -> bool {
+        self.commands.excludes_cancellation(tag)
+    }
+
+    /// See [`CommandList::lists_cancellation`].
+    pub fn lists_cancellation(&self, tag: Tag) -> bool {
+        self.commands.lists_cancellation(tag)
     }
 
     /// Bounds the memory that a peer can occupy.
     pub fn limit_size(mut self) -> Self {
         self.synchronized_commands.truncate(MAX_TAG_COUNT);
-        let (CommandList::Cancelled(tags) | CommandList::Uncancelled(tags)) = &self.commands;
-        if tags.len() <= MAX_TAG_COUNT { self } else { Self { commands: CommandList::Uncancelled(Vec::new()), ..self } }
+        if self.commands.is_within_limit() {
+            self
+        } else {
+            Self { commands: CommandList::Uncancelled(Vec::new()), ..self }
+        }
     }
 }
 
 impl Courier {
     pub fn create_briefing(&self, now: MissionTime, peer: NodeId, head_position: (u32, u64)) -> Briefing {
+        let synchronized_commands = self.list_synchronized_commands(peer).take(MAX_TAG_COUNT).collect();
+        Briefing { time: now, head_position, commands: self.create_command_list(peer), synchronized_commands }
+    }
+
+    pub fn create_attestation(&self, now: MissionTime, satellite: NodeId) -> Attestation {
+        Attestation { gateway: self.config.node, satellite, time: now, commands: self.create_command_list(satellite) }
+    }
+
+    /// Returns whether this node holds a command for `target` that has no terminal outcome.
+    pub fn has_open_command(&self, target: NodeId) -> bool {
+        let mut orders = self.bundles.get_bundles().values().map(|held| held.get_order());
+        orders.any(|order| order.satellite == target && !order.action.is_control())
+    }
+
+    fn create_command_list(&self, peer: NodeId) -> CommandList {
         let (cancelled, create_tag) = (self.list_cancelled_commands(peer), |command| Tag::from_command(peer, command));
-        let commands = if cancelled.len() <= MAX_TAG_COUNT {
+        if cancelled.len() <= MAX_TAG_COUNT {
             CommandList::Cancelled(cancelled.into_iter().map(create_tag).collect())
         } else {
             let uncancelled = self.list_open_commands(peer).filter(|command| !cancelled.contains(command));
             CommandList::Uncancelled(uncancelled.take(MAX_TAG_COUNT).map(create_tag).collect())
-        };
-        let synchronized_commands = self.list_synchronized_commands(peer).take(MAX_TAG_COUNT).collect();
-        Briefing { time: now, head_position, commands, synchronized_commands }
+        }
     }
 
     /// A cancellation counts unless its command is here and shows that its signers have no authority.

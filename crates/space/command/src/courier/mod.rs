@@ -5,6 +5,7 @@
 //! An outcome retires its bundle, so a command stops travelling soon after its target has it. A satellite offers
 //! each link of its outcome chain until gateways have proven to it that the link is root-final.
 
+mod attestation;
 mod backoff;
 mod blobs;
 mod briefing;
@@ -26,6 +27,7 @@ mod shares;
 mod signing;
 mod state;
 
+pub use attestation::{Attestation, SignedAttestation};
 pub use briefing::{Briefing, CommandList};
 pub use bundles::{Priority, Source};
 pub use chain::{ChainConfig, OutcomeChainState};

@@ -1,8 +1,8 @@
 //! Tracks whether peers have told the satellite about the cancellations and revocations that it may have missed.
 
 use super::clock::MIN_SATELLITE_PEER_COUNT;
-use crate::courier::{Briefing, Tag};
-use orbital_protocol::NodeId;
+use crate::courier::{Briefing, CommandList, Tag};
+use orbital_protocol::{MissionTime, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -13,12 +13,35 @@ pub struct CatchUp {
     complete: BTreeMap<NodeId, Briefing>,
     /// Pending commands for which [`Self::is_synchronized`] has held. A later partition does not undo a catch-up.
     synchronized: BTreeSet<(NodeId, Tag)>,
+    /// Each gateway's newest list since this boot, from a briefing or an attestation, with the gateway's time.
+    gateway_lists: BTreeMap<NodeId, (MissionTime, CommandList)>,
+    /// The centers of the newest registry.
+    centers: Vec<NodeId>,
 }
 
 impl CatchUp {
     /// `briefing` must be newer than this boot.
     pub fn insert_briefing(&mut self, peer: NodeId, briefing: Briefing) {
         self.incomplete.insert(peer, briefing);
+    }
+
+    /// `commands` must be newer than this boot. Unless `is_fresh`, it may be a replay, and replaces no later list.
+    pub fn insert_gateway_list(&mut self, gateway: NodeId, time: MissionTime, commands: CommandList, is_fresh: bool) {
+        let is_newest = is_fresh || self.gateway_lists.get(&gateway).is_none_or(|(known_time, _)| *known_time <= time);
+        if is_newest && commands.is_within_limit() {
+            self.gateway_lists.insert(gateway, (time, commands));
+        }
+    }
+
+    pub fn set_centers(&mut self, centers: impl Iterator<Item = NodeId>) {
+        self.centers = centers.collect();
+    }
+
+    /// Returns whether the gateway of every center knows no cancellation of the command with `tag`. A cancellation needs
+    /// only one center, so no smaller set is certain to include a gateway that knows it.
+    pub fn is_attested_by_all(&self, tag: Tag) -> bool {
+        let mut lists = self.centers.iter().map(|center| self.gateway_lists.get(center));
+        lists.all(|list| list.is_some_and(|(_, commands)| commands.excludes_cancellation(tag)))
     }
 
     pub fn set_head_position(&mut self, head_position: (u32, u64)) {
@@ -51,6 +74,7 @@ impl CatchUp {
     /// Returns whether a gateway, or enough satellites, list a cancellation of the command with `tag`.
     pub fn is_reported_cancelled(&self, tag: Tag) -> bool {
         is_confirmed(self.complete.iter().chain(&self.incomplete), |briefing| briefing.lists_cancellation(tag))
+            || self.gateway_lists.values().any(|(_, commands)| commands.lists_cancellation(tag))
     }
 }
 

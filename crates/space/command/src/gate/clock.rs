@@ -95,6 +95,15 @@ impl GateClock {
         self.get_bounds_at(0)
     }
 
+    pub fn get_uptime_ms(&self) -> u64 {
+        self.uptime_ms
+    }
+
+    /// Returns the mission time that a peer's message may need to arrive.
+    pub fn get_margin_ms(&self) -> u64 {
+        self.margin_ms
+    }
+
     pub fn has_peer_time(&self) -> bool {
         self.peer_boot_time_ms.is_some()
     }

@@ -15,12 +15,20 @@ pub(super) enum Decision {
     Wait,
     /// Wait, and report nothing: peers may yet return an earlier outcome of the command.
     Defer,
-    Hold,
+    Hold(HoldCause),
     Refuse(OutcomeKind),
     Start {
         image: Option<Vec<u8>>,
         max_delay_ms: u64,
     },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum HoldCause {
+    /// An earlier boot could have run the command. Only a confirmation releases it.
+    PossibleExecution,
+    /// An earlier boot could have applied its cancellation. The attestations of all gateways release it too.
+    MissingAttestation,
 }
 
 impl Gate {
@@ -86,7 +94,8 @@ impl Gate {
         let record = &self.state.records[&command];
         let predecessor = record.get_pending_bundle().and_then(|bundle| get_order(bundle).predecessor);
         let runnable_from = record.runnable_from.max(self.get_runnable_time(predecessor));
-        runnable_from <= self.get_completeness_time() || self.holds.contains_key(&command)
+        runnable_from <= self.get_completeness_time()
+            || matches!(self.holds.get(&command), Some((_, HoldCause::PossibleExecution)))
     }
 
     pub(super) fn get_runnable_time(&self, command: Option<CommandId>) -> MissionTime {
@@ -119,14 +128,21 @@ impl Gate {
         }
         let is_clock_behind_disk = !self.clock.has_peer_time() && bounds.latest < self.disk_time;
         let start_time = order.get_start_time().max(get_issue_time(bundle));
-        if is_clock_behind_disk || bounds.earliest < start_time || bounds.latest > order.get_start_deadline() {
+        let is_due =
+            !is_clock_behind_disk && bounds.earliest >= start_time && bounds.latest <= order.get_start_deadline();
+        // The hold precedes the command's time, so that operators can still confirm it.
+        let lacks_attestation = self.needs_catch_up(command, bundle) && self.lacks_attestation(command, bundle);
+        if lacks_attestation && self.clock.get_uptime_ms() >= self.attestation_deadline_ms {
+            return Some(Decision::Hold(HoldCause::MissingAttestation));
+        }
+        if !is_due {
             return Some(Decision::Wait);
         }
         if self.confirmed_commands.contains(&command) {
             return None;
         }
         if may_have_run {
-            return Some(Decision::Hold);
+            return Some(Decision::Hold(HoldCause::PossibleExecution));
         }
         self.needs_catch_up(command, bundle).then_some(Decision::Wait)
     }
@@ -172,6 +188,17 @@ impl Gate {
             && get_issue_time(bundle) < self.clock.get_boot_bounds().latest;
         self.catch_up.is_complete_for(tag)
             && (!needs_center || self.catch_up.is_synchronized(bundle.get_checkpoint().log.center, tag))
+            && !self.lacks_attestation(get_order(bundle).compute_id(), bundle)
+    }
+
+    /// Returns whether an earlier boot could have applied a cancellation of `command` that this disk lacks, and some gateway
+    /// has not excluded that. A command that could have run needs a confirmation anyway.
+    fn lacks_attestation(&self, command: CommandId, bundle: &CommandBundle) -> bool {
+        get_issue_time(bundle) < self.get_completeness_time()
+            && !get_order(bundle).action.is_control()
+            && !self.may_have_run(command)
+            && !self.confirmed_commands.contains(&command)
+            && !self.catch_up.is_attested_by_all(Tag::from_command(self.config.satellite, command))
     }
 
     pub(super) fn list_tagged_bundles(&self) -> impl Iterator<Item = (Tag, &CommandBundle)> {

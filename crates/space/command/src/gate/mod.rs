@@ -17,11 +17,11 @@ mod state;
 pub use state::{GateState, GateStateV1};
 pub(crate) use state::{get_command, get_order};
 
-use crate::courier::Briefing;
+use crate::courier::{Attestation, Briefing};
 use crate::{Execution, ExecutionRequest, ExecutionResult};
 use catch_up::CatchUp;
 use clock::GateClock;
-use decision::Decision;
+use decision::{Decision, HoldCause};
 use orbital_protocol::*;
 use state::{Category, Record, Stage, compute_runnable_time, get_issue_time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +29,10 @@ use std::sync::Arc;
 
 /// A gate with pending commands writes its time this often, so that it can tell a restart from an outage.
 const TIME_WRITE_INTERVAL_MS: u64 = 600_000;
+/// A command that lacks an attestation is held this long after the first briefing of a gateway.
+const ATTESTATION_TIMEOUT_MS: u64 = 60_000;
+/// Without a ground pass, it is held at this uptime.
+const GROUND_PASS_TIMEOUT_MS: u64 = 12 * crate::HOUR_MS;
 
 /// Why a bundle was ignored. The gate signs nothing and remembers nothing about it.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -92,7 +96,9 @@ pub struct Gate {
     /// In such a pass no peer can return outcomes, so the gate does not wait for them.
     has_had_one_way_pass: bool,
     /// The pending commands that this boot has reported as held, with the time of the report.
-    holds: BTreeMap<CommandId, MissionTime>,
+    holds: BTreeMap<CommandId, (MissionTime, HoldCause)>,
+    /// The uptime from which a command that lacks an attestation is held.
+    attestation_deadline_ms: u64,
     /// The pending commands that operators have confirmed for this boot.
     confirmed_commands: BTreeSet<CommandId>,
     has_changed_records: bool,
@@ -124,6 +130,7 @@ impl Gate {
             state: GateState { counter, written_at, ..state },
             has_had_one_way_pass: false,
             holds: BTreeMap::new(),
+            attestation_deadline_ms: GROUND_PASS_TIMEOUT_MS,
             confirmed_commands: BTreeSet::new(),
             has_changed_records: false,
             poll_time: MissionTime::ZERO,
@@ -165,6 +172,9 @@ impl Gate {
                 let pending =
                     self.list_tagged_bundles().map(|(tag, bundle)| (bundle.get_checkpoint().log.center, tag)).collect();
                 self.catch_up.retain_synchronized(pending, &briefing);
+                self.catch_up.insert_gateway_list(peer, briefing.time, briefing.commands.clone(), is_fresh);
+                let deadline_ms = self.clock.get_uptime_ms() + self.clock.get_margin_ms() + ATTESTATION_TIMEOUT_MS;
+                self.attestation_deadline_ms = self.attestation_deadline_ms.min(deadline_ms);
             }
             self.catch_up.insert_briefing(peer, briefing);
         }
@@ -172,6 +182,17 @@ impl Gate {
             self.write_time = MissionTime::ZERO;
         }
         self.poll_time = MissionTime::ZERO;
+    }
+
+    /// The caller must have verified the signature of `attestation`. One from before this boot is ignored.
+    pub fn handle_attestation(&mut self, Attestation { gateway, satellite, time, commands }: Attestation) {
+        if satellite == self.config.satellite && time >= self.clock.get_boot_bounds().latest {
+            self.catch_up.insert_gateway_list(gateway, time, commands, false);
+            self.poll_time = MissionTime::ZERO;
+        }
+        if self.lacks_reported_cancellation() {
+            self.write_time = MissionTime::ZERO;
+        }
     }
 
     /// Verifies `bundle` under `root`, the newest final state, and records its command as pending. A repeat is ignored.
@@ -254,6 +275,7 @@ impl Gate {
     /// Applies cancellations and confirmations, refuses what can no longer run, and starts the next command that is due.
     pub fn poll_request(&mut self, inputs: &GateInputs<'_>) -> Option<ExecutionRequest> {
         self.catch_up.set_head_position(inputs.head_position);
+        self.catch_up.set_centers(inputs.root.registry.centers.keys().copied());
         self.refuse_unauthorized_commands(inputs.root);
         let mut request = self.recover_interrupted_command();
         let mut waiting_commands = Vec::new();
@@ -280,7 +302,7 @@ impl Gate {
                     }
                     Decision::Start { .. } | Decision::Defer => {}
                     Decision::Wait => waiting_commands.push(command),
-                    Decision::Hold => self.report_hold(command),
+                    Decision::Hold(cause) => self.report_hold(command, cause),
                     Decision::Refuse(kind) => {
                         self.refuse_command(command, kind);
                         has_finished_command = true;
@@ -387,6 +409,8 @@ impl Gate {
             ]
         });
         let delays_ms = times.flat_map(|time| [time.get_ms_since(bounds.earliest), time.get_ms_since(bounds.latest)]);
+        let attestation_delay_ms = self.attestation_deadline_ms.saturating_sub(self.clock.get_uptime_ms());
+        let delays_ms = delays_ms.chain(self.list_pending_bundles().next().map(|_| attestation_delay_ms));
         self.poll_time = now.add_ms(delays_ms.filter(|delay_ms| *delay_ms > 0).min().unwrap_or(u64::MAX));
         if self.write_time == MissionTime::MAX && self.list_pending_bundles().next().is_some() {
             self.write_time = now;
@@ -394,14 +418,22 @@ impl Gate {
     }
 
     fn report_acceptance(&mut self, command: CommandId) {
-        if let Stage::Pending { bundle, accepted_at: None } = self.state.records[&command].stage.clone() {
+        let is_released = matches!(self.holds.get(&command), Some((_, HoldCause::MissingAttestation)));
+        if let Stage::Pending { bundle, accepted_at } = self.state.records[&command].stage.clone()
+            && (accepted_at.is_none() || is_released)
+        {
+            if is_released {
+                self.holds.remove(&command);
+            }
             self.set_stage(command, Stage::Pending { bundle, accepted_at: Some(self.clock.get_time()) });
         }
     }
 
-    fn report_hold(&mut self, command: CommandId) {
-        if let std::collections::btree_map::Entry::Vacant(entry) = self.holds.entry(command) {
-            entry.insert(self.clock.get_time());
+    fn report_hold(&mut self, command: CommandId, cause: HoldCause) {
+        if let Some((_, known_cause)) = self.holds.get_mut(&command) {
+            *known_cause = cause;
+        } else {
+            self.holds.insert(command, (self.clock.get_time(), cause));
             self.new_outcomes.extend(self.create_outcome(command));
         }
     }
@@ -444,7 +476,7 @@ impl Gate {
         let record = &self.state.records[&command];
         let held_at = self.holds.get(&command).filter(|_| !self.confirmed_commands.contains(&command));
         let (kind, time) = match (&record.stage, held_at) {
-            (Stage::Pending { .. }, Some(time)) => (OutcomeKind::Held, *time),
+            (Stage::Pending { .. }, Some((time, _))) => (OutcomeKind::Held, *time),
             (Stage::Pending { accepted_at, .. }, None) => (OutcomeKind::Accepted, (*accepted_at)?),
             (Stage::Started, _) => return None,
             (Stage::Finished { kind, time }, _) => (*kind, *time),

@@ -1,7 +1,7 @@
 //! The gate after a start, with a disk of any age.
 
 use crate::{ledger::*, satellite::*};
-use orbital_command::courier::{Briefing, CommandList, Tag};
+use orbital_command::courier::{Attestation, Briefing, CommandList, Tag};
 use orbital_protocol::{OutcomeKind::*, *};
 
 const DAY_MS: u64 = from_hours(24).0;
@@ -176,6 +176,9 @@ fn execute_burn_after_outage_only_once_peers_exclude_its_cancellation() {
         satellite.restart_gate_at(from_minutes(535));
         // The second start must not take the outage for a restart.
         satellite.restart_gate_at(from_hours(9));
+        for gateway in [GATEWAY, OTHER_GATEWAY] {
+            satellite.receive_attestation(satellite.create_attestation(gateway));
+        }
         peers.iter().for_each(|peer| satellite.receive_briefing(*peer, briefing.clone(), is_fresh));
         satellite.run_gate_until(from_hours(11));
         assert_eq!(satellite.executed.len(), expected_count, "{peers:?}, {briefing:?}, is_fresh {is_fresh}");
@@ -236,6 +239,72 @@ fn never_execute_burn_from_recent_disk_if_briefing_lists_its_cancellation() {
         satellite.run_gate_until(from_hours(11));
         assert_eq!(satellite.executed.len(), expected_count, "{peers:?}, has_second_restart {has_second_restart}");
     }
+}
+
+/// Returns a satellite that has cancelled `order`, and has started at hour 9 from a disk of hour 0.
+fn restore_disk_before_cancellation(order: &CommandOrder, counter: Option<u64>) -> TestSatellite {
+    let mut satellite = TestSatellite::with_counter(counter);
+    satellite.uplink_order(order);
+    let old_disk = satellite.disk.clone();
+    satellite.run_gate_until(from_hours(8));
+    satellite.uplink_order(&order.create_cancellation([0; 16]));
+    satellite.disk = old_disk;
+    // The second start finds the counter equal to the disk's.
+    satellite.restart_gate_at(from_minutes(535));
+    satellite.restart_gate_at(from_hours(9));
+    satellite
+}
+
+#[test]
+fn hold_cancelled_burn_from_old_disk_if_only_one_gateway_excludes_its_cancellation() {
+    let order = create_timed_burn(1, from_hours(10), None);
+    let current = Attestation { time: from_hours(9), ..TestSatellite::new().create_attestation(OTHER_GATEWAY) };
+    let cancelled = Attestation { commands: CommandList::Cancelled(vec![Tag::from_order(&order)]), ..current.clone() };
+    let cases = [
+        vec![],
+        vec![cancelled.clone()],
+        vec![Attestation { time: from_hours(7), ..current.clone() }],
+        vec![Attestation { time: from_minutes(541), ..cancelled }, current.clone()],
+        vec![Attestation { satellite: NodeId(TARGET.0 + 1), ..current.clone() }],
+        vec![Attestation { gateway: GATEWAY, ..current }],
+    ];
+    for (attestations, counter) in cases.iter().flat_map(|case| [(case, None), (case, Some(0))]) {
+        let mut satellite = restore_disk_before_cancellation(&order, counter);
+        satellite.receive_briefing(GATEWAY, satellite.create_briefing(), true);
+        attestations.iter().for_each(|attestation| satellite.receive_attestation(attestation.clone()));
+        satellite.run_gate_until(from_hours(11));
+        let outcomes = satellite.list_outcomes(order.compute_id());
+        assert_eq!(outcomes, [Accepted, Cancelled, Held, Missed], "{attestations:?}, counter {counter:?}");
+    }
+}
+
+#[test]
+fn release_unattested_burn_by_confirmation_or_late_attestation() {
+    for is_confirmed in [false, true] {
+        let (mut satellite, order) = (TestSatellite::new(), create_timed_burn(1, from_hours(10), None));
+        let burn = satellite.uplink_order(&order);
+        satellite.restart_gate_at(from_hours(9));
+        satellite.receive_briefing(GATEWAY, satellite.create_briefing(), true);
+        satellite.run_gate_until(from_minutes(542));
+        if is_confirmed {
+            let confirmation = order.create_confirmation([0; 16], satellite.boot, CommandClass::Hazardous);
+            satellite.uplink_signed_order(&confirmation, &BOTH_OPERATORS);
+        } else {
+            satellite.receive_attestation(satellite.create_attestation(OTHER_GATEWAY));
+        }
+        satellite.run_gate_until(from_hours(11));
+        assert_eq!(satellite.list_outcomes(burn), [Accepted, Held, Accepted, Executed], "is_confirmed {is_confirmed}");
+    }
+}
+
+#[test]
+fn need_no_attestation_if_counter_proves_disk_current() {
+    let mut satellite = TestSatellite::with_counter(Some(0));
+    let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(10), None));
+    satellite.restart_gate_at(from_hours(9));
+    satellite.receive_briefing(GATEWAY, satellite.create_briefing(), true);
+    satellite.run_gate_until(from_hours(11));
+    assert_eq!(satellite.list_outcomes(burn), [Accepted, Executed]);
 }
 
 #[test]

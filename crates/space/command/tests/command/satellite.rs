@@ -1,12 +1,13 @@
 //! A gate with a disk and a clock, and flight software that always succeeds.
 
 use crate::ledger::*;
-use orbital_command::courier::{Briefing, CommandList, Tag};
+use orbital_command::courier::{Attestation, Briefing, CommandList, Tag};
 use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateError, GateInputs, GateState};
 use orbital_protocol::*;
 use std::sync::Arc;
 
 pub const GATEWAY: NodeId = NodeId::FIRST_CENTER;
+pub const OTHER_GATEWAY: NodeId = NodeId(1002);
 
 pub struct TestSatellite {
     pub ledger: Ledger,
@@ -119,8 +120,20 @@ impl TestSatellite {
         self.run_gate_at(self.now);
     }
 
+    /// Returns the attestation of a gateway with a correct clock and no cancellation.
+    pub fn create_attestation(&self, gateway: NodeId) -> Attestation {
+        Attestation { gateway, satellite: TARGET, time: self.now, commands: CommandList::Cancelled(Vec::new()) }
+    }
+
+    pub fn receive_attestation(&mut self, attestation: Attestation) {
+        self.update_clock();
+        self.gate.handle_attestation(attestation);
+        self.run_gate_at(self.now);
+    }
+
     pub fn open_ground_pass(&mut self) {
         self.receive_briefing(GATEWAY, self.create_briefing(), true);
+        self.receive_attestation(self.create_attestation(OTHER_GATEWAY));
     }
 
     pub fn receive_bundle(&mut self, bundle: &Arc<CommandBundle>) -> Result<(), GateError> {
