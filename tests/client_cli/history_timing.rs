@@ -23,7 +23,8 @@ async fn log_commands(cluster: &TestCluster, command_count: u64) -> CommandId {
     let operator = Client::from_profile(&profile).unwrap();
     let (context, client) = (operator.get_session().get_context(), operator.get_principal().unwrap());
 
-    let (mut copies, mut events) = (Vec::new(), vec![ChainEvent::Start { is_disk_current: true }]);
+    let (mut copies, mut events) =
+        (Vec::new(), vec![ChainEvent::Start { is_disk_current: true, disk_time: MissionTime::ZERO }]);
     for index in 0..command_count {
         let center = NodeId(NodeId::FIRST_CENTER.0 + (index % u64::from(CENTER_COUNT)) as u16);
         let order = TestFleet::create_order(SATELLITE, HOUSEKEEPING_APID, index.into());

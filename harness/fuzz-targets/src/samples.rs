@@ -88,7 +88,11 @@ impl Samples {
     /// Returns the history of a satellite that has only started.
     pub fn create_history(&self) -> HistoryProof {
         let (fleet, satellite, time, mut log) = (&self.fleet, NodeId(1), MissionTime(9), FillerLog::default());
-        let (boot, previous, event) = (BootId([1; 16]), Hash::default(), ChainEvent::Start { is_disk_current: true });
+        let (boot, previous, event) = (
+            BootId([1; 16]),
+            Hash::default(),
+            ChainEvent::Start { is_disk_current: true, disk_time: MissionTime::ZERO },
+        );
         let link = ChainLink { satellite, incarnation: 0, boot, sequence: 0, previous, final_count: 0, time, event };
         let link = link.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(satellite)));
         let leaf = TestFleet::create_leaf(time, link.into());

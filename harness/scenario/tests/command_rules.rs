@@ -66,7 +66,7 @@ impl History {
             revocation_time: MissionTime::MAX,
         };
         history.log_order(0.0, history.order.clone());
-        history.log_link(0.0, ChainEvent::Start { is_disk_current: true });
+        history.log_link(0.0, ChainEvent::Start { is_disk_current: true, disk_time: MissionTime::ZERO });
         history
     }
 
@@ -339,7 +339,7 @@ fn require_log_to_show_loss_of_unsent_outcome() {
         let mut history = History::new(None, Vec::new());
         history.execute_command(2.2);
         history.restore_disk(loss_hours, 1.0);
-        history.log_link(loss_hours, ChainEvent::Start { is_disk_current });
+        history.log_link(loss_hours, ChainEvent::Start { is_disk_current, disk_time: MissionTime::ZERO });
         kind.into_iter().for_each(|kind| history.log_outcome(4.0, kind));
         history.assert_violations(expected);
     }

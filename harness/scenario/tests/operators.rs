@@ -15,9 +15,11 @@ fn create_order() -> CommandOrder {
 fn create_chain(events: &[(u8, Option<OutcomeKind>)]) -> Vec<ChainLink> {
     let (mut chain, command, time) = (Vec::<ChainLink>::new(), create_order().compute_id(), MissionTime::ZERO);
     for &(boot, kind) in events {
-        let event = kind.map_or(ChainEvent::Start { is_disk_current: false }, |kind| ChainEvent::Outcome {
-            outcome: Outcome { command, center: NodeId::FIRST_CENTER, satellite: SATELLITE, kind, time },
-            copy: None,
+        let event = kind.map_or(ChainEvent::Start { is_disk_current: false, disk_time: MissionTime::ZERO }, |kind| {
+            ChainEvent::Outcome {
+                outcome: Outcome { command, center: NodeId::FIRST_CENTER, satellite: SATELLITE, kind, time },
+                copy: None,
+            }
         });
         let (sequence, previous) = (chain.len() as u64, chain.last().map(Statement::compute_hash).unwrap_or_default());
         let (satellite, boot) = (SATELLITE, BootId([boot; 16]));

@@ -33,6 +33,8 @@ pub enum ChainEvent {
     Start {
         /// Whether a monotonic counter has shown that the disk records every command that ran before this boot.
         is_disk_current: bool,
+        /// The earlier links hold every command that ran before this time, at which the disk was last written.
+        disk_time: MissionTime,
     },
     /// Replaces the [`ChainHead`] of a satellite with too few ground passes. It names the oldest link that the satellite
     /// still keeps, and asks other satellites to carry the proofs from there on.

@@ -2,7 +2,7 @@
 //!
 //! Two points prove that the satellite signed nothing between them if the later one holds the hash of the earlier one
 //! and both have the same boot. Across a restart the hash proves less: the disk may have been an older copy, and the
-//! links that it lacked may never have left the satellite.
+//! links that it lacked may never have left the satellite. Such links are newer than that disk's last write.
 
 use crate::{codec::Statement, derive::*, *};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,15 +23,24 @@ pub struct ChainPoint {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum PointKind {
-    Link { previous: Hash, is_disk_current: bool },
+    /// `disk_time` is that of [`ChainEvent::Start`], and zero for another event.
+    Link {
+        previous: Hash,
+        is_disk_current: bool,
+        disk_time: MissionTime,
+    },
     Head,
 }
 
 impl ChainPoint {
     pub fn from_link(link: &ChainLink) -> Self {
         let ChainLink { incarnation, boot, sequence, previous, time, .. } = *link;
-        let is_disk_current = link.event == ChainEvent::Start { is_disk_current: true };
-        let kind = PointKind::Link { previous, is_disk_current };
+        let kind = match link.event {
+            ChainEvent::Start { is_disk_current, disk_time } => {
+                PointKind::Link { previous, is_disk_current, disk_time }
+            }
+            _ => PointKind::Link { previous, is_disk_current: false, disk_time: MissionTime::ZERO },
+        };
         Self { incarnation, link_count: sequence.saturating_add(1), kind, time, hash: link.compute_hash(), boot }
     }
 
@@ -140,7 +149,7 @@ pub fn check_chain(points: impl IntoIterator<Item = ChainPoint>, period: RangeIn
     for point in &points {
         let previous_time = previous.map_or(MissionTime::ZERO, |previous| previous.time);
         if let Some(cause) = find_discontinuity(previous, point)
-            && let Some(unproven) = clip_period(previous_time, point.time, cause)
+            && let Some(unproven) = clip_period(get_proven_time(previous_time, point, cause), point.time, cause)
         {
             report.add_period(unproven);
             report.gaps.extend(find_gap(previous, point));
@@ -150,6 +159,19 @@ pub fn check_chain(points: impl IntoIterator<Item = ChainPoint>, period: RangeIn
     let last_time = previous.map_or(MissionTime::ZERO, |last| last.time);
     report.unproven_periods.extend(clip_period(last_time, MissionTime::MAX, UnprovenCause::AfterLastPoint));
     report
+}
+
+/// Returns the time until which the chain is proven complete, between a point of `previous_time` and the next `point`.
+/// A disk time outside that range stems from a wrong clock, and proves nothing.
+fn get_proven_time(previous_time: MissionTime, point: &ChainPoint, cause: UnprovenCause) -> MissionTime {
+    match (cause, point.kind) {
+        (UnprovenCause::Restart, PointKind::Link { disk_time, .. })
+            if (previous_time..=point.time).contains(&disk_time) =>
+        {
+            disk_time
+        }
+        _ => previous_time,
+    }
 }
 
 /// Returns the points in chain order. Copies of one link may differ in time, and the earliest remains.

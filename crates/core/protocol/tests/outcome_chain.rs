@@ -18,7 +18,11 @@ fn append_boot(chain: &[ChainLink], boot: u8, is_disk_current: bool, times: &[u6
             previous: chain.last().map(Statement::compute_hash).unwrap_or_default(),
             final_count: 0,
             time: MissionTime(*time),
-            event: if index == 0 { ChainEvent::Start { is_disk_current } } else { HEARTBEAT },
+            event: if index == 0 {
+                ChainEvent::Start { is_disk_current, disk_time: MissionTime::ZERO }
+            } else {
+                HEARTBEAT
+            },
         });
     }
     chain
@@ -87,6 +91,16 @@ fn report_one_period_for_two_long_branches() {
     let mut periods = list_periods(&report);
     periods.retain(|(_, _, cause)| *cause == Branch);
     assert!(matches!(periods[..], [(..=30, 80.., _)]), "{periods:?}");
+}
+
+#[test]
+fn begin_the_period_of_a_restart_at_the_last_write_of_its_disk() {
+    for (disk_time, expected_start) in [(0, 30), (55, 55), (60, 60), (61, 30)] {
+        let mut chain = append_boot(&append_boot(&[], 1, true, &[20, 30]), 2, false, &[60]);
+        chain[2].event = ChainEvent::Start { is_disk_current: false, disk_time: MissionTime(disk_time) };
+        let report = check_links(&chain, &[create_head(&chain[2], 100)]);
+        assert_eq!(list_periods(&report), [(expected_start, 60, Restart)], "disk_time {disk_time}");
+    }
 }
 
 #[test]

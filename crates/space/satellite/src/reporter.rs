@@ -19,7 +19,9 @@ impl Reporter {
     pub fn new(now: MissionTime, relay: &mut Relay, gate: &Gate, state: Arc<OutcomeChainState>) -> Self {
         let (boot, is_new) = (BootId::derive(&relay.get_setup().entropy), state.is_new());
         let courier = relay.get_courier_mut();
-        courier.start_chain(now, ChainConfig { boot, is_disk_current: gate.is_disk_current() }, state);
+        let config =
+            ChainConfig { boot, is_disk_current: gate.is_disk_current(), disk_time: gate.get_reported_disk_time() };
+        courier.start_chain(now, config, state);
         if is_new {
             gate.list_outcomes().for_each(|outcome| courier.record_outcome(now, outcome));
             gate.list_pending_bundles().for_each(|bundle| courier.record_admission(bundle));

@@ -1,6 +1,7 @@
 //! What a satellite executes after a restart, with a wrong clock, and once it is retired.
 
 use crate::fleet::*;
+use orbital_fixtures::TestFleet;
 use orbital_protocol::{OutcomeKind::*, *};
 
 const TARGET: NodeId = NodeId(3);
@@ -131,6 +132,29 @@ fn never_repeat_burn_that_no_peer_has_heard_of() {
             (1, vec![Accepted, expected])
         );
     }
+}
+
+#[test]
+fn leave_only_the_time_since_the_last_write_of_a_restored_disk_unproven() {
+    // The target's last statement before the burn is the head of its pass from minute 8.
+    let (mut fleet, execute_at_ms) = (VirtualFleet::start(), 9 * HOUR_MS + 44 * MINUTE_MS);
+    let order = create_timed_burn(&mut fleet, execute_at_ms, None);
+    let burn = fleet.submit_order(&order);
+    run_to_time(&mut fleet, execute_at_ms - MINUTE_MS);
+    let old_disk = fleet.disks[&TARGET].clone();
+    run_to_time(&mut fleet, execute_at_ms + 1);
+    fleet.disks.insert(TARGET, old_disk);
+    fleet.start_node(TARGET);
+    fleet.wait_for_outcome(TARGET, burn, EffectUnknown);
+    let leaves = fleet.ground.gateway_entries.iter().map(|(_, entry)| TestFleet::create_leaf(fleet.now, entry.clone()));
+    let points = leaves.filter_map(|leaf| ChainPoint::from_leaf(&leaf)).filter(|(signer, _)| *signer == TARGET);
+    let report = check_chain(points.map(|(_, point)| point), MissionTime(HOUR_MS)..=fleet.now);
+    let UnprovenPeriod { from, until, cause } = report.unproven_periods[0];
+    assert_eq!(
+        (cause, until.0, list_execution_times(&fleet)),
+        (UnprovenCause::Restart, execute_at_ms + 1, vec![execute_at_ms])
+    );
+    assert!((execute_at_ms - 11 * MINUTE_MS..execute_at_ms).contains(&from.0), "from {from}");
 }
 
 #[test]

@@ -88,7 +88,7 @@ impl Ledger {
 
     pub fn log_start(&mut self) {
         self.chain.boot.0[0] += 1;
-        self.log_link(ChainEvent::Start { is_disk_current: false });
+        self.log_link(ChainEvent::Start { is_disk_current: false, disk_time: MissionTime::ZERO });
     }
 
     pub fn create_outcome(&self, order: &CommandOrder, kind: OutcomeKind) -> Outcome {

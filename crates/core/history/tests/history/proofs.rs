@@ -186,7 +186,7 @@ fn take_no_start_with_clock_set_back_for_statement_before_period() {
         let omitted_times = if has_first_links { from } else { MissionTime::ZERO }..=ledger.now;
         let now = std::mem::take(&mut ledger.now);
         ledger.chain.boot.0[0] += 1;
-        let start = ledger.sign_link(ChainEvent::Start { is_disk_current: false });
+        let start = ledger.sign_link(ChainEvent::Start { is_disk_current: false, disk_time: MissionTime::ZERO });
         ledger.now = now;
         ledger.log_entry(HOME, start);
         ledger.log_chain_head();

@@ -62,6 +62,7 @@ pub struct ChainConfig {
     pub boot: BootId,
     /// See [`ChainEvent::Start`].
     pub is_disk_current: bool,
+    pub disk_time: MissionTime,
 }
 
 pub struct OutcomeChain {
@@ -86,7 +87,7 @@ impl OutcomeChain {
         config: ChainConfig,
         state: Arc<OutcomeChainState>,
     ) -> Self {
-        let ChainConfig { boot, mut is_disk_current } = config;
+        let ChainConfig { boot, mut is_disk_current, mut disk_time } = config;
         let mut chain = Self {
             satellite,
             boot,
@@ -100,10 +101,12 @@ impl OutcomeChain {
         // Boots that signed nothing and only held commands merge into this one, so that a restart loop takes no memory.
         let state = chain.get_state_mut();
         while let Some(superseded) = state.unsigned.pop_back_if(|last| is_repeated_by_next_boot(&last.event)) {
-            is_disk_current &= superseded.event != ChainEvent::Start { is_disk_current: false };
+            if let ChainEvent::Start { is_disk_current: false, disk_time: earlier_time } = superseded.event {
+                (is_disk_current, disk_time) = (false, disk_time.min(earlier_time));
+            }
         }
         state.last_heartbeat_time.get_or_insert(now);
-        chain.queue_event(now, ChainEvent::Start { is_disk_current }, None);
+        chain.queue_event(now, ChainEvent::Start { is_disk_current, disk_time }, None);
         chain
     }
 
@@ -239,7 +242,7 @@ impl OutcomeChain {
         state.tip = Some(ChainTip { incarnation, link_count: 0, hash: Hash::default() });
         if !matches!(state.unsigned.front(), Some(UnsignedEvent { event: ChainEvent::Start { .. }, .. })) {
             let (boot, time) = state.unsigned.front().map_or((boot, now), |first| (first.boot, first.time));
-            let event = ChainEvent::Start { is_disk_current: false };
+            let event = ChainEvent::Start { is_disk_current: false, disk_time: MissionTime::ZERO };
             state.unsigned.push_front(UnsignedEvent { boot, time, event, share });
         }
     }

@@ -27,7 +27,7 @@ use state::{Category, Record, Stage, compute_runnable_time, get_issue_time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// A gate with pending commands writes its time this often, so that it can tell a restart from an outage.
+/// A gate writes its time this often, so that it can tell a restart from an outage, and bound what an old disk can lack.
 const TIME_WRITE_INTERVAL_MS: u64 = 600_000;
 /// A command that lacks an attestation is held this long after the first briefing of a gateway.
 const ATTESTATION_TIMEOUT_MS: u64 = 60_000;
@@ -146,6 +146,12 @@ impl Gate {
         self.proven_complete_after.is_some()
     }
 
+    /// At the start: returns a time before which every command that ran has an outcome on this disk.
+    pub fn get_reported_disk_time(&self) -> MissionTime {
+        let has_interrupted_command = self.state.records.values().any(|record| record.stage == Stage::Started);
+        if has_interrupted_command { MissionTime::ZERO } else { self.disk_time }
+    }
+
     pub fn has_record(&self, command: &CommandId) -> bool {
         self.state.records.contains_key(command)
     }
@@ -160,6 +166,7 @@ impl Gate {
         let has_stepped = self.clock.handle_reading(now, uptime_ms);
         if has_stepped {
             self.poll_time = MissionTime::ZERO;
+            self.write_time = self.write_time.min(self.clock.get_time().add_ms(TIME_WRITE_INTERVAL_MS));
         }
     }
 
@@ -354,8 +361,7 @@ impl Gate {
         } else if self.is_restart() || self.has_caught_up() {
             self.state.written_at = now;
         }
-        let has_pending_command = self.list_pending_bundles().next().is_some();
-        self.write_time = if has_pending_command { now.add_ms(TIME_WRITE_INTERVAL_MS) } else { MissionTime::MAX };
+        self.write_time = now.add_ms(TIME_WRITE_INTERVAL_MS);
         let is_counter_increment_due = has_changed_records && self.state.counter.is_some();
         Some(GateWrite { state: self.state.clone(), is_counter_increment_due })
     }

@@ -21,7 +21,11 @@ impl Satellite {
         let mut courier = create_courier(ledger, TARGET, ContactPlan::default());
         courier.start_chain(
             START,
-            ChainConfig { boot: BootId(boot_number.to_le_bytes()), is_disk_current: false },
+            ChainConfig {
+                boot: BootId(boot_number.to_le_bytes()),
+                is_disk_current: false,
+                disk_time: MissionTime::ZERO,
+            },
             state,
         );
         let signer = ledger.keys.create_signer(KeyOwner::Satellite(TARGET));
@@ -194,10 +198,10 @@ fn encode_chain_and_courier_records_as_known() {
     assert_eq!(
         digests.map(|digest| digest.to_string()),
         [
-            "119fbe3550476a05b5ab1bb0b19bf5d35d948e70a697d218cf9bb1620251a5c8",
-            "b6eeabb1780944ed772c6d656e33ec1bcffa1713eee41de1272c4f9c2d4bd4af",
-            "6289c7d307d0cb08be28bac76571d7a92c8348ce185cb39b02db76429636f1d7",
-            "2648a58f05414de0b16307acac9e852992c0fcb44b664d3d7f8de14769e4cb05"
+            "b38801a67c9783ccc7c2aad3e1fe4846467b3ffb8ffe2df60056b067a786f2b2",
+            "098a2dc931cf0fcf10a0e4e9b3fbefb76d5586f31e36be69e798d33ede9dd9d9",
+            "9b2d6bd7b98f2e8a23b9190321baeb74b27bf4a08d0056f87cc1fd669689f7a8",
+            "06a6b3171c6d24bf6a64c9eddb0c2ae9350df71503061f9afdba7ac119337663"
         ]
     );
 }

@@ -51,7 +51,11 @@ fn carry_outcome_although_satellites_with_lower_numbers_exhaust_the_budget() {
     bundle.inclusion.resize(110, Hash::default());
     for satellite in [NodeId(1), NodeId(2), TARGET] {
         let mut source = create_courier(&ledger, satellite, ContactPlan::default());
-        source.start_chain(START, ChainConfig { boot: BootId([0; 16]), is_disk_current: true }, Arc::default());
+        source.start_chain(
+            START,
+            ChainConfig { boot: BootId([0; 16]), is_disk_current: true, disk_time: MissionTime::ZERO },
+            Arc::default(),
+        );
         let signer = ledger.keys.create_signer(KeyOwner::Satellite(satellite));
         let (command, kind) = (order.compute_id(), OutcomeKind::Executed);
         source.record_admission(&bundle);
