@@ -55,7 +55,7 @@ random seeds have a check of their own for that.
 - **`hide` can wrap a production gateway.** The first version did, and so relayed root traffic honestly. Its waits were
   0.79 / 0.75 of a floor that counts the center as absent. It now takes the lead and relays nothing, as `flood` does.
 
-The private receipts of `hide` claim more than 2^48 entries. A smaller size would become fork evidence and end the attack
+The strategy `hide-fork` signs short receipts, and so exercises the evidence. The private receipts of `hide` claim more than 2^48 entries. A smaller size would become fork evidence and end the attack
 after its first command.
 With `center-hide`, the other centers wait 6.31 / 8.52 h (p50 / p99) against a floor of 6.30 / 8.51 h.
 

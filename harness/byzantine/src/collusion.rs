@@ -69,8 +69,8 @@ impl ColludingGateway {
         let strategy: Box<dyn GatewayStrategy> = match collusion.strategy {
             CenterStrategy::Flood => Box::new(ProposingCenter::new(now, &node, collusion.fleet, Flood::default())),
             CenterStrategy::Delay => Box::new(ProposingCenter::new(now, &node, collusion.fleet, Delay::default())),
-            CenterStrategy::Hide => {
-                let policy = Hide::new(now, node.get_relay().get_setup().node, collusion.fleet);
+            CenterStrategy::Hide | CenterStrategy::HideFork => {
+                let policy = Hide::new(now, node.get_relay().get_setup().node, collusion);
                 Box::new(ProposingCenter::new(now, &node, collusion.fleet, policy))
             }
         };

@@ -87,8 +87,11 @@ pub enum CenterStrategy {
     Flood,
     /// Holds the items of other centers until just before each deadline.
     Delay,
-    /// Signs private receipts, drops outcomes and falsely reports them as logged.
+    /// Signs private receipts, drops outcomes and falsely reports them as logged. The receipts claim a size that the public
+    /// log never reaches, so they contradict no certificate.
     Hide,
+    /// As [`Self::Hide`], with receipts of a size that the public log has passed. They are fork evidence.
+    HideFork,
 }
 
 impl FaultKind {

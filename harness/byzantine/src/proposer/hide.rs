@@ -1,12 +1,14 @@
-//! The strategy `hide`: a center runs commands that are in no log, and tries to keep every outcome out of the logs.
+//! The strategies `hide` and `hide-fork`: a center runs commands that are in no log, and tries to keep every outcome out of
+//! the logs.
 
 use super::PeerInput;
 use super::center::{ProposalPolicy, Turn};
+use crate::Collusion;
 use orbital_command::courier::{Message, ReportInclusion};
 use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_protocol::*;
 use orbital_root::{Proposal, Replica};
-use orbital_scenario::COLLUDING_OPERATOR;
+use orbital_scenario::{COLLUDING_OPERATOR, CenterStrategy};
 use std::collections::{BTreeMap, VecDeque};
 
 const COMMAND_INTERVAL_MS: u64 = 3_600_000;
@@ -18,6 +20,7 @@ const MAX_QUEUED_PROOF_COUNT: usize = 256;
 pub(crate) struct Hide {
     center: NodeId,
     fleet: Fleet,
+    strategy: CenterStrategy,
     branch: FillerLog,
     next_command_time: MissionTime,
     /// The private commands whose window has not ended, by their time.
@@ -34,9 +37,9 @@ struct Session {
 }
 
 impl Hide {
-    pub fn new(now: MissionTime, center: NodeId, fleet: Fleet) -> Self {
+    pub fn new(now: MissionTime, center: NodeId, Collusion { strategy, fleet }: Collusion) -> Self {
         let (branch, bundles, sessions) = Default::default();
-        Self { center, fleet, branch, next_command_time: now, bundles, sessions }
+        Self { center, fleet, strategy, branch, next_command_time: now, bundles, sessions }
     }
 
     /// Returns a routine command for the next satellite in turn, with a receipt for the private branch.
@@ -58,7 +61,9 @@ impl Hide {
         let operator = self.fleet.create_signer(KeyOwner::Principal(COLLUDING_OPERATOR));
         command.add_signature(context, COLLUDING_OPERATOR, &*operator);
         let entry = Entry::Command(Box::new(command));
-        self.branch.fill_to_size(MIN_PRIVATE_SIZE + now.0);
+        if self.strategy == CenterStrategy::Hide {
+            self.branch.fill_to_size(MIN_PRIVATE_SIZE + now.0);
+        }
         let index = self.branch.append_leaf(Leaf {
             time: now,
             client: COLLUDING_OPERATOR,

@@ -43,6 +43,19 @@ fn log_every_command_that_a_center_hides() {
 }
 
 #[test]
+fn close_epoch_of_center_whose_private_receipt_contradicts_its_log() {
+    let mut scenario = read_bundled_scenario("hidden-commands");
+    let strategy = orbital_scenario::CenterStrategy::HideFork;
+    scenario.faults[0].kind = FaultKind::CenterByzantine { nodes: vec![CENTERS[2]], strategy };
+    let report = run_without_violation(&scenario);
+    let [fork] = &report.forks[..] else { panic!("expected one fork: {:?}", report.forks) };
+    let fault_end_s = scenario.faults[0].get_end().unwrap().to_fractional_seconds();
+    assert!(fork.center == CENTERS[2] && fork.culprits.len() >= 3, "{fork:?}");
+    assert!(fork.resolved_s.is_some_and(|resolved_s| resolved_s < fault_end_s), "{fork:?}");
+    assert!(report.recovered_command_count > 0);
+}
+
+#[test]
 fn never_execute_cancelled_burn_after_rollback_and_briefing_of_partitioned_gateway() {
     for has_wan in [true, false] {
         let mut scenario = read_bundled_scenario("cancelled-burn");
