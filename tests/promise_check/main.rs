@@ -2,6 +2,7 @@
 //! the observations in one way at a time, to prove that each rule can fail.
 
 mod corruptions;
+mod lost_disk;
 
 use clap::{Parser, ValueEnum};
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster, wait_until};
@@ -108,6 +109,7 @@ fn keep_promises_and_detect_each_corruption() {
         let violated_rules = check_run(&corrupt).unwrap().list_violated_rules();
         assert!(violated_rules.contains(rule), "corruption {index} violates {violated_rules:?}, expected {rule:?}");
     }
+    lost_disk::assert_only_true_account_is_accepted(&run, directory.get_path());
     for rule in Rule::value_variants() {
         assert!(corruptions::CORRUPTIONS.iter().any(|(covered, _)| covered == rule), "no corruption for {rule:?}");
     }

@@ -15,14 +15,13 @@ pub struct Faults {
     pub center_outages: Vec<Outage>,
     /// Periods in which fewer than a quorum of the satellites run.
     pub root_outages: Vec<Outage>,
-    /// Their outcomes may be lost. They must still execute nothing twice.
-    pub wiped_satellites: Vec<NodeId>,
+    pub disk_losses: Vec<DiskLoss>,
 }
 
 impl Default for Faults {
     fn default() -> Self {
-        let (forks, center_outages, root_outages, wiped_satellites) = Default::default();
-        Self { max_stall_ms: 10_000, max_clock_skew_ms: 100, forks, center_outages, root_outages, wiped_satellites }
+        let (forks, center_outages, root_outages, disk_losses) = Default::default();
+        Self { max_stall_ms: 10_000, max_clock_skew_ms: 100, forks, center_outages, root_outages, disk_losses }
     }
 }
 
@@ -38,6 +37,16 @@ pub struct Fork {
 #[serde(deny_unknown_fields)]
 pub struct Outage {
     pub center: Option<NodeId>,
+    pub start_ms: u64,
+    pub end_ms: u64,
+}
+
+/// A satellite lost what it wrote between two Unix times. For a wipe, `start_ms` is omitted.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DiskLoss {
+    pub satellite: NodeId,
+    #[serde(default)]
     pub start_ms: u64,
     pub end_ms: u64,
 }

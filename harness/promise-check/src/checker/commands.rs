@@ -6,7 +6,8 @@ use crate::node_log::Execution;
 use crate::record::{Event, Location, Record};
 use crate::tree::hash_parts;
 use orbital_protocol::{
-    CommandAction, CommandId, CommandOrder, DeliveryEvent, Entry, Hash, NodeId, OutcomeKind, SignedCommand, codec,
+    ChainEvent, ChainLink, CommandAction, CommandId, CommandOrder, DeliveryEvent, Entry, Hash, NodeId, OutcomeKind,
+    SignedCommand, SignedLink, codec,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,11 +68,7 @@ impl Checker<'_> {
                 }
                 Entry::ChainedOutcome(signed) if !is_orphaned => {
                     let Some(outcome) = signed.link.get_outcome() else { continue };
-                    let (domain, statement) = ("orbital/1/chain-link", codec::encode(&signed.link));
-                    let is_signed =
-                        self.run.genesis.registry.committee.get_keys(outcome.satellite).is_some_and(|keys| {
-                            verify_statement(self.genesis_hash, domain, &statement, &keys.ed25519, &signed.signature)
-                        });
+                    let is_signed = self.is_link_signed(outcome.satellite, signed);
                     self.require(Rule::OutcomeIsTrue, is_signed, || format!("{location:?} has an invalid signature"));
                     let facts = commands.entry(outcome.command).or_default();
                     facts.outcomes.insert(outcome.kind);
@@ -83,6 +80,35 @@ impl Checker<'_> {
             }
         }
         commands
+    }
+
+    fn is_link_signed(&self, satellite: NodeId, signed: &SignedLink) -> bool {
+        let (domain, statement) = ("orbital/1/chain-link", codec::encode(&signed.link));
+        let keys = self.run.genesis.registry.committee.get_keys(satellite);
+        keys.is_some_and(|keys| {
+            verify_statement(self.genesis_hash, domain, &statement, &keys.ed25519, &signed.signature)
+        })
+    }
+
+    fn convert_to_unix_ms(&self, mission_ms: u64) -> u64 {
+        self.run.genesis.mission_start_unix_ms + (mission_ms as f64 / self.run.speed) as u64
+    }
+
+    /// Returns whether a declared loss of the disk erased the record of `execution`, and a root-final link admits that:
+    /// it starts a later boot from a disk that no counter vouches for, and that was last written before the execution.
+    fn is_record_provably_lost(&self, node: NodeId, execution: &Execution) -> bool {
+        let (unix_ms, skew_ms) = (self.convert_to_unix_ms(execution.time.0), self.run.faults.max_clock_skew_ms);
+        let is_declared = self.run.faults.disk_losses.iter().any(|loss| {
+            loss.satellite == node
+                && loss.start_ms <= unix_ms + skew_ms
+                && unix_ms <= loss.end_ms.saturating_add(skew_ms)
+        });
+        let admits_loss = |link: &ChainLink| matches!(link.event, ChainEvent::Start { is_disk_current: false, disk_time } if (disk_time..=link.time).contains(&execution.time));
+        is_declared
+            && self.list_control_entries().any(|(log, index, entry)| {
+                entry.get_link().is_some_and(|signed| admits_loss(&signed.link) && self.is_link_signed(node, signed))
+                    && self.is_anchored(Location { log, index })
+            })
     }
 
     fn collect_recorded_facts(&self, record: &Record, commands: &mut Commands) {
@@ -186,7 +212,7 @@ impl Checker<'_> {
         self.require(Rule::HazardousIsRootFinal, earliest_ms.is_some_and(|time_ms| time_ms <= latest_ms), || {
             format!("{}; root-final no earlier than {earliest_ms:?}", describe_execution())
         });
-        let latest_unix_ms = self.run.genesis.mission_start_unix_ms + (latest_ms as f64 / self.run.speed) as u64;
+        let latest_unix_ms = self.convert_to_unix_ms(latest_ms);
         for outage in &self.run.faults.root_outages {
             if facts.send_us.is_some_and(|send_us| (outage.start_ms..outage.end_ms).contains(&(send_us / 1000))) {
                 self.require(Rule::NoHazardousWithoutQuorum, latest_unix_ms >= outage.end_ms, describe_execution);
@@ -227,17 +253,14 @@ impl Checker<'_> {
             (true, false) if self.is_hazardous(order) => self.add_count("commands, hazardous and not root-final", 1),
             _ => self.add_count("commands, other", 1),
         }
-        if is_executed {
+        if let Some(&(node, execution)) = facts.executions.first() {
             let is_reported =
                 facts.root_final_outcomes.iter().any(|kind| *kind == OutcomeKind::Executed || kind.is_effect_unknown());
             self.require(Rule::OutcomeIsRootFinal, is_reported, describe_command);
-        }
-        if self.run.faults.wiped_satellites.contains(&order.satellite) {
-            return;
-        }
-        if is_executed {
-            let is_logged =
-                facts.outcomes.contains(&OutcomeKind::Executed) || facts.outcomes.contains(&OutcomeKind::Failed);
+            let has_any = |kinds: [OutcomeKind; 2]| kinds.iter().any(|kind| facts.outcomes.contains(kind));
+            let is_logged = has_any([OutcomeKind::Executed, OutcomeKind::Failed])
+                || (has_any([OutcomeKind::EffectUnknown, OutcomeKind::WrongIncarnation])
+                    && self.is_record_provably_lost(node, execution));
             self.require(Rule::OutcomeIsLogged, is_logged, describe_command);
         }
         // A command whose predecessor is orphaned waits until its window ends.
