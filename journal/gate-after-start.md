@@ -130,3 +130,25 @@ cancellation, and a partitioned gateway truthfully listed none. The wrong guess 
 
 The cost: after an outage, two satellites no longer release a burn, and neither does a gateway while the burn's own center lacks
 a quorum. Without a WAN the burn needs a pass over its own center. A short restart still needs no briefing.
+
+## A briefing from a gateway that lies
+
+Two limits remained after an outage or a restore: a hacked gateway could deny a cancellation, and an honest one could not know of
+one that was logged only at a partitioned center. They were listed as unavoidable. They are so only if the gate must choose
+between running and missing; it can also ask the operators.
+
+| Evidence that no cancellation exists | Result |
+|---|---|
+| Briefings of two gateways | On paper: needs two passes, and both may be partitioned from the cancelling center |
+| A statement by a quorum of the command's validators | On paper: misses a cancellation at another center |
+| A root head newer than the start | On paper: takes hours, and an anchor does not show that an entry is absent |
+| A signed attestation of every gateway, forwarded in one pass; otherwise `held` before the command's time | Chosen: about 85 bytes per center, only in passes of a satellite with an open command |
+
+The earlier objection, that one dead center costs every burn, no longer holds: it costs a confirmation.
+
+## An uplink-only pass that carried nothing
+
+At speed 400, and not at 300, a routine command did not run in a one-way pass. The gate was not the cause. The link kept its
+round-trip estimate across passes, and one stall of 200 ms of wall time was an 80 s sample. A one-way pass yields no new sample,
+so its five handshake timeouts outlasted it and every later one. A pass now discards an estimate above the initial timeout
+(`deliver_in_one_way_pass_after_peer_stalled_in_earlier_pass`).

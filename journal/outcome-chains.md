@@ -75,3 +75,15 @@ The last row corrects a mistake: a carrier's 64 links are no longer the newest 6
 - One-way passes of equal length cut off the same chunks in every cycle. Each pass now repeats the last two.
 - Logging only at each gateway's own center left a center with a Byzantine gateway without the outcomes of its commands,
   and a test on real processes never ended. The next gateway in the registry now submits them there too.
+
+## Executions whose link was lost with the disk
+
+The promise check reported `outcome-is-logged` three times, each for a satellite that was killed at an execution and restored from
+an old disk. Wrong guess: that the result existed only on the lost disk. The flight software had its own record, which is how
+the checker knew, and nobody asked it.
+
+| Change | Gain by itself |
+|---|---|
+| The gate reads `list_past_executions` at a start | The command reads `executed` with its true time, and is not held. Only presence counts, since that record can be old too |
+| The `start` link names the disk's last write, and an idle gate writes every 10 minutes | The unproven period begins at most 10 minutes before the copy was taken, and not at the last logged statement, up to 6 hours earlier |
+| The checker takes `disk_losses` instead of `wiped_satellites` | No satellite is exempt. An unknown effect passes only inside a declared loss that a root-final link admits |

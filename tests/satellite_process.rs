@@ -47,6 +47,10 @@ impl FlightSoftware for TestSoftware {
         self.log.recover_result(command)
     }
 
+    fn list_past_executions(&mut self) -> Vec<(CommandId, MissionTime)> {
+        self.log.list_past_executions()
+    }
+
     fn read_counter(&mut self) -> std::io::Result<Option<u64>> {
         Ok(self.counter.as_ref().map(|counter| counter.load(Ordering::Relaxed)))
     }
@@ -89,11 +93,15 @@ impl Fixture {
     }
 
     fn reset_satellite(&mut self, seed: u64) {
+        self.restore_provisioned_disk(seed);
+        let _ = std::fs::remove_dir_all(self.read_config().node.log_directory);
+    }
+
+    fn restore_provisioned_disk(&mut self, seed: u64) {
         self.disk = FaultyDisk::new(seed);
         let (mut records, _) = RecordDirectory::open(self.open_directory().unwrap()).unwrap();
         records.queue_writes([create_provisioning_write()]);
         records.flush_critical_records().unwrap();
-        let _ = std::fs::remove_dir_all(self.read_config().node.log_directory);
     }
 
     fn read_config(&self) -> SatelliteConfig {
@@ -268,6 +276,15 @@ fn hold_command_after_restart_only_without_counter() {
         assert_eq!((run.outcome, run.was_held), (Some(OutcomeKind::Executed), fixture.counter.is_none()));
         assert!(fixture.counter.is_none_or(|counter| counter.load(Ordering::Relaxed) > 5));
     }
+}
+
+#[test]
+fn report_execution_that_only_flight_software_remembers() {
+    let mut fixture = Fixture::new(0);
+    assert_eq!(fixture.run_pass(|_| false).outcome, Some(OutcomeKind::Executed));
+    fixture.restore_provisioned_disk(1);
+    let run = fixture.run_pass(|_| false);
+    assert_eq!((run.outcome, run.was_held, fixture.count_executions()), (Some(OutcomeKind::Executed), false, 1));
 }
 
 #[test]

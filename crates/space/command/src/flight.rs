@@ -46,6 +46,14 @@ pub trait FlightSoftware {
         ExecutionResult::Failed
     }
 
+    /// Lists the commands that have succeeded, with their [`Execution::time`], from a record outside the data directory.
+    ///
+    /// After the loss of a disk, the gate reports these as executed, and not as held or of unknown effect. The list may
+    /// be incomplete: an absent command proves nothing. It is read once per start.
+    fn list_past_executions(&mut self) -> Vec<(CommandId, MissionTime)> {
+        Vec::new()
+    }
+
     /// Reports each decision of the gate, once it is on disk.
     fn observe_outcome(&mut self, _outcome: &Outcome) {}
 

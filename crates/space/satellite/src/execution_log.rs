@@ -57,9 +57,18 @@ impl FlightSoftware for ExecutionLog {
     }
 
     fn recover_result(&mut self, command: CommandId) -> ExecutionResult {
-        let records = read_executions(&self.log_directory).unwrap_or_default();
-        let has_run = records.iter().any(|record| record.command == command);
+        let has_run = self.list_past_executions().iter().any(|(executed, _)| *executed == command);
         if has_run { ExecutionResult::Succeeded } else { ExecutionResult::Failed }
+    }
+
+    fn list_past_executions(&mut self) -> Vec<(CommandId, MissionTime)> {
+        match read_executions(&self.log_directory) {
+            Ok(records) => records.iter().map(|record| (record.command, record.time)).collect(),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read {FILE_NAME}");
+                Vec::new()
+            }
+        }
     }
 }
 

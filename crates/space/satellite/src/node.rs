@@ -36,6 +36,9 @@ pub trait SatelliteMachine: RadioNode {
     /// satellite takes every step of its clock for elapsed time.
     fn handle_uptime(&mut self, _uptime_ms: u64) {}
 
+    /// Passes the result of [`crate::FlightSoftware::list_past_executions`]. Call it before the first poll.
+    fn set_past_executions(&mut self, _executions: Vec<(CommandId, MissionTime)>) {}
+
     /// Runs the timers that are due and returns the effects of all input so far.
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects;
 
@@ -194,6 +197,10 @@ impl RadioNode for SatelliteNode {
 impl SatelliteMachine for SatelliteNode {
     fn handle_uptime(&mut self, uptime_ms: u64) {
         self.uptime_ms = Some(uptime_ms);
+    }
+
+    fn set_past_executions(&mut self, executions: Vec<(CommandId, MissionTime)>) {
+        self.gate.set_past_executions(executions);
     }
 
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects {

@@ -58,7 +58,8 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         let (host, records) = Host::open(&config.node, &config.radio, directory)?;
         setup.counter = flight_software.read_counter().context("cannot read the monotonic counter")?;
         let uptime = UptimeClock::start(host.clock);
-        let node = create_node(uptime.get_start_time(), setup, records);
+        let mut node = create_node(uptime.get_start_time(), setup, records);
+        node.set_past_executions(flight_software.list_past_executions());
         tracing::info!(satellite = %config.satellite, "started");
         Ok(Self { host, uptime, node, flight_software })
     }

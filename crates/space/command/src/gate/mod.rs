@@ -101,6 +101,8 @@ pub struct Gate {
     attestation_deadline_ms: u64,
     /// The pending commands that operators have confirmed for this boot.
     confirmed_commands: BTreeSet<CommandId>,
+    /// The commands that the flight software remembers to have executed before this boot, with their times.
+    past_executions: BTreeMap<CommandId, MissionTime>,
     has_changed_records: bool,
     /// The gate's time at which [`Self::poll_request`] has work without other input.
     poll_time: MissionTime,
@@ -132,6 +134,7 @@ impl Gate {
             holds: BTreeMap::new(),
             attestation_deadline_ms: GROUND_PASS_TIMEOUT_MS,
             confirmed_commands: BTreeSet::new(),
+            past_executions: BTreeMap::new(),
             has_changed_records: false,
             poll_time: MissionTime::ZERO,
             write_time: if counter.is_some() { MissionTime::ZERO } else { MissionTime::MAX },
@@ -139,6 +142,11 @@ impl Gate {
             registry_hash: None,
             new_outcomes: Vec::new(),
         }
+    }
+
+    /// See [`crate::FlightSoftware::list_past_executions`]. They change what the gate reports, never what it starts.
+    pub fn set_past_executions(&mut self, executions: Vec<(CommandId, MissionTime)>) {
+        self.past_executions = executions.into_iter().collect();
     }
 
     /// Returns whether the monotonic counter has proven that no record is missing from the disk.
@@ -436,7 +444,9 @@ impl Gate {
     }
 
     fn report_hold(&mut self, command: CommandId, cause: HoldCause) {
-        if let Some((_, known_cause)) = self.holds.get_mut(&command) {
+        if let Some(&time) = self.past_executions.get(&command) {
+            self.set_stage(command, Stage::Finished { kind: OutcomeKind::Executed, time });
+        } else if let Some((_, known_cause)) = self.holds.get_mut(&command) {
             *known_cause = cause;
         } else {
             self.holds.insert(command, (self.clock.get_time(), cause));
@@ -446,6 +456,9 @@ impl Gate {
 
     /// A refusal states that the command never ran, so one that may have run ends as [`OutcomeKind::EffectUnknown`].
     fn refuse_command(&mut self, command: CommandId, kind: OutcomeKind) {
+        if let Some(&time) = self.past_executions.get(&command) {
+            return self.set_stage(command, Stage::Finished { kind: OutcomeKind::Executed, time });
+        }
         let is_control = self.state.records[&command].category == Category::Control;
         if is_control || kind.is_effect_unknown() || !self.may_have_run(command) {
             return self.finish_command(command, kind);
