@@ -40,6 +40,7 @@ were not measured with it.
 | | [command-history](command-history.md) | An index that evicts nothing, and proof that a list is complete |
 | | [link-encryption](link-encryption.md) | Nonces that survive a rollback, and peers with unknown keys |
 | | [courier-fairness](courier-fairness.md) | Fair order in the courier's and the gateway's bounded lists |
+| | [flight-integration](flight-integration.md) | An outcome for a command handler that never answers, and a run against cFS |
 | Clients | [client-trust](client-trust.md) | What a client verifies, and how many unproven answers it needs |
 | | [client-speed](client-speed.md) | Pacing, the choice of validator, and overload |
 | | [http-api](http-api.md) | A server that holds no author's key, and its search index |

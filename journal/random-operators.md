@@ -71,3 +71,13 @@ Byzantine at the command's time and has had a pass with the target. The other 9,
 
 An independent reading agreed that this check had been wrong. It found the change for seed 4606 too wide: it also drops
 quorum-sized wipes in which a gateway holds the certificate and P2 must hold.
+
+## Wipes of a whole quorum
+
+The seeds wipe up to all satellites again. The simulator records each satellite's lock and view when it loses its disk, and
+counts those that a readmission lets vote from below them, as the documented assumption of P2 does. Only if more than f do,
+and the first violation is of P2, is the seed reported as outside the fault model: it is listed, and does not count as passed.
+
+Of the first 10,000 seeds, 863 wipe three or more satellites. 860 passed, and 4606, 5724 and 9580 left the fault model.
+Before, those seeds could not occur, but neither could the
+hundreds in which a gateway's certificate is the only thing that protects a final block.

@@ -98,6 +98,8 @@ pub fn format_report(
             "\nIf telemetry shows that it did not run, and nobody has cancelled it at any center, run: orbital command confirm {}",
             report.id
         )?;
+    } else if report.stage == CommandStage::Reported(OutcomeKind::Forwarded) {
+        write!(text, "\nThe satellite's command handler acknowledges nothing; check telemetry for the effect.")?;
     } else if report.get_terminal_outcome().is_some_and(OutcomeKind::is_effect_unknown) {
         write!(text, "\nThe effect is unknown: the command may have run, and will not run from now on.")?;
     } else if report.stage == CommandStage::OutcomeUnknown {

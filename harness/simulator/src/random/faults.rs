@@ -146,7 +146,10 @@ impl RandomRun {
         let has_byzantine_center =
             self.scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::CenterByzantine { .. }));
         if is_forking && !has_byzantine_center && random.random() {
-            let strategy = choose(random, &[CenterStrategy::Flood, CenterStrategy::Delay, CenterStrategy::Hide]);
+            let strategy = choose(
+                random,
+                &[CenterStrategy::Flood, CenterStrategy::Delay, CenterStrategy::Hide, CenterStrategy::HideFork],
+            );
             self.add_fault(random, FaultKind::CenterByzantine { nodes: vec![center], strategy });
         } else if is_forking {
             self.add_fault(

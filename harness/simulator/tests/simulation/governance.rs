@@ -94,6 +94,18 @@ fn readmit_satellites_while_uncertified_block_changes_proposers() {
 }
 
 #[test]
+fn count_readmitted_satellites_as_faulty_only_below_their_lost_votes() {
+    let fault = create_fault(FaultKind::SatelliteWipe { nodes: (1..=4).map(NodeId).collect() }, 12.0, Some(13.0));
+    let scenario = create_scenario(&[(1.0, CENTERS[0], 1)], vec![fault]);
+    let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
+    let genesis_block = simulation.get_client_head(CENTERS[0]).head.header.compute_id();
+    simulation.run_to_hour(18.0);
+    let readmission = simulation.plan_readmission().unwrap();
+    assert_eq!(simulation.count_faulty_readmitted_satellites(&readmission), 0);
+    assert_eq!(simulation.count_faulty_readmitted_satellites(&Readmission { base: genesis_block, ..readmission }), 4);
+}
+
+#[test]
 fn relay_with_rotated_gateway_key() {
     let fault = create_fault(
         FaultKind::WanPartition { sides: vec![vec![CENTERS[1]], vec![CENTERS[0], CENTERS[2]]] },
