@@ -3,7 +3,8 @@
 use crate::{ClientError, Session};
 use orbital_client_proto::SavedState;
 use orbital_protocol::codec;
-use std::io::{self, Write};
+use orbital_storage::durable_file::replace_file;
+use std::io;
 use std::path::Path;
 
 const FILE_NAME: &str = "client-state";
@@ -46,13 +47,6 @@ impl Session {
         if let Some(saved) = saved.filter(|saved| saved.genesis_hash == self.get_context().genesis_hash) {
             self.merge_state(SavedState { certificates: Vec::new(), ..saved })?;
         }
-        let write_file = || {
-            let mut file = tempfile::NamedTempFile::new_in(directory)?;
-            file.write_all(&codec::encode_versioned(FORMAT_VERSION, &self.collect_state()))?;
-            file.as_file().sync_data()?;
-            file.persist(&path)?;
-            lock.sync_all()
-        };
-        write_file().map_err(create_error)
+        replace_file(&path, &codec::encode_versioned(FORMAT_VERSION, &self.collect_state())).map_err(create_error)
     }
 }

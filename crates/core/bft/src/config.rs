@@ -64,7 +64,7 @@ impl Config {
 
     /// Returns the smallest size at which any two sets share an honest member: 5 of 7, 4 of 6.
     pub fn get_quorum_size(&self) -> usize {
-        (usize::from(self.member_count) + self.get_fault_count()) / 2 + 1
+        orbital_protocol::compute_minimal_quorum_size(self.member_count.into())
     }
 
     /// Returns the leader of `view`. View 0 has none; member 0 leads view 1.

@@ -2,7 +2,12 @@
 
 use crate::derive::*;
 
-/// Returns the smallest size at which any two quorums of `member_count` share an honest member.
+/// Returns the smallest size at which any two sets of `member_count` share an honest member: 5 of 7, 4 of 6.
+pub const fn compute_minimal_quorum_size(member_count: usize) -> usize {
+    (member_count + member_count.saturating_sub(1) / 3) / 2 + 1
+}
+
+/// Returns the number of signers that a certificate of validators or satellites needs: more than two thirds.
 pub const fn compute_quorum_size(member_count: usize) -> usize {
     2 * member_count / 3 + 1
 }

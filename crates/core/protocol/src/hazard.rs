@@ -53,16 +53,14 @@ impl Registry {
 }
 
 fn matches_any_rule(rules: &[RoutineRule], bytes: &[u8]) -> bool {
-    let Some((header, data)) = bytes.split_first_chunk::<PRIMARY_HEADER_BYTES>() else { return false };
-    // CCSDS 133.0-B-2 section 4.1.3: version 0, type 1, unsegmented, and a length field of data bytes minus 1.
+    let Ok(packet) = ccsds::Packet::parse_first(bytes) else { return false };
     // Trailing bytes or further segments could hide a second command.
-    let is_whole_telecommand = header[0] >> 4 == 0b0001
-        && header[2] >> 6 == 0b11
-        && usize::from(u16::from_be_bytes([header[4], header[5]])) + 1 == data.len();
-    let apid = u16::from_be_bytes([header[0], header[1]]) & 0x07ff;
+    let is_whole_telecommand = packet.is_telecommand() && packet.is_unsegmented() && packet.get_bytes() == bytes;
+    let data = &bytes[PRIMARY_HEADER_BYTES..];
     is_whole_telecommand
         && rules.iter().any(|rule| {
-            rule.apid == apid && data.get(rule.offset.into()..).is_some_and(|rest| rest.starts_with(&rule.pattern))
+            rule.apid == packet.get_apid()
+                && data.get(rule.offset.into()..).is_some_and(|rest| rest.starts_with(&rule.pattern))
         })
 }
 

@@ -23,17 +23,6 @@ use std::time::Duration;
 
 const DICTIONARY_FILE: &str = "dictionary.xtce";
 
-/// Returns the default fleet for `plan`: [`FleetSpec::new`] with the plan's digest and proposer order.
-pub fn create_fleet_spec(satellite_count: u16, center_count: u16, plan: &ContactPlan, has_wan: bool) -> FleetSpec {
-    let mut spec = FleetSpec::new(satellite_count, center_count);
-    spec.contact_plan = BlobId::from_bytes(&plan.encode()).expect("a plan has less than 4 GiB");
-    spec.parameters.has_wan = has_wan;
-    let satellites: Vec<_> = (1..=satellite_count).map(NodeId).collect();
-    let centers: Vec<_> = (NodeId::FIRST_CENTER.0..=u16::MAX).take(center_count.into()).map(NodeId).collect();
-    spec.proposers = orbital_root::order_proposers(plan, &satellites, &centers, has_wan, 0);
-    spec
-}
-
 /// Everything that distinguishes one new cluster from another.
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -65,7 +54,7 @@ impl ClusterOptions {
     /// Returns the options for a cluster on this machine, with random keys and ideal links, on wall time.
     pub fn new(satellite_count: u16, center_count: u16, plan: ContactPlan, has_wan: bool) -> Self {
         Self {
-            spec: create_fleet_spec(satellite_count, center_count, &plan, has_wan),
+            spec: orbital_root::create_fleet_spec(satellite_count, center_count, &plan, has_wan),
             key_seed: rand::random(),
             public_key_directory: None,
             plan,

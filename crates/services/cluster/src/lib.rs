@@ -30,7 +30,7 @@ mod supervisor;
 
 pub use cleanup::{ChildProcess, TemporaryDirectory};
 pub use cluster::Cluster;
-pub use creation::{ClusterOptions, create_cluster, create_fleet_spec};
+pub use creation::{ClusterOptions, create_cluster};
 pub use error::ClusterError;
 pub use ports::PortReservation;
 pub use process_id::ProcessId;

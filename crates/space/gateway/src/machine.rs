@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_command::courier::UploadError;
-use orbital_net::gateway::GatewayStatus;
+use orbital_protocol::gateway::GatewayStatus;
 use orbital_protocol::*;
 use orbital_relay::{NodeEvent, RadioNode, Transmit, Write};
 use std::sync::Arc;

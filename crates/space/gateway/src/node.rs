@@ -5,7 +5,7 @@ use crate::validator_feed::{ValidatorFeed, list_initial_messages};
 use crate::vote_status::{list_blocks_in_flight, list_last_vote_heights, read_vote_progress};
 use crate::{GatewayEffects, GatewayMachine, WanMessage};
 use orbital_command::courier::{SessionKind, Source, UploadError};
-use orbital_net::gateway::GatewayStatus;
+use orbital_protocol::gateway::GatewayStatus;
 use orbital_protocol::*;
 use orbital_relay::{NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, Write};
 use orbital_root::Item;

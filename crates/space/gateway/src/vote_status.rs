@@ -1,6 +1,6 @@
 //! Summarizes the root votes that a gateway holds, for operators.
 
-use orbital_net::gateway::BlockVotes;
+use orbital_protocol::gateway::BlockVotes;
 use orbital_protocol::{LogId, MissionTime, NodeId, Phase, RootState, VoteProgress};
 use orbital_relay::Relay;
 use orbital_root::{Proposer, Replica};

@@ -55,7 +55,7 @@ pub fn get_first_view(registry: &Registry) -> View {
 
 /// Returns the smallest size at which two quorums of gateways share an honest one, such as 4 of 6.
 pub const fn compute_sequencer_quorum(gateway_count: usize) -> usize {
-    (gateway_count + gateway_count.saturating_sub(1) / 3) / 2 + 1
+    compute_minimal_quorum_size(gateway_count)
 }
 
 /// A proposer's signature.

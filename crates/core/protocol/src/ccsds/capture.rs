@@ -1,6 +1,6 @@
 //! Reads the packets of a capture file in constant memory. The caller states the layout; nothing is inferred.
 
-use super::packet::{PRIMARY_HEADER_SIZE, read_apid};
+use super::packet::{PRIMARY_HEADER_BYTES, read_apid};
 use super::{CaptureSummary, Packet, PacketError};
 use std::io::{self, BufRead, Read};
 
@@ -65,7 +65,7 @@ impl<R: BufRead> CaptureReader<R> {
             self.offset += fill_bytes;
         }
         let prefix_size = usize::from(self.layout.prefix_bytes);
-        self.extend_record(prefix_size + PRIMARY_HEADER_SIZE)?;
+        self.extend_record(prefix_size + PRIMARY_HEADER_BYTES)?;
         if let Ok(size) = Packet::read_size(self.get_packet_bytes()) {
             self.extend_record(prefix_size + size)?;
         }

@@ -1,4 +1,4 @@
-pub(crate) const PRIMARY_HEADER_SIZE: usize = 6;
+use crate::PRIMARY_HEADER_BYTES;
 
 /// One whole space packet of 7 to 65,542 bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +34,7 @@ impl<'a> Packet<'a> {
             // Two or more bytes of fill would parse as a continuation segment of APID 0.
             [0, 0, 0..0x40, ..] => Err(PacketError::ZeroFill),
             // Section 4.1.3.5: the length field is the size of the data field minus 1.
-            [_, _, _, _, high, low, ..] => Ok(PRIMARY_HEADER_SIZE + usize::from(u16::from_be_bytes([high, low])) + 1),
+            [_, _, _, _, high, low, ..] => Ok(PRIMARY_HEADER_BYTES + usize::from(u16::from_be_bytes([high, low])) + 1),
             _ => Err(PacketError::Truncated),
         }
     }
@@ -46,6 +46,11 @@ impl<'a> Packet<'a> {
 
     pub fn is_telecommand(&self) -> bool {
         self.bytes[0] & 0x10 != 0
+    }
+
+    /// Section 4.1.3.4.2: tests whether both sequence flags are set.
+    pub fn is_unsegmented(&self) -> bool {
+        self.bytes[2] >> 6 == 0b11
     }
 
     pub fn get_apid(&self) -> u16 {

@@ -4,11 +4,11 @@
 //! [`StateStore`] with three checksummed copies.
 
 use crate::{RecordName, RecordValue, Records, Write};
-use orbital_storage::disk::{Disk, SystemDisk};
+use orbital_storage::durable_file::replace_file;
 use orbital_storage::{Directory, StateStore, StorageError, StoredState};
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Write as _};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -91,7 +91,7 @@ impl RecordDirectory {
             let bytes = value.as_ref().map(RecordValue::encode_value);
             if let RecordName::Blob(digest) = name {
                 let path = self.blob_directory.join(digest.to_string());
-                write_blob(&self.blob_directory, &path, bytes).map_err(|source| match source.kind() {
+                write_blob(&path, bytes).map_err(|source| match source.kind() {
                     io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StorageError::DiskFull { path },
                     _ => StorageError::Io { path, source },
                 })?;
@@ -131,15 +131,9 @@ fn read_blobs(blob_directory: &Path, records: &mut Records) -> io::Result<()> {
     Ok(())
 }
 
-fn write_blob(blob_directory: &Path, path: &Path, bytes: Option<Vec<u8>>) -> io::Result<()> {
-    let Some(bytes) = bytes else {
-        return fs::remove_file(path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) });
-    };
-    SystemDisk.create_directory(blob_directory)?;
-    let temporary_path = path.with_extension("new");
-    let result = fs::File::create(&temporary_path).and_then(|mut file| file.write_all(&bytes).and(file.sync_data()));
-    // A partial file must not take the space that the critical records need.
-    result.inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
-    fs::rename(&temporary_path, path)?;
-    SystemDisk.sync_directory(blob_directory)
+fn write_blob(path: &Path, bytes: Option<Vec<u8>>) -> io::Result<()> {
+    match bytes {
+        Some(bytes) => replace_file(path, &bytes),
+        None => fs::remove_file(path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) }),
+    }
 }

@@ -1,0 +1,16 @@
+//! The genesis parameters that follow from a contact plan.
+
+use crate::order_proposers;
+use orbital_contact_plan::ContactPlan;
+use orbital_protocol::{BlobId, FleetSpec, NodeId};
+
+/// Returns the default fleet for `plan`: [`FleetSpec::new`] with the plan's digest and proposer order.
+pub fn create_fleet_spec(satellite_count: u16, center_count: u16, plan: &ContactPlan, has_wan: bool) -> FleetSpec {
+    let mut spec = FleetSpec::new(satellite_count, center_count);
+    spec.contact_plan = BlobId::from_bytes(&plan.encode()).expect("a plan has less than 4 GiB");
+    spec.parameters.has_wan = has_wan;
+    let satellites: Vec<_> = (1..=satellite_count).map(NodeId).collect();
+    let centers: Vec<_> = (NodeId::FIRST_CENTER.0..=u16::MAX).take(center_count.into()).map(NodeId).collect();
+    spec.proposers = order_proposers(plan, &satellites, &centers, has_wan, 0);
+    spec
+}
