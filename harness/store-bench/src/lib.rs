@@ -53,11 +53,11 @@ pub struct ForkReport {
     pub proof_p50_ms: f64,
     pub proof_p99_ms: f64,
     pub proof_max_ms: f64,
-    /// Of the process, which holds both stores and the generators.
+    /// The peak memory of the process, which holds both stores and the generators.
     pub max_rss_bytes: u64,
-    /// Of the losing store: signing, hashing and writing until durable.
+    /// The rate of the losing store: signing, hashing and writing until durable.
     pub append_entries_per_s: f64,
-    /// Of the losing store before the rollback.
+    /// The size of the losing store before the rollback.
     pub disk_bytes_per_entry: f64,
 }
 

@@ -37,7 +37,7 @@ pub(crate) struct AcknowledgedSubmission {
     pub log: LogId,
     pub submission: LoggedSubmission,
     pub call_id: CallId,
-    /// From the scheduled send time until the receipt was verified.
+    /// The time from the scheduled send time until the receipt was verified.
     pub wait: Range<Duration>,
 }
 

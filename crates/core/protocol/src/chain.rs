@@ -16,7 +16,7 @@ pub struct ChainLink {
     pub previous: Hash,
     /// The satellite has verified that every link below this sequence number is root-final.
     pub final_count: u64,
-    /// By the satellite's clock.
+    /// The time by the satellite's clock.
     pub time: MissionTime,
     #[serde(flatten)]
     pub event: ChainEvent,
@@ -150,7 +150,7 @@ pub struct ChainHead {
     pub hash: Hash,
     /// See [`ChainLink::final_count`].
     pub final_count: u64,
-    /// By the satellite's clock.
+    /// The time by the satellite's clock.
     pub time: MissionTime,
 }
 
@@ -182,7 +182,7 @@ impl SignedChainHead {
 pub struct ReceivedChainHead {
     #[serde(flatten)]
     pub signed: SignedChainHead,
-    /// By the gateway's clock.
+    /// The time by the gateway's clock.
     pub received_at: MissionTime,
 }
 

@@ -315,7 +315,7 @@ pub struct Outcome {
     pub center: NodeId,
     pub satellite: NodeId,
     pub kind: OutcomeKind,
-    /// By the satellite's clock.
+    /// The time by the satellite's clock.
     pub time: MissionTime,
 }
 

@@ -28,7 +28,7 @@ pub(crate) struct Overview {
     pub head_age_ms: Option<u64>,
     /// The wall time since the collection of `report` began.
     pub age_ms: u64,
-    /// From the gateway with the newest head. `None` if no gateway answers; newer heads may then exist in orbit.
+    /// The report of the gateway with the newest head. `None` if none answers; newer heads may then exist in orbit.
     pub blocks_in_flight: Option<Vec<BlockVotes>>,
     #[serde(flatten)]
     pub report: Arc<FleetReport>,

@@ -12,7 +12,7 @@ use orbital_config::{
 };
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::{
-    BlobId, Fleet, FleetSpec, Genesis, KeyOwner, LogId, NodeId, StandardScheme, ValidatorId, create_standard_signer,
+    Fleet, FleetSpec, Genesis, KeyOwner, LogId, NodeId, StandardScheme, ValidatorId, create_standard_signer,
 };
 use std::collections::BTreeMap;
 use std::fs;

@@ -4,7 +4,7 @@ use crate::MAX_SECRET_COUNT;
 use crate::cipher::{FrameKey, FrameNumbers, LinkSecret};
 use crate::frame::{FrameError, InstanceId};
 use crate::modem::Carrier;
-use crate::peer::{KeyPair, Peer};
+use crate::peer::{KeyPair, PeerLink};
 use orbital_protocol::{MissionTime, NodeId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -44,7 +44,7 @@ pub struct Endpoint {
     network_id: [u8; 32],
     instance: InstanceId,
     frame_numbers: FrameNumbers,
-    peers: BTreeMap<NodeId, Peer>,
+    peers: BTreeMap<NodeId, PeerLink>,
     /// The peers with a carrier or a timer, so that polling does not depend on the fleet's size.
     active_peers: BTreeSet<NodeId>,
     events: VecDeque<Event>,
@@ -91,12 +91,12 @@ impl Endpoint {
                 inbound: FrameKey::derive(&self.network_id, &secret.shared_secret, peer, self.node),
             })
             .collect();
-        self.peers.entry(peer).or_insert_with(|| Peer::new(peer, self.instance)).set_keys(keys, &mut self.events);
+        self.peers.entry(peer).or_insert_with(|| PeerLink::new(peer, self.instance)).set_keys(keys, &mut self.events);
     }
 
     /// Reports that the transmitter toward `peer` is up at `bytes_per_s`, or down. Repeating a report has no effect.
     pub fn handle_carrier(&mut self, peer: NodeId, bytes_per_s: Option<u32>) {
-        let state = self.peers.entry(peer).or_insert_with(|| Peer::new(peer, self.instance));
+        let state = self.peers.entry(peer).or_insert_with(|| PeerLink::new(peer, self.instance));
         state.handle_carrier(bytes_per_s, &mut self.events);
         self.update_active_peers(peer);
     }
@@ -165,7 +165,7 @@ impl Endpoint {
     }
 
     fn update_active_peers(&mut self, peer: NodeId) {
-        if self.peers.get(&peer).is_some_and(Peer::is_active) {
+        if self.peers.get(&peer).is_some_and(PeerLink::is_active) {
             self.active_peers.insert(peer);
         } else {
             self.active_peers.remove(&peer);

@@ -54,7 +54,7 @@ struct Transmitter {
     probe_timer_start: Option<MissionTime>,
 }
 
-pub(crate) struct Peer {
+pub(crate) struct PeerLink {
     id: NodeId,
     keys: Vec<KeyPair>,
     /// The most recent outbound stream.
@@ -93,7 +93,7 @@ impl Transmitter {
     }
 }
 
-impl Peer {
+impl PeerLink {
     pub fn new(id: NodeId, instance: InstanceId) -> Self {
         Self {
             id,

@@ -37,7 +37,7 @@ pub(crate) struct BlockTree {
     /// The final head as a parent. See [`Parent::from_snapshot`].
     root: BlockId,
     nodes: BTreeMap<BlockKey, Arc<Node>>,
-    /// From the root's child to the tip.
+    /// The blocks from the root's child to the tip.
     tip_chain: Vec<Arc<Node>>,
     /// The usage of `tip_chain`.
     tip_usage: WindowUsage,

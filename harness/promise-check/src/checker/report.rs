@@ -65,7 +65,7 @@ pub struct RuleResult {
 pub struct LoadSummary {
     pub start_ms: u64,
     pub entries_per_s: u64,
-    /// From the scheduled send time to the verified receipt, per submission, outages included.
+    /// The time from the scheduled send time to the verified receipt, per submission, outages included.
     pub latency_p50_us: u64,
     pub latency_p99_us: u64,
     /// The periods over 200 ms without an acknowledgement: milliseconds since `start_ms`, and length in milliseconds.

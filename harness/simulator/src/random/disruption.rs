@@ -24,7 +24,7 @@ pub(super) enum Disruption {
 
 #[derive(Clone, Debug)]
 pub(super) enum Operation {
-    /// Of a satellite or a gateway. It adds a satellite that is retired.
+    /// Rotates the key of a satellite or a gateway. It adds a satellite that is retired.
     RotateKey(NodeId),
     RetireSatellite(NodeId),
     ReplaceValidators(NodeId),

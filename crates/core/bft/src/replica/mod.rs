@@ -281,7 +281,7 @@ impl<P: Payload> Replica<P> {
 
     /// Returns whether the replica waits for something other than a commit.
     fn needs_retry(&self) -> bool {
-        self.is_behind() || !self.view_state.is_active && !self.is_barred() || self.get_leader().is_none()
+        self.is_behind() || !self.view_state.is_active && !self.may_have_voted_in_view() || self.get_leader().is_none()
     }
 
     fn retry_requests(&mut self) {

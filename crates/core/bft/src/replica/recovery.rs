@@ -78,7 +78,7 @@ impl<P: Payload> Replica<P> {
     }
 
     /// Returns whether the replica can have cast relevant votes in the current view before its start.
-    pub(super) fn is_barred(&self) -> bool {
+    pub(super) fn may_have_voted_in_view(&self) -> bool {
         matches!(self.recovery.stage, Stage::Restricted { view, .. } if self.get_view() <= view)
     }
 

@@ -22,7 +22,7 @@ impl<P: Payload> Replica<P> {
             || self.is_leader_disconnected() && trusts_connections
             || self.view_state.has_leader_equivocated
             || self.peers[usize::from(leader)].complaint.is_some()
-            || self.is_barred()
+            || self.may_have_voted_in_view()
             || complaint_count > self.config.get_fault_count()
     }
 
@@ -82,7 +82,7 @@ impl<P: Payload> Replica<P> {
     /// The leader and a recovering replica count a report only once their own lock is as high as the reported one.
     /// That needs its blocks, so a certificate whose blocks nobody supplies cannot block the view.
     pub(super) fn activate_view(&mut self) -> bool {
-        let is_excluded = self.recovery.is_collecting() || self.is_barred() || self.get_leader().is_none();
+        let is_excluded = self.recovery.is_collecting() || self.may_have_voted_in_view() || self.get_leader().is_none();
         if self.view_state.is_active || is_excluded || !self.is_view_durable() {
             return false;
         }

@@ -71,7 +71,7 @@ pub struct ExecutedCommand {
     pub id: CommandId,
     /// `Executed`, or a kind for which [`OutcomeKind::is_effect_unknown`] holds.
     pub outcome: OutcomeKind,
-    /// By the satellite's clock.
+    /// The time by the satellite's clock.
     #[serde(rename = "time_ms")]
     pub time: MissionTime,
     /// `None` only with the gap [`HistoryGap::MissingOrder`].

@@ -1,7 +1,8 @@
 //! Reads the packets of a capture file in constant memory. The caller states the layout; nothing is inferred.
 
-use super::packet::{PRIMARY_HEADER_BYTES, read_apid};
+use super::packet::read_apid;
 use super::{CaptureSummary, Packet, PacketError};
+use crate::PRIMARY_HEADER_BYTES;
 use std::io::{self, BufRead, Read};
 
 /// RFC 1952 section 2.3.1. These bytes are also a valid start of a primary header.

@@ -45,7 +45,7 @@ struct PendingVotes {
     phase: VotePhase,
     height: Option<u64>,
     voters: Vec<NodeId>,
-    /// In the order of their next passes.
+    /// The missing votes, in the order of their next passes.
     missing: Vec<MissingVote>,
 }
 

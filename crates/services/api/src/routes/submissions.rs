@@ -81,8 +81,8 @@ pub(super) async fn submit_entries(
 pub(super) struct NextSequence {
     epoch: u32,
     sequence: u64,
-    /// Of the epoch's last entry. Whatever takes `sequence` lies beyond its tree, so a client that distrusts a refusal
-    /// needs to read the log only from there.
+    /// The proof of the epoch's last entry. Whatever takes `sequence` lies beyond its tree, so a client that distrusts
+    /// a refusal needs to read the log only from there.
     proof: Option<EntryProof>,
 }
 

@@ -88,7 +88,7 @@ pub enum Message {
         index: u32,
         chunk: Arc<Chunk>,
     },
-    /// From a satellite to a gateway, once in each two-way pass.
+    /// A satellite sends this to a gateway once in each two-way pass.
     ChainHead(SignedChainHead),
     /// Proves that reports which the recipient holds are root-final in one log.
     Proofs {

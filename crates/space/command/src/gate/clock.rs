@@ -35,7 +35,7 @@ struct ClockReport {
 pub struct GateClock {
     reading: MissionTime,
     uptime_ms: u64,
-    /// By the satellite's clock, without the steps that peers have not confirmed.
+    /// The time by the satellite's clock, without the steps that peers have not confirmed.
     boot_time_ms: i128,
     margin_ms: u64,
     reports: BTreeMap<NodeId, ClockReport>,

@@ -23,7 +23,7 @@ const PEER_PROCESSING_SHARE: f64 = 0.05;
 
 /// What the registry says about a connection's key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Peer {
+enum PeerRole {
     Gateway(NodeId),
     Validator(LogId, ValidatorId),
     Client {
@@ -132,7 +132,7 @@ impl Network {
             let key = self.head.borrow().state.registry.get_node_keys(gateway.center).map(|keys| keys.ed25519);
             let Some(key) = key else { return };
             match endpoint.connect_peer(&RemotePeer { address: gateway.address, key }, Service::Wan).await {
-                Ok(connection) => self.serve_peer(connection, Peer::Gateway(gateway.center)).await,
+                Ok(connection) => self.serve_peer(connection, PeerRole::Gateway(gateway.center)).await,
                 Err(error) => tracing::debug!(center = %gateway.center, %error, "dial failed"),
             }
         };
@@ -159,14 +159,16 @@ impl Network {
     }
 
     /// Ends when the connection does, or when the registry no longer gives its key the same role.
-    async fn serve_peer(&self, connection: Connection, peer: Peer) {
+    async fn serve_peer(&self, connection: Connection, peer: PeerRole) {
         let (key, service) = (connection.peer_key, connection.service);
         let serve_connection = async {
             match peer {
-                Peer::Gateway(center) => connections::serve_gateway(self, connection, center).await,
-                Peer::Validator(log, validator) => connections::serve_validator(self, connection, log, validator).await,
-                Peer::HeadProbe => connections::serve_head_probe(self, connection).await,
-                Peer::Client { principal, may_upload } => {
+                PeerRole::Gateway(center) => connections::serve_gateway(self, connection, center).await,
+                PeerRole::Validator(log, validator) => {
+                    connections::serve_validator(self, connection, log, validator).await
+                }
+                PeerRole::HeadProbe => connections::serve_head_probe(self, connection).await,
+                PeerRole::Client { principal, may_upload } => {
                     let _principal_permit = self.get_principal_permits(principal).acquire_owned().await;
                     let _permit = self.client_permits.acquire().await;
                     connections::serve_client(self, connection, principal, may_upload).await
@@ -201,7 +203,7 @@ impl Network {
         }
     }
 
-    fn identify_peer(&self, key: &PeerKey, service: Service) -> Result<Peer, String> {
+    fn identify_peer(&self, key: &PeerKey, service: Service) -> Result<PeerRole, String> {
         let registry = self.head.borrow().state.registry.clone();
         let mut centers = registry.centers.iter();
         let is_node =
@@ -209,11 +211,11 @@ impl Network {
         let peer = match service {
             Service::Wan => centers
                 .find(|(id, center)| center.gateway.ed25519 == *key && **id != self.config.center)
-                .map(|(id, _)| Peer::Gateway(*id)),
+                .map(|(id, _)| PeerRole::Gateway(*id)),
             // Validators of a closed epoch still need heads, and nothing that they send is trusted.
             Service::Anchoring => centers.find_map(|(&center, Center { epochs, .. })| {
                 epochs.iter().enumerate().rev().find_map(|(epoch, validators)| {
-                    Some(Peer::Validator(LogId { center, epoch: epoch as u32 }, validators.find_validator(key)?))
+                    Some(PeerRole::Validator(LogId { center, epoch: epoch as u32 }, validators.find_validator(key)?))
                 })
             }),
             Service::GatewayClient => self
@@ -227,9 +229,9 @@ impl Network {
                         .roles
                         .iter()
                         .any(|role| matches!(role, Role::Operator | Role::Approver | Role::Relay));
-                    Peer::Client { principal: *id, may_upload }
+                    PeerRole::Client { principal: *id, may_upload }
                 })
-                .or_else(|| is_node().then_some(Peer::HeadProbe)),
+                .or_else(|| is_node().then_some(PeerRole::HeadProbe)),
             _ => return Err(format!("a gateway does not offer service {service:?}")),
         };
         peer.ok_or_else(|| format!("the registry does not allow key {key} to use service {service:?}"))
