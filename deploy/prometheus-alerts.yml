@@ -53,6 +53,11 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations: { summary: "The gateway of center {{ $labels.center }} lacks a software image or contact plan. Upload it again." }
+      - alert: OrbitalPlanEnding
+        expr: orbital_gateway_plan_remaining_seconds < 48 * 3600
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The contact plan of center {{ $labels.center }} ends within two days. Run `orbital plan update`." }
       - alert: OrbitalClockOffset
         # A timed command with the default tolerance cannot start at an offset above 60 s.
         expr: orbital_gateway_max_clock_offset_seconds > 30

@@ -28,6 +28,7 @@ impl Fixture {
             .map(|(sender, receiver)| Contact { start, end, sender, receiver, bytes_per_s: 100_000 });
         let mut options = ClusterOptions { speed: 50.0, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
         options.spec.validator_count = 4;
+        options.spec.add_principal("planner".into(), vec![Role::Planner]);
         let directory = TemporaryDirectory::create_directory().unwrap();
         let cluster = create_cluster(directory.get_path(), &options).unwrap();
         let supervisor = Supervisor::new(&cluster, env!("CARGO_BIN_EXE_orbital").as_ref());
@@ -273,4 +274,60 @@ fn catch_up_on_the_ground_after_every_key_is_replaced_and_discarded() {
     fixture.wipe_process(validators[0]);
     let epoch_directory = fixture.cluster.get_data_directory(validators[0]).join("epoch-1");
     wait_until("the wiped validator has opened the current epoch", || epoch_directory.exists());
+}
+
+#[test]
+fn change_plan_as_planner_until_revocation() {
+    let mut fixture = Fixture::new();
+    fixture.start_processes(|_| true);
+    let directory = fixture.cluster.get_directory().to_owned();
+    let utc = orbital_config::UtcScale::new(fixture.cluster.read_clock().unwrap().get_origin_unix_ms());
+    let [start, end] = [400_000, 400_480].map(|time_s| utc.format_time(MissionTime::from_seconds(time_s)));
+    let format_rows = |satellites: &[&str]| {
+        let rows: String = satellites.iter().map(|satellite| format!("{satellite},Kiruna,{start},{end}\n")).collect();
+        format!("satellite,station,AOS,LOS\n{rows}")
+    };
+    std::fs::write(directory.join("names.csv"), "node,name\n1,Dove 1\n1001,Kiruna\n").unwrap();
+    std::fs::write(directory.join("added.csv"), format_rows(&["Dove 1", "2", "3", "4"])).unwrap();
+    std::fs::write(directory.join("cancelled.csv"), format_rows(&["Dove 1"])).unwrap();
+    let read_status = |fixture: &Fixture| {
+        let status: serde_json::Value =
+            serde_json::from_str(&fixture.run_orbital("plan status --json --timeout 120s").ok()?).unwrap();
+        Some((status["remaining_pass_count"].as_u64()?, status["is_ending"].as_bool()?))
+    };
+    let update_plan =
+        |options: &str| fixture.run_orbital(&format!("plan update --names names.csv --timeout 120s {options}"));
+    assert_eq!(read_status(&fixture), Some((8, true)));
+    assert!(update_plan("--add added.csv").unwrap_err().contains("role Planner"));
+    assert!(update_plan("added.csv --as planner").unwrap_err().contains("--from now to cancel them"));
+    assert!(
+        update_plan("added.csv --from +1d --dry-run").unwrap().starts_with("Not logged: 4 passes added and 0 removed")
+    );
+    update_plan("--add added.csv --as planner").unwrap();
+    assert_eq!(read_status(&fixture), Some((12, false)));
+    assert!(
+        update_plan("--cancel cancelled.csv --as planner --center 1002")
+            .unwrap()
+            .contains("0 passes added and 1 removed")
+    );
+    assert!(update_plan("--cancel cancelled.csv --as planner").unwrap_err().contains("no contact from 1 to 1001"));
+    assert!(fixture.run_orbital("log --json --timeout 120s").unwrap().contains("plan-change"));
+    for satellite in fixture.list_processes(is_satellite) {
+        let read_log = || std::fs::read_to_string(fixture.cluster.get_log_path(satellite)).unwrap().replace("\":", "=");
+        wait_until("the satellite uses both changes", || read_log().contains("contact_count=22"));
+    }
+
+    // Only the validators' logs still have the changes.
+    for id in fixture.list_processes(|_| true) {
+        fixture.supervisor.kill_process(id);
+    }
+    for center in CENTERS {
+        fixture.cluster.wipe_data(ProcessId::Gateway(center)).unwrap();
+    }
+    fixture.start_processes(|id| !is_satellite(id));
+    wait_until("the gateways have the changes again", || read_status(&fixture) == Some((11, false)));
+
+    fixture.draft_action("revocation", "revoke-principal 5").unwrap();
+    fixture.submit_operation("revocation", "--as operator-1").unwrap();
+    wait_until("the changes are void", || read_status(&fixture) == Some((8, true)));
 }

@@ -24,6 +24,7 @@ CASES = {
     "OrbitalGatewayDown": ({"orbital_gateway_up": 1}, "0x900"),
     "OrbitalClockOffset": ({"orbital_gateway_max_clock_offset_seconds": 0}, "31x900"),
     "OrbitalBlobMissing": ({"orbital_gateway_missing_blobs": 0}, "1x900"),
+    "OrbitalPlanEnding": ({"orbital_gateway_plan_remaining_seconds": 180_000}, "170000x900"),
     "OrbitalOutcomeGap": ({"orbital_outcome_chain_missing_links": 0}, "2x900"),
     "OrbitalOutcomeChainBroken": (
         {"orbital_outcome_chain_branches": 0, "orbital_outcome_chain_lost_disks": 0},

@@ -329,7 +329,7 @@ components:
     Hash: { type: string, pattern: "^[0-9a-fA-F]{64}$" }
     Position: { type: string, pattern: "^[0-9]+:[0-9]+$", description: "EPOCH:INDEX" }
     Status: { enum: [ground-final, root-final, contested, orphaned] }
-    EntryKind: { enum: [telemetry, command-record, operator-action, command, delivery, outcome, governance, closing, chain-link, chain-head] }
+    EntryKind: { enum: [telemetry, command-record, operator-action, command, delivery, outcome, governance, closing, chain-link, chain-head, plan-change] }
     Error:
       type: object
       required: [code, message]

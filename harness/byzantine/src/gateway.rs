@@ -161,6 +161,7 @@ impl GatewayMachine for ByzantineGateway {
             satellite_last_vote_heights: Vec::new(),
             satellite_clock_offsets_ms: Vec::new(),
             sequencer_leader: None,
+            plan: PlanStatus::default(),
         }
     }
 }

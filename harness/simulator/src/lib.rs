@@ -8,12 +8,14 @@
 mod context;
 mod ground;
 mod options;
+mod planner;
 mod random;
 mod simulation;
 mod space;
 
 pub use ground::{Branch, ForkOptions};
 pub use options::{ByzantineBehavior, DiskState, FleetConfigurator, SimulationOptions};
+pub use planner::PlannerAction;
 pub use random::{RandomRun, RunResult, SeedSummary};
 pub use simulation::Simulation;
 

@@ -23,7 +23,7 @@ pub struct InitArguments {
     #[arg(long, default_value_t = 1)]
     submitter_count: u16,
     /// A principal, as in alice=operator,approver. Repeatable. Replaces the default principals operator-1, operator-2,
-    /// auditor, relay and the submitters.
+    /// auditor, relay, the submitters and, without --public-keys, planner.
     #[arg(long, value_name = "NAME=ROLES", value_parser = parse_principal, conflicts_with = "submitter_count")]
     principal: Vec<(String, Vec<Role>)>,
     /// The number of governance keys.
@@ -121,6 +121,10 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     };
     for number in 1..=arguments.submitter_count {
         options.spec.add_principal(format!("submitter-{number}"), vec![Role::Submitter]);
+    }
+    // With --public-keys, every further default principal would need a key file.
+    if options.public_key_directory.is_none() {
+        options.spec.add_principal("planner".to_owned(), vec![Role::Planner]);
     }
     if !arguments.principal.is_empty() {
         options.spec.principals = arguments.principal;

@@ -16,7 +16,7 @@ pub enum ActionArguments {
         key: PathBuf,
         #[arg(long)]
         name: String,
-        /// Of submitter, operator, approver, auditor and relay.
+        /// Of submitter, operator, approver, auditor, relay and planner.
         #[arg(long, required = true, value_delimiter = ',', value_parser = parse_role)]
         roles: Vec<Role>,
     },

@@ -16,6 +16,8 @@ pub enum ClientError {
     InvalidCommand(#[from] CommandError),
     #[error(transparent)]
     InvalidHistoryQuery(#[from] orbital_history::HistoryError),
+    #[error(transparent)]
+    InvalidPlan(#[from] orbital_contact_plan::DraftError),
     /// As the result of an operation, enough validators agree on it that an honest one is among them.
     #[error("refused: {0}")]
     Refused(Refusal),

@@ -32,18 +32,6 @@ impl Client {
         Ok((blob, answers.into_iter().map(|(center, ())| center).collect()))
     }
 
-    /// Returns the contact plan that the session's head names, from the first gateway that has it.
-    pub async fn get_contact_plan(&self) -> Result<ContactPlan, ClientError> {
-        let expected = self.get_session().get_head().state.registry.contact_plan;
-        let decode_plan = |response| match response {
-            GatewayResponse::Plan(bytes) if BlobId::from_bytes(&bytes) == Some(expected) => {
-                ContactPlan::decode(&bytes).ok()
-            }
-            _ => None,
-        };
-        Ok(self.query_gateways(GatewayRequest::GetPlan, 1, decode_plan).await?.swap_remove(0).1)
-    }
-
     /// Sends `request` to every gateway, and returns from 1 to `max_count` answers that `accept_response` accepts.
     pub(crate) async fn query_gateways<T>(
         &self,

@@ -26,6 +26,7 @@ mod mirror;
 mod mirror_report;
 mod monitor;
 mod note;
+mod plan;
 mod proof;
 mod query;
 mod read;

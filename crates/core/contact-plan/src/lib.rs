@@ -2,8 +2,11 @@
 //!
 //! - [`PlanFile`] is an ION `ionrc` file, HDTN JSON or a CSV pass list as written, with arbitrary node numbers.
 //! - [`ContactPlan`] is a fleet's plan in canonical form. Genesis names the digest of its encoding.
+//! - [`FleetPlan`] is that plan with the planners' changes, each of which holds a [`PlanDifference`].
 //! - [`Topology`] computes when news can arrive, and when a quorum of votes can return, at the earliest.
 
+mod difference;
+mod draft;
 mod estimate;
 mod file;
 mod hdtn;
@@ -17,6 +20,8 @@ mod topology;
 mod usability;
 mod utc;
 
+pub use difference::{MAX_ADDED_CONTACTS_PER_HOUR, MAX_DIFFERENCE_CONTACT_COUNT, PlanDifference};
+pub use draft::{DraftError, FleetPlan};
 pub use estimate::{FinalityEstimate, WaitSummary, estimate_finality};
 pub use file::{ParseError, PlanContext, PlanFile, PlanFormat, ScheduledContact};
 pub use names::NodeNames;

@@ -185,6 +185,25 @@ impl ContactPlan {
         &self.contacts[self.contacts.partition_point(|contact| contact.start < time)..]
     }
 
+    /// Returns the contacts that end after `now`.
+    pub fn select_unfinished_contacts(&self, now: MissionTime) -> Self {
+        self.filter_contacts(|contact| contact.end > now)
+    }
+
+    pub fn filter_contacts(&self, is_kept: impl Fn(&Contact) -> bool) -> Self {
+        Self { contacts: self.contacts.iter().copied().filter(is_kept).collect() }
+    }
+
+    /// Returns the contacts that `other` lacks.
+    pub fn subtract_plan(&self, other: &Self) -> Self {
+        self.filter_contacts(|contact| other.contacts.binary_search(contact).is_err())
+    }
+
+    /// Returns the contacts of both plans.
+    pub fn merge_plan(&self, other: &Self) -> Self {
+        Self::new(self.contacts.iter().chain(&other.contacts).copied())
+    }
+
     pub fn get_last_end(&self) -> Option<MissionTime> {
         self.contacts.iter().map(|contact| contact.end).max()
     }

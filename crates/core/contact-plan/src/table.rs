@@ -133,7 +133,8 @@ impl Row {
     /// Parses a number whose range excludes digit grouping, such as an angle.
     pub fn parse_small_number(&self, column: Column) -> Result<f64, String> {
         let field = self.get_field(column);
-        let number = if self.has_decimal_comma { field.replace(',', ".").parse() } else { field.parse() };
+        let digits = field.replace('\u{2212}', "-");
+        let number = if self.has_decimal_comma { digits.replace(',', ".").parse() } else { digits.parse() };
         (number.ok().filter(|number: &f64| number.is_finite()))
             .ok_or_else(|| format!("{} `{field:.40}` is not a number without units or digit grouping", column.name))
     }
@@ -165,8 +166,12 @@ pub fn normalize_name(name: &str) -> String {
 }
 
 /// Parses an unsigned integer. pandas exports a column with an empty cell as floating point, so `7.0` is 7.
+/// `1.000` may be a thousand, and is refused.
 pub fn parse_integer<T: std::str::FromStr>(field: &str) -> Option<T> {
-    field.strip_suffix(".0").unwrap_or(field).parse().ok()
+    field
+        .parse()
+        .ok()
+        .or_else(|| field.parse::<f64>().ok().filter(|_| !field.ends_with(".000"))?.to_string().parse().ok())
 }
 
 /// Prefixes an apostrophe to a field that a spreadsheet would evaluate.

@@ -1,7 +1,7 @@
 //! Whether a fleet could finalize anything on a plan.
 
 use crate::{ContactPlan, MissionTime, NodeId, Topology};
-use orbital_protocol::compute_quorum_size;
+use orbital_protocol::{Committee, compute_quorum_size};
 
 /// Unix times, read as seconds from the mission's start, are more than 50 years ahead.
 const MAX_IDLE_MS: u64 = 10 * 365 * 86_400_000;
@@ -25,6 +25,18 @@ pub enum UnusablePlan {
 }
 
 impl ContactPlan {
+    /// Returns the time from which fewer than a quorum of `committee` can send. A few later passes do not postpone it.
+    pub fn compute_quorum_end(&self, committee: &Committee) -> MissionTime {
+        let mut last_ends = vec![MissionTime::ZERO; committee.members.len()];
+        for contact in self.get_contacts() {
+            if let Some(index) = committee.get_index(contact.sender) {
+                last_ends[index] = contact.end.max(last_ends[index]);
+            }
+        }
+        last_ends.sort_unstable();
+        last_ends[last_ends.len() - committee.get_quorum_size()]
+    }
+
     /// Checks that an entry which some center logs at `now` can become root-final on this plan.
     pub fn check_usability(
         &self,

@@ -47,6 +47,7 @@ pub enum Entry {
     ChainLink(Box<SignedLink>),
     #[serde(skip_deserializing)]
     ChainHead(Box<ReceivedChainHead>),
+    PlanChange(Box<SignedPlanChange>),
 }
 
 impl Entry {
@@ -67,6 +68,7 @@ impl Entry {
             | Self::ChainedOutcome(_)
             | Self::ChainLink(_)
             | Self::ChainHead(_) => &[Role::Gateway],
+            Self::PlanChange(_) => &[Role::Planner, Role::Operator],
             Self::Closing => &[],
         }
     }

@@ -3,12 +3,13 @@
 //! The gateway answers each [`GatewayRequest`] with one [`GatewayResponse`], in order.
 
 use crate::{
-    BlobId, ChainStatus, Hash, LinkReport, LogId, MissionTime, NodeId, RootSnapshot, RootUpdate, SignedGovernance,
-    View, VoteProgress,
+    BlobId, ChainStatus, Hash, LinkReport, LogId, MissionTime, NodeId, PlanStatus, RootSnapshot, RootUpdate,
+    SignedGovernance, SignedPlanChange, View, VoteProgress,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 /// The largest software image or contact plan. At 16 kbps it needs about 10 passes of 8 minutes.
 pub const MAX_BLOB_BYTES: usize = crate::MAX_BLOB_BYTES as usize;
@@ -32,6 +33,8 @@ pub enum GatewayRequest {
     UploadBlob(Vec<u8>),
     /// Answered by [`GatewayResponse::Plan`].
     GetPlan,
+    /// Answered by [`GatewayResponse::PlanChanges`].
+    GetPlanChanges,
     /// Answered by [`GatewayResponse::VoteProgress`].
     GetVoteProgress { log: LogId, index: u64 },
     /// Answered by [`GatewayResponse::PendingOperations`].
@@ -53,6 +56,8 @@ pub enum GatewayResponse {
     Refused(String),
     /// The encoding of the contact plan that the gateway's head names. Check it against the registry.
     Plan(Vec<u8>),
+    /// The changes to that plan that are in force. Verify them against the registry.
+    PlanChanges(Vec<Arc<SignedPlanChange>>),
     VoteProgress(VoteProgress),
     /// The governance operations that are not final yet.
     PendingOperations(Vec<SignedGovernance>),
@@ -95,6 +100,7 @@ pub struct GatewayStatus {
     pub satellite_clock_offsets_ms: Vec<(NodeId, i64)>,
     /// Absent in a fleet without a sequencer.
     pub sequencer_leader: Option<NodeId>,
+    pub plan: PlanStatus,
 }
 
 /// The satellites whose newest vote in the gateway's view is for this height or a greater one. Once the gateway holds

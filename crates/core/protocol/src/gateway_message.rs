@@ -15,6 +15,7 @@ pub enum ToGateway {
         record: Arc<RecordProof>,
         leaves: Vec<IncludedLeaf>,
     },
+    PlanChange(Arc<SignedPlanChange>),
 }
 
 /// A leaf with its path to a checkpoint that the context names.

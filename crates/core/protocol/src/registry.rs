@@ -92,6 +92,8 @@ pub enum Role {
     Gateway,
     /// Passes on submissions that others have signed, as the HTTP server does. It authors nothing.
     Relay,
+    /// Changes the contact plan.
+    Planner,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use orbital_client::{CommandStage, EntryLocation};
 use orbital_forecast::Forecast;
-use orbital_protocol::{BlobId, CommandId};
+use orbital_protocol::{CommandId, Hash};
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::{sync::OnceCell, time::Instant};
@@ -13,7 +13,7 @@ pub(crate) struct ForecastKey {
     pub command: CommandId,
     pub location: EntryLocation,
     pub stage: CommandStage,
-    pub plan: BlobId,
+    pub plan: Hash,
 }
 
 type ForecastCell = Arc<OnceCell<Forecast>>;
@@ -63,7 +63,7 @@ mod tests {
         let [cache, expiring_cache] = &[Duration::MAX, Duration::ZERO].map(ForecastCache::new);
         let get_forecast = async |cache: &ForecastCache, stage, forecast| {
             let location = EntryLocation { log: TestFleet::LOG, index: 0 };
-            let plan = BlobId::from_bytes(b"plan").unwrap();
+            let plan = Hash::compute(b"plan");
             cache
                 .get_forecast(ForecastKey { command: Default::default(), location, stage, plan }, async move {
                     tokio::task::yield_now().await;

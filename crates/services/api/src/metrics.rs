@@ -84,6 +84,14 @@ const GATEWAY_METRICS: &[Metric<GatewayStatus>] = &[
     ("gateway_missing_blobs", "Software images and contact plans that the gateway needs and lacks", |gateway| {
         Some(gateway.missing_blobs.len() as u64)
     }),
+    (
+        "gateway_plan_remaining_seconds",
+        "Mission time until fewer than a quorum of satellites have planned passes",
+        |gateway| Some(gateway.plan.ends_at.get_ms_since(gateway.time) / 1000),
+    ),
+    ("gateway_plan_changes", "Changes to the contact plan that are in force", |gateway| {
+        Some(gateway.plan.change_count.into())
+    }),
     ("gateway_unlogged_entries", "Uplinks and outcomes that no ledger has confirmed", |gateway| {
         Some(gateway.unlogged_entry_count.into())
     }),

@@ -10,8 +10,9 @@ use crate::{
 use orbital_client::{Client, CommandFollower};
 use orbital_config::MissionClock;
 use orbital_contact_plan::ContactPlan;
-use orbital_protocol::{BlobId, LogId, NodeId};
+use orbital_protocol::{Hash, LogId, NodeId, codec::hash_value};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::{
     collections::{HashMap, hash_map},
     path::PathBuf,
@@ -30,7 +31,7 @@ pub(crate) struct ServerState {
     pub indexers: Mutex<HashMap<LogId, Arc<Indexer>>>,
     pub heads: HeadTracker,
     pub fleet_report: watch::Sender<Option<Arc<FleetReport>>>,
-    pub plan: Mutex<Option<(BlobId, Arc<ContactPlan>)>>,
+    pub plan: Mutex<Option<(Hash, Arc<ContactPlan>)>>,
     pub commands: CommandFollower,
     pub history_permits: Semaphore,
     pub forecasts: ForecastCache,
@@ -64,9 +65,20 @@ impl ServerState {
         Overview::new(self, report.expect("the state owns the sender"))
     }
 
-    /// Returns the plan that the root head names, from any gateway.
+    /// Returns a value that changes with the registry, and with the plan changes that the gateways last reported.
+    pub fn compute_plan_version(&self) -> Hash {
+        let report = self.fleet_report.borrow().clone();
+        let gateways = report.iter().flat_map(|report| &report.centers).filter_map(|center| center.gateway.as_ref());
+        let digests: BTreeSet<Hash> = gateways
+            .filter(|gateway| gateway.plan.change_count > 0)
+            .map(|gateway| gateway.plan.changes_digest)
+            .collect();
+        hash_value("orbital/1/plan-version", &(self.client.get_session().get_head().state.registry.get_hash(), digests))
+    }
+
+    /// Returns the plan that the root head names with the planners' changes, from the gateways.
     pub async fn get_contact_plan(&self) -> ApiResult<Arc<ContactPlan>> {
-        let id = self.client.get_session().get_head().state.registry.contact_plan;
+        let id = self.compute_plan_version();
         if let Some((_, plan)) = self.plan.lock().clone().filter(|(cached_id, _)| *cached_id == id) {
             return Ok(plan);
         }

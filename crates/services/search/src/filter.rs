@@ -17,6 +17,7 @@ pub enum EntryKind {
     Closing,
     ChainLink,
     ChainHead,
+    PlanChange,
 }
 
 /// An entry matches if it satisfies every field that is set.
@@ -100,6 +101,7 @@ impl Row {
             Entry::Delivery(_) => (EntryKind::Delivery, None),
             Entry::Outcome(signed) => (EntryKind::Outcome, Some(signed.outcome.satellite)),
             Entry::Governance(_) => (EntryKind::Governance, None),
+            Entry::PlanChange(_) => (EntryKind::PlanChange, None),
             Entry::Closing => (EntryKind::Closing, None),
             Entry::ChainedOutcome(signed) => (EntryKind::Outcome, Some(signed.link.satellite)),
             Entry::ChainLink(signed) => (EntryKind::ChainLink, Some(signed.link.satellite)),

@@ -85,6 +85,11 @@ pub trait GatewayMachine: RadioNode {
         LinkReport::default()
     }
 
+    /// Lists the changes to that plan that are in force. A test double has none.
+    fn list_plan_changes(&self) -> Vec<Arc<SignedPlanChange>> {
+        Vec::new()
+    }
+
     fn get_vote_progress(&self, now: MissionTime, log: LogId, index: u64) -> VoteProgress;
 
     /// Returns the root replica, for operators' queries and for heads from outside a session. A test double has none.

@@ -134,6 +134,7 @@ impl GatewayMachine for GatewayNode {
             ToGateway::Anchor(anchor) => self.submit_item(now, Item::Anchor(anchor.into())),
             ToGateway::Evidence(evidence) => self.submit_item(now, Item::Evidence((*evidence).into())),
             ToGateway::Governance(governance) => self.submit_item(now, Item::Governance(governance.into())),
+            ToGateway::PlanChange(signed) => self.relay.insert_plan_change(now, signed),
             ToGateway::Command(bundle) => {
                 self.relay.get_courier_mut().record_open_command(now, log, validator, &bundle);
                 let source = Source::Validator(log, validator);
@@ -183,6 +184,10 @@ impl GatewayMachine for GatewayNode {
         self.relay.get_link_report()
     }
 
+    fn list_plan_changes(&self) -> Vec<Arc<SignedPlanChange>> {
+        self.relay.get_plans().get_changes().copy_changes()
+    }
+
     fn get_vote_progress(&self, now: MissionTime, log: LogId, index: u64) -> VoteProgress {
         read_vote_progress(&self.relay, now, log, index)
     }
@@ -210,6 +215,7 @@ impl GatewayMachine for GatewayNode {
             satellite_last_vote_heights: list_last_vote_heights(replica),
             satellite_clock_offsets_ms: self.relay.get_briefings().list_clock_offsets_ms(),
             sequencer_leader: self.sequencer.get_status().and_then(|status| status.leader),
+            plan: self.relay.get_plan_status(),
         }
     }
 }

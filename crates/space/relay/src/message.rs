@@ -17,6 +17,7 @@ pub enum Message {
         satellite: NodeId,
     },
     Attestation(courier::SignedAttestation),
+    Plan(crate::PlanMessage),
 }
 
 impl Message {

@@ -18,6 +18,8 @@ pub enum RecordName {
     Sequencer,
     /// Bundles and outcomes in transit.
     Courier,
+    /// The changes to the contact plan.
+    PlanChanges,
     /// A software image or contact plan, by digest.
     Blob(Hash),
 }

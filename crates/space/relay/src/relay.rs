@@ -2,7 +2,8 @@
 
 use crate::attestations::AttestationExchange;
 use crate::{
-    Briefings, Message, NodeEvent, NodeSetup, Radio, RecordName, RecordValue, Records, StoredState, Transmit, Write,
+    Briefings, Message, NodeEvent, NodeSetup, Plans, Radio, RecordName, RecordValue, Records, StoredState, Transmit,
+    Write,
 };
 use orbital_command::courier::{self, Courier, CourierConfig, CourierStateV1, Urgency};
 use orbital_contact_plan::ContactPlan;
@@ -36,6 +37,7 @@ struct Protocols {
     attestations: AttestationExchange,
     node: NodeId,
     signers: Vec<Arc<dyn Signer>>,
+    plans: Plans,
     sessions: BTreeMap<NodeId, Traffic>,
 }
 
@@ -76,6 +78,12 @@ impl Relay {
         let blob_names: Vec<_> = records.0.keys().copied().filter(|name| matches!(name, RecordName::Blob(_))).collect();
         let blobs = blob_names.into_iter().filter_map(|name| records.take_record(name)).collect();
         let courier = Courier::new(now, courier_config, root.clone(), stored.unwrap_or_default(), blobs);
+        let plans = Plans::new(
+            now,
+            setup.plan.clone(),
+            &replica,
+            records.take_record(RecordName::PlanChanges).unwrap_or_default(),
+        );
         Self {
             radio: Radio::from_head(&setup, replica.get_snapshot()),
             snapshot: replica.get_snapshot().clone(),
@@ -86,6 +94,7 @@ impl Relay {
                 attestations: AttestationExchange::default(),
                 node: setup.node,
                 signers: setup.signers.clone(),
+                plans,
                 sessions: BTreeMap::new(),
             },
             setup,
@@ -148,6 +157,19 @@ impl Relay {
         &mut self.protocols.briefings
     }
 
+    pub fn get_plans(&self) -> &Plans {
+        &self.protocols.plans
+    }
+
+    pub fn get_plan_status(&self) -> PlanStatus {
+        self.protocols.plans.get_status(&self.root.registry.committee)
+    }
+
+    /// The change takes effect at the next [`Self::process_input`].
+    pub fn insert_plan_change(&mut self, now: MissionTime, signed: Arc<SignedPlanChange>) {
+        self.protocols.plans.insert_change(now, signed);
+    }
+
     /// Lists the peers of all open passes and WAN sessions.
     pub fn list_peers(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.protocols.sessions.keys().copied()
@@ -166,6 +188,7 @@ impl Relay {
         if self.setup.node.is_center() {
             self.protocols.attestations.open_session(peer);
         }
+        self.protocols.plans.open_session(now, peer, kind);
         self.protocols.sessions.insert(peer, Traffic::default());
     }
 
@@ -195,6 +218,10 @@ impl Relay {
                         tracing::debug!(%peer, gateway = %signed.attestation.gateway, "dropped an attestation with an invalid signature")
                     }
                 }
+            }
+            Message::Plan(message) => {
+                self.protocols.plans.follow_registry(&self.protocols.replica);
+                self.protocols.plans.handle_message(now, peer, message);
             }
             Message::Courier(message) => {
                 self.follow_head(now);
@@ -233,7 +260,8 @@ impl Relay {
         self.last_time = now;
         self.protocols.courier.handle_timeout(now);
         self.follow_head(now);
-        self.follow_plan();
+        self.follow_base_plan();
+        self.update_plan(now);
         let view = self.protocols.replica.get_view();
         if self.view.replace(view) != Some(view) {
             self.events.push(NodeEvent::View { time: now, view });
@@ -281,7 +309,9 @@ impl Relay {
         let blobs = courier.take_blob_changes().into_iter();
         let blobs =
             blobs.map(|(id, blob)| Write { name: RecordName::Blob(id.digest), value: blob.map(RecordValue::new) });
+        let plan_changes = self.protocols.plans.take_state().map(|state| Write::new(RecordName::PlanChanges, state));
         blobs
+            .chain(plan_changes)
             .chain(
                 courier
                     .take_state()
@@ -296,7 +326,10 @@ impl Relay {
 
     pub fn get_deadline(&self) -> MissionTime {
         let deadline = self.protocols.replica.get_deadline().min(self.protocols.courier.get_deadline());
-        self.radio.get_deadline().map_or(deadline, |radio_deadline| radio_deadline.min(deadline))
+        [self.radio.get_deadline(), self.protocols.plans.get_deadline()]
+            .into_iter()
+            .flatten()
+            .fold(deadline, MissionTime::min)
     }
 
     fn follow_head(&mut self, now: MissionTime) {
@@ -312,8 +345,18 @@ impl Relay {
         self.protocols.courier.set_root_state(now, self.root.clone());
     }
 
+    fn update_plan(&mut self, now: MissionTime) {
+        let Protocols { replica, courier, plans, .. } = &mut self.protocols;
+        plans.follow_registry(replica);
+        if let Some((base, current)) = plans.poll_update(now) {
+            let changed_plan = (!Arc::ptr_eq(&base, &current)).then(|| current.clone());
+            replica.set_plan(base, changed_plan);
+            courier.set_plan(current);
+        }
+    }
+
     /// Switches to the plan that the registry names, once all of it has arrived.
-    fn follow_plan(&mut self) {
+    fn follow_base_plan(&mut self) {
         let plan_id = self.root.registry.contact_plan;
         if plan_id == self.plan_id {
             return;
@@ -328,8 +371,7 @@ impl Relay {
         match plan {
             Ok(plan) => {
                 tracing::info!(digest = %plan_id.digest, "switched to a new contact plan");
-                self.protocols.replica.set_plan(plan.clone());
-                self.protocols.courier.set_plan(plan);
+                self.protocols.plans.set_base_plan(plan);
             }
             Err(error) => tracing::error!(digest = %plan_id.digest, %error, "kept the previous contact plan"),
         }
@@ -338,7 +380,7 @@ impl Relay {
 
 impl Protocols {
     /// The priority order: the briefing, the courier's inventory and cancellations, root traffic, attestations
-    /// (whose keys the newest head names), then the courier's other data.
+    /// (whose keys the newest head names), the courier's other data, then plan changes.
     fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
         let traffic = self.sessions.get_mut(&peer)?;
         if self.briefings.is_due(now, peer) {
@@ -360,7 +402,8 @@ impl Protocols {
                     Some(self.courier.create_attestation(now, satellite).sign(self.replica.get_context(), &**signer))
                 })
             })
-            .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(Message::Courier))?;
+            .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(Message::Courier))
+            .or_else(|| self.plans.poll_message(now, peer).map(Message::Plan))?;
         *match message {
             Message::Root(_) => &mut traffic.root_bytes,
             _ => &mut traffic.courier_bytes,

@@ -2,11 +2,14 @@
 //!
 //! A deadline is the end of a sequence of *legs*, each the earliest arrival over the plan from the end of the one
 //! before. Repeating a leg is the slack for missed passes: it is as long as the plan's gaps are at that time.
+//!
+//! A planner's changes are not trusted. Under them, a leg lasts at least as long as on the plan that governance has set,
+//! and at most [`MAX_LEG_EXTENSION_MS`] longer.
 
 use crate::{HOUR_MS, MINUTE_MS, Proposer};
 use orbital_contact_plan::{ContactPlan, Topology};
 use orbital_protocol::*;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// Added after each leg, for the heartbeat interval, the length of a pass and drift.
 const LEG_MARGIN_MS: u64 = 25 * MINUTE_MS;
@@ -14,6 +17,10 @@ const LEG_MARGIN_MS: u64 = 25 * MINUTE_MS;
 const MAX_TRANSFER_MS: u64 = 12 * HOUR_MS;
 /// The same for both voting phases.
 const MAX_VOTING_MS: u64 = 48 * HOUR_MS;
+/// The most that plan changes add to a leg: a satellite's longest interval between passes in the reference plan.
+const MAX_LEG_EXTENSION_MS: u64 = 6 * HOUR_MS;
+/// The number of start times from which the typical length of a leg is taken.
+const LEG_SAMPLE_COUNT: u64 = 16;
 
 /// What a satellite waits for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,7 +35,7 @@ pub(crate) enum Expectation {
     Finality,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Leg {
     ToProposer,
     FromProposer,
@@ -59,16 +66,35 @@ struct Timer {
 #[derive(Clone)]
 pub(crate) struct Deadlines {
     node: NodeId,
-    topology: Arc<Topology>,
+    /// The plan that genesis or governance has set.
+    base_topology: Arc<Topology>,
+    /// The first start and the last end of that plan.
+    base_period: Range<MissionTime>,
+    /// The typical length of each leg with each proposer location on that plan, once computed.
+    typical_legs_ms: BTreeMap<(Leg, NodeId), u64>,
+    /// The plan with the planners' changes, if there are any.
+    changed_topology: Option<Arc<Topology>>,
     fixed_timeout_ms: Option<u64>,
     timers: BTreeMap<(Expectation, Proposer), Timer>,
 }
 
 impl Deadlines {
     pub fn new(node: NodeId, plan: &ContactPlan, registry: &Registry, fixed_timeout_ms: Option<u64>) -> Self {
-        let satellites = registry.committee.members.iter().map(|member| member.id);
-        let topology = Topology::new(plan, satellites, registry.centers.keys().copied(), registry.parameters.has_wan);
-        Self { node, topology: Arc::new(topology), fixed_timeout_ms, timers: BTreeMap::new() }
+        let first_start = plan.get_contacts().first().map_or(MissionTime::ZERO, |contact| contact.start);
+        Self {
+            node,
+            base_topology: create_topology(plan, registry),
+            base_period: first_start..plan.get_last_end().unwrap_or(first_start),
+            typical_legs_ms: BTreeMap::new(),
+            changed_topology: None,
+            fixed_timeout_ms,
+            timers: BTreeMap::new(),
+        }
+    }
+
+    pub fn set_changed_plan(&mut self, plan: &ContactPlan, registry: &Registry) {
+        self.changed_topology = Some(create_topology(plan, registry));
+        self.clear_timers();
     }
 
     pub fn clear_timers(&mut self) {
@@ -104,15 +130,128 @@ impl Deadlines {
         timer.leg_end <= now
     }
 
-    fn compute_leg_end(&self, registry: &Registry, leg: Leg, proposer: Proposer, start: MissionTime) -> MissionTime {
-        let (location, quorum_size) = (proposer.get_location(registry), registry.committee.get_quorum_size());
-        let (end, limit_ms) = match leg {
-            Leg::ToProposer => (self.topology.compute_arrival(self.node, location, start), MAX_TRANSFER_MS),
-            Leg::FromProposer => (self.topology.compute_arrival(location, self.node, start), MAX_TRANSFER_MS),
-            Leg::Voting => {
-                (self.topology.compute_quorum_time(location, self.node, start, quorum_size, 2), MAX_VOTING_MS)
+    fn compute_leg_end(
+        &mut self,
+        registry: &Registry,
+        leg: Leg,
+        proposer: Proposer,
+        start: MissionTime,
+    ) -> MissionTime {
+        let (node, location) = (self.node, proposer.get_location(registry));
+        let measure_leg_ms = |topology: &Topology, start: MissionTime| {
+            let end = match leg {
+                Leg::ToProposer => topology.compute_arrival(node, location, start),
+                Leg::FromProposer => topology.compute_arrival(location, node, start),
+                Leg::Voting => {
+                    topology.compute_quorum_time(location, node, start, registry.committee.get_quorum_size(), 2)
+                }
+            };
+            end.map(|end| end.get_ms_since(start))
+        };
+        let base_ms = measure_leg_ms(&self.base_topology, start);
+        let leg_ms = match &self.changed_topology {
+            None => base_ms.unwrap_or(u64::MAX),
+            Some(changed_topology) => {
+                // After the base plan has ended, the planners extend it, and its typical leg remains the bound.
+                let min_ms = match base_ms {
+                    Some(base_ms) => base_ms,
+                    None => *self.typical_legs_ms.entry((leg, location)).or_insert_with(|| {
+                        compute_upper_quartile(&self.base_period, |start| measure_leg_ms(&self.base_topology, start))
+                    }),
+                };
+                let changed_ms = measure_leg_ms(changed_topology, start).unwrap_or(u64::MAX);
+                changed_ms.clamp(min_ms, min_ms.saturating_add(MAX_LEG_EXTENSION_MS))
             }
         };
-        end.unwrap_or(MissionTime::MAX).min(start.add_ms(limit_ms))
+        start.add_ms(leg_ms.min(if leg == Leg::Voting { MAX_VOTING_MS } else { MAX_TRANSFER_MS }))
+    }
+}
+
+fn create_topology(plan: &ContactPlan, registry: &Registry) -> Arc<Topology> {
+    let satellites = registry.committee.members.iter().map(|member| member.id);
+    Arc::new(Topology::new(plan, satellites, registry.centers.keys().copied(), registry.parameters.has_wan))
+}
+
+/// Samples `measure_leg_ms` over `period`. Returns `u64::MAX` if no sample has a value.
+fn compute_upper_quartile(period: &Range<MissionTime>, measure_leg_ms: impl Fn(MissionTime) -> Option<u64>) -> u64 {
+    // Steps of the golden ratio do not coincide with the period of a regular plan, as even steps can.
+    let period_ms = period.end.get_ms_since(period.start).max(1);
+    let starts = (0..LEG_SAMPLE_COUNT).map(|index| period.start.add_ms(index * (period_ms * 987 / 1597) % period_ms));
+    let mut samples_ms: Vec<u64> = starts.filter_map(measure_leg_ms).collect();
+    samples_ms.sort_unstable();
+    samples_ms.get(samples_ms.len() * 3 / 4).copied().unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_contact_plan::Contact;
+    use orbital_fixtures::TestFleet;
+
+    /// Every satellite meets the center for a minute at each multiple of `interval_minutes` until `end_hour`.
+    fn create_plan(interval_minutes: usize, end_hour: u64) -> ContactPlan {
+        let starts = (0..end_hour * 60).step_by(interval_minutes).map(|minute| MissionTime(minute * MINUTE_MS));
+        ContactPlan::new(starts.flat_map(|start| {
+            (1..=4).map(NodeId).flat_map(move |sender| {
+                let contact = Contact {
+                    start,
+                    end: start.add_ms(MINUTE_MS),
+                    sender,
+                    receiver: NodeId::FIRST_CENTER,
+                    bytes_per_s: 1,
+                };
+                [contact, contact.reverse_direction()]
+            })
+        }))
+    }
+
+    /// Returns the minutes from `start_hour` until the deadline. The base plan has a pass every 2 hours until hour 200.
+    fn measure_timeout(expectation: Expectation, changed_plan: Option<&ContactPlan>, start_hour: u64) -> u64 {
+        let registry = TestFleet::create_stand_in(&FleetSpec::new(4, 1)).genesis.registry;
+        let mut deadlines = Deadlines::new(NodeId(1), &create_plan(120, 200), &registry, None);
+        if let Some(plan) = changed_plan {
+            deadlines.set_changed_plan(plan, &registry);
+        }
+        let (start, mut minutes) = (MissionTime(start_hour * HOUR_MS), 0);
+        while !deadlines.is_expired(
+            start.add_ms(minutes * MINUTE_MS),
+            &registry,
+            (expectation, Proposer::Sequencer),
+            start,
+            0,
+        ) {
+            minutes += 1;
+        }
+        minutes
+    }
+
+    #[test]
+    fn bound_deadlines_under_forged_plans() {
+        for expectation in
+            [Expectation::Heartbeat, Expectation::Inclusion, Expectation::JustifiedBlock, Expectation::Finality]
+        {
+            let (legs, attempt_count) = expectation.get_legs();
+            let base_minutes = measure_timeout(expectation, None, 10);
+            assert_eq!(measure_timeout(expectation, Some(&create_plan(5, 200)), 10), base_minutes);
+            let max_minutes = base_minutes + (legs.len() * attempt_count) as u64 * MAX_LEG_EXTENSION_MS / MINUTE_MS;
+            assert_eq!(measure_timeout(expectation, Some(&ContactPlan::default()), 10), max_minutes);
+        }
+    }
+
+    #[test]
+    fn follow_changes_that_cancel_passes() {
+        // The passes of the 4 attempts are at hours 12, 15, 18 and 21.
+        assert_eq!(measure_timeout(Expectation::Heartbeat, Some(&create_plan(180, 200)), 10), 11 * 60 + 25);
+    }
+
+    #[test]
+    fn bound_deadlines_after_base_plan_has_ended() {
+        let base_minutes = measure_timeout(Expectation::Heartbeat, None, 10);
+        let [honest_minutes, dense_minutes, empty_minutes] =
+            [create_plan(120, 500), create_plan(5, 500), ContactPlan::default()]
+                .map(|plan| measure_timeout(Expectation::Heartbeat, Some(&plan), 300));
+        assert_eq!(honest_minutes, base_minutes);
+        assert!(dense_minutes >= base_minutes * 9 / 10, "{dense_minutes} of {base_minutes}");
+        assert!(empty_minutes <= base_minutes + 4 * MAX_LEG_EXTENSION_MS / MINUTE_MS, "{empty_minutes}");
     }
 }

@@ -18,6 +18,7 @@ impl RandomRun {
         if let Some(operation) = simulation.find_unapplied_operation() {
             bail!("the governance operation with {:?} never took effect", operation.order);
         }
+        self.check_plan_agreement(simulation)?;
         let operators = simulation.get_operators();
         for result @ CommandReport { index, status, .. } in &report.commands {
             self.check_command(operators, result).with_context(|| {
@@ -139,7 +140,7 @@ impl RandomRun {
             })
     }
 
-    fn is_retired(&self, satellite: NodeId) -> bool {
+    pub(super) fn is_retired(&self, satellite: NodeId) -> bool {
         self.disruptions.iter().any(|(_, disruption)| {
             matches!(disruption, Disruption::Governance(_, Operation::RetireSatellite(id)) if *id == satellite)
         })

@@ -1,6 +1,6 @@
 //! The faults and governance operations of a random run that a scenario file cannot express.
 
-use crate::{Branch, DiskState, Simulation};
+use crate::{Branch, DiskState, PlannerAction, Simulation};
 use orbital_protocol::*;
 use orbital_scenario::{Scenario, VALIDATOR_COUNT};
 use std::sync::Arc;
@@ -20,6 +20,8 @@ pub(super) enum Disruption {
     RivalEntry(NodeId),
     /// A queued operation, submitted through this center.
     Governance(NodeId, Operation),
+    /// Plan changes, submitted through this center.
+    PlanChange(NodeId, PlannerAction),
 }
 
 #[derive(Clone, Debug)]
@@ -32,6 +34,7 @@ pub(super) enum Operation {
     AddCenter,
     AddPrincipal,
     RevokeAuditor,
+    RevokePlanner,
     /// Adds a routine rule, and declares it a recovery rule.
     ExtendHazardTable,
     /// Replaces the plan with the actual contacts, and reverses the order of the proposers.
@@ -56,6 +59,7 @@ impl Disruption {
                 let entry = Entry::OperatorAction { bytes: codec::encode(&simulation.get_time()) };
                 simulation.submit_entry(center, Branch::Second, entry)
             }
+            &Self::PlanChange(center, action) => action.submit_changes(scenario, simulation, center),
             Self::Governance(center, operation) => {
                 let actions = operation.prepare_actions(scenario, simulation, *center);
                 simulation.submit_governance(*center, actions)
@@ -103,6 +107,9 @@ impl Operation {
             Self::RevokeAuditor => {
                 let key = fleet.create_signer(KeyOwner::Principal(AUDITOR)).get_ed25519_key();
                 vec![RevokePrincipal { id: AUDITOR }, RevokeKey { key }]
+            }
+            Self::RevokePlanner => {
+                Vec::from_iter(crate::planner::find_planner(registry).map(|id| RevokePrincipal { id }))
             }
             Self::ExtendHazardTable => {
                 let rules = vec![RoutineRule { apid: UNUSED_APID, offset: 0, pattern: Vec::new() }];

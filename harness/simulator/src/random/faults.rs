@@ -49,7 +49,7 @@ impl RandomRun {
         });
     }
 
-    fn add_disruption(&mut self, random: &mut ChaCha8Rng, disruption: Disruption) {
+    pub(super) fn add_disruption(&mut self, random: &mut ChaCha8Rng, disruption: Disruption) {
         self.disruptions.push((self.choose_time(random), disruption));
     }
 

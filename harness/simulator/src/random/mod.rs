@@ -7,6 +7,7 @@
 mod check;
 mod disruption;
 mod faults;
+mod planner;
 
 use crate::{ByzantineBehavior, ForkOptions, Simulation, SimulationOptions};
 use disruption::Disruption;
@@ -106,6 +107,7 @@ impl RandomRun {
         fleet.get_centers().for_each(|center| run.add_center_faults(random, center));
         run.add_operations(random);
         run.options.has_monotonic_counter = random.random_ratio(1, 3);
+        run.add_planner(random);
         run.disruptions.sort_by_key(|(time, _)| *time);
         run
     }

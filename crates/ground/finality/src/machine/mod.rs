@@ -3,6 +3,7 @@
 mod anchoring;
 mod branches;
 mod governance;
+mod plan_changes;
 
 use crate::{
     CommandHistory, CommandIndex, PendingOperations, Prover, RootKnowledge, SpillStorage,
@@ -85,6 +86,8 @@ pub struct Finality {
     gateway_entries: GatewayEntryTracker,
     command_index: CommandIndex,
     governance: PendingOperations,
+    /// The changes in this log that are in force.
+    plan_changes: PlanChangeSet,
     effects: Vec<Effect>,
 }
 
@@ -102,6 +105,7 @@ impl Finality {
         anchors.set_final_size(prover.log_state.get_size());
         Ok(Self {
             log,
+            plan_changes: PlanChangeSet::new(&prover.knowledge.snapshot.state.registry),
             governance: PendingOperations::new(verifier.get_context().clone(), prover.knowledge.snapshot.clone()),
             verifier,
             validator: prover.validators.find_validator(&signer.get_ed25519_key()),
@@ -178,6 +182,7 @@ impl Finality {
             match &leaf.entry {
                 Entry::Closing => (self.closing_size, self.round) = (Some(index + 1), None),
                 Entry::Governance(governance) => self.add_governance(governance),
+                Entry::PlanChange(signed) => self.add_plan_change(now, signed),
                 _ => {
                     let registry = &prover.knowledge.snapshot.state.registry;
                     // An anchored entry comes from a replay or a catch-up, and other validators have proven it.
@@ -272,6 +277,7 @@ impl Finality {
         let is_new_boundary = self.anchors.set_final_size(self.prover.log_state.get_size());
         self.governance.set_head(Arc::clone(self.get_snapshot()));
         if has_new_registry {
+            self.plan_changes.set_registry(&registry);
             let pending = self.governance.list_operations().cloned().map(ToGateway::Governance);
             self.effects.extend(pending.map(Effect::SendToGateways));
             self.commands.reauthorize_commands(view, self.verifier.get_context(), &registry)?;
@@ -305,6 +311,7 @@ impl Finality {
                 // A gateway on an old head, after a lost disk for example, cannot use anchors on top of a newer one.
                 if std::mem::replace(&mut self.is_gateway_behind, is_behind) && !is_behind {
                     self.send_anchors(view, 0, usize::MAX)?;
+                    self.effects.extend(self.list_plan_messages().into_iter().map(Effect::SendToGateways));
                 }
                 Ok(())
             }
@@ -336,6 +343,7 @@ impl Finality {
     pub fn list_gateway_messages(&self, view: &dyn LogView) -> Result<Vec<ToGateway>, FinalityError> {
         let mut messages: Vec<_> = self.get_pending_evidence().map(ToGateway::Evidence).into_iter().collect();
         messages.extend(self.governance.list_operations().cloned().map(ToGateway::Governance));
+        messages.extend(self.list_plan_messages());
         if self.is_anchoring() {
             for anchor in self.anchors.read_anchors(view, 0) {
                 messages.push(ToGateway::Anchor(anchor?));

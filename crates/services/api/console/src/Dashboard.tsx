@@ -12,6 +12,7 @@ import { Panel, Placeholder, useLastError } from "./ui/Panel";
 import { Time } from "./ui/Time";
 
 const OVERVIEW_INTERVAL_MS = 1000;
+const PLAN_END_WARNING_MS = 48 * 3_600_000;
 
 export function Dashboard(): VNode {
   const query = usePolledQuery<Overview>("overview", { refetchInterval: OVERVIEW_INTERVAL_MS });
@@ -51,8 +52,9 @@ export function Dashboard(): VNode {
 }
 
 function Summary(): VNode {
-  const { time_ms, head, satellites, quorum_size, blocks_in_flight } = useOverview();
+  const { time_ms, head, satellites, quorum_size, blocks_in_flight, centers } = useOverview();
   const { clock_speed } = useSession();
+  const planEndMs = Math.min(...centers.map(({ gateway }) => gateway?.plan.ends_at ?? Infinity));
   const proposer = head.view.rank === 0 ? "sequencer" : `rank ${head.view.rank}`;
   return (
     <>
@@ -65,6 +67,12 @@ function Summary(): VNode {
           "Accelerated clock": clock_speed !== 1 && `${clock_speed}×; durations are mission time`,
         }}
       />
+      {planEndMs - time_ms < PLAN_END_WARNING_MS && (
+        <Alert>
+          The contact plan {planEndMs > time_ms ? "ends" : "ended"} at <Time timeMs={planEndMs} />. Extend it with{" "}
+          <code>orbital plan update</code>.
+        </Alert>
+      )}
       {blocks_in_flight === null && (
         <Alert>No gateway answers. Newer root heads and outcomes may exist in orbit.</Alert>
       )}

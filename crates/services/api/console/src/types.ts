@@ -43,6 +43,7 @@ export interface Gateway {
   center: number;
   outcome_chains: ChainStatus[];
   satellite_clock_offsets_ms: [number, number][];
+  plan: { ends_at: number };
 }
 
 export interface ChainStatus {

@@ -33,7 +33,7 @@ pub(super) async fn add_forecast(state: &ServerState, report: CommandReport) -> 
     if report.class != CommandClass::Hazardous || report.is_terminal {
         return CommandBody { report, forecast: None };
     }
-    let plan = state.client.get_session().get_head().state.registry.contact_plan;
+    let plan = state.compute_plan_version();
     let key = ForecastKey { command: report.id, location: report.location, stage: report.stage, plan };
     let forecast = state.forecasts.get_forecast(key, compute_forecast(state, &report));
     let forecast = timeout(GATEWAY_TIMEOUT, forecast).await.ok().flatten();

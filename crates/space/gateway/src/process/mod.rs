@@ -238,6 +238,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                 },
                 None => GatewayResponse::Refused("the gateway has no root replica".into()),
             },
+            GatewayRequest::GetPlanChanges => GatewayResponse::PlanChanges(self.node.list_plan_changes()),
             GatewayRequest::GetPlan => match self.node.read_plan() {
                 Some(bytes) => GatewayResponse::Plan(bytes),
                 None => GatewayResponse::Refused("the contact plan has not reached this gateway yet".into()),

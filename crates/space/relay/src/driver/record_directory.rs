@@ -12,11 +12,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-const STORE_NAMES: [(RecordName, &str); 4] = [
+const STORE_NAMES: [(RecordName, &str); 5] = [
     (RecordName::Votes, "votes"),
     (RecordName::Outbox, "outbox"),
     (RecordName::Sequencer, "sequencer"),
     (RecordName::Courier, "courier"),
+    (RecordName::PlanChanges, "plan-changes"),
 ];
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);

@@ -127,6 +127,9 @@ impl Replica {
             }
             None => {}
         }
+        if let (Some(monitor), Some(plan)) = (&mut self.monitor, &self.changed_plan) {
+            monitor.deadlines.set_changed_plan(plan, registry);
+        }
     }
 
     /// Returns the signer whose keys `registry` names for this node.

@@ -127,6 +127,8 @@ pub struct Replica {
     schedule: Schedule,
     /// Only satellites have one.
     monitor: Option<Monitor>,
+    /// `config.plan` with the planners' changes, if there are any.
+    changed_plan: Option<Arc<ContactPlan>>,
     view_change_count: u64,
     invalid_message_count: u64,
 }
@@ -182,6 +184,7 @@ impl Replica {
             vote_deadline: None,
             schedule: Schedule::new(now),
             monitor: None,
+            changed_plan: None,
             view_change_count: 0,
             invalid_message_count: 0,
             config,
@@ -239,9 +242,10 @@ impl Replica {
         std::mem::take(&mut self.needs_sync).then(|| Arc::new(self.create_durable_state()))
     }
 
-    /// Replaces the plan from which deadlines are computed.
-    pub fn set_plan(&mut self, plan: Arc<ContactPlan>) {
-        self.config.plan = plan;
+    /// Replaces the plan from which deadlines are computed. `changed_plan`, which a planner may have forged, can only
+    /// postpone them, by a bounded time.
+    pub fn set_plan(&mut self, base_plan: Arc<ContactPlan>, changed_plan: Option<Arc<ContactPlan>>) {
+        (self.config.plan, self.changed_plan) = (base_plan, changed_plan);
         self.apply_registry();
     }
 

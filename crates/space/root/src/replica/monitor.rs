@@ -32,7 +32,7 @@ const MAX_SLOWDOWN_ALLOWANCE_MS: u64 = 6 * HOUR_MS;
 #[derive(Clone)]
 pub(super) struct Monitor {
     pub is_complaining: bool,
-    deadlines: Deadlines,
+    pub deadlines: Deadlines,
     next_check: MissionTime,
     view_start: MissionTime,
     last_final: MissionTime,

@@ -1,0 +1,121 @@
+//! Differences between plans, and the plan that results from a base plan and the planners' changes.
+
+use crate::{Contact, ContactPlan, MissionTime, NodeId, PlanError};
+use orbital_protocol::PlanChangeSet;
+use orbital_protocol::codec::DecodeError;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::ops::Range;
+
+const FORMAT_VERSION: u8 = 1;
+const HOUR_MS: u64 = 3_600_000;
+/// One difference removes and adds at most this many contacts, which bounds a node's memory.
+pub const MAX_DIFFERENCE_CONTACT_COUNT: usize = 2048;
+/// Changes give one sender at most this many contacts in any hour of the mission. Nodes ignore the others, because
+/// the cost of a route grows with the square of the number of simultaneous contacts.
+pub const MAX_ADDED_CONTACTS_PER_HOUR: usize = 64;
+
+/// The milliseconds since the previous start, the duration in milliseconds, the sender, the receiver, the rate, and
+/// whether the reverse contact is included.
+type EncodedPass = (u64, u64, u16, u16, u32, bool);
+/// The version, the bounds of the cleared starts, the removed passes and the added passes.
+type EncodedDifference = (u8, u64, u64, Vec<EncodedPass>, Vec<EncodedPass>);
+
+/// The three steps apply in the order of the fields.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PlanDifference {
+    /// Every contact that starts in this range is removed.
+    pub cleared_starts: Range<MissionTime>,
+    pub removed: ContactPlan,
+    pub added: ContactPlan,
+}
+
+impl PlanDifference {
+    pub fn encode(&self) -> Vec<u8> {
+        let Range { start, end } = self.cleared_starts;
+        let encoded: EncodedDifference =
+            (FORMAT_VERSION, start.0, end.0, encode_passes(&self.removed), encode_passes(&self.added));
+        let mut bytes = Vec::new();
+        postcard::to_extend(&encoded, &mut bytes).expect("encoding to memory does not fail");
+        bytes
+    }
+
+    /// Accepts only the output of [`Self::encode`], with at most [`MAX_DIFFERENCE_CONTACT_COUNT`] contacts.
+    pub fn decode(bytes: &[u8]) -> Result<Self, PlanError> {
+        let (_, start_ms, end_ms, removed, added): EncodedDifference =
+            postcard::from_bytes(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))?;
+        let cleared_starts = MissionTime(start_ms)..MissionTime(end_ms.max(start_ms));
+        Some(Self { cleared_starts, removed: decode_passes(removed), added: decode_passes(added) })
+            .filter(|difference| {
+                difference.count_contacts() <= MAX_DIFFERENCE_CONTACT_COUNT && difference.encode() == bytes
+            })
+            .ok_or(PlanError::NotCanonical)
+    }
+
+    pub fn count_contacts(&self) -> usize {
+        self.removed.get_contacts().len() + self.added.get_contacts().len()
+    }
+}
+
+fn encode_passes(plan: &ContactPlan) -> Vec<EncodedPass> {
+    let (mut passes, mut previous_start) = (Vec::new(), MissionTime::ZERO);
+    for (Contact { start, end, sender, receiver, bytes_per_s }, is_two_way) in plan.list_passes() {
+        passes.push((start.0 - previous_start.0, end.0 - start.0, sender.0, receiver.0, bytes_per_s, is_two_way));
+        previous_start = start;
+    }
+    passes
+}
+
+fn decode_passes(passes: Vec<EncodedPass>) -> ContactPlan {
+    let (mut contacts, mut start) = (Vec::new(), MissionTime::ZERO);
+    for (delay_ms, duration_ms, sender, receiver, bytes_per_s, is_two_way) in passes {
+        start = start.add_ms(delay_ms);
+        let (end, sender, receiver) = (start.add_ms(duration_ms), NodeId(sender), NodeId(receiver));
+        let contact = Contact { start, end, sender, receiver, bytes_per_s };
+        contacts.push(contact);
+        contacts.extend(is_two_way.then_some(contact.reverse_direction()));
+    }
+    ContactPlan::new(contacts)
+}
+
+impl ContactPlan {
+    /// Returns the plan that nodes use, given this base plan.
+    pub fn apply_changes(&self, changes: &PlanChangeSet) -> Self {
+        self.apply_differences(changes.list_changes().map(|(_, signed)| &signed.change.difference[..]))
+    }
+
+    pub(crate) fn apply_differences<'a>(&self, encodings: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut contacts = BTreeSet::from_iter(self.get_contacts().iter().copied());
+        let create_bound =
+            |start| Contact { start, end: start, sender: NodeId(0), receiver: NodeId(0), bytes_per_s: 0 };
+        for PlanDifference { cleared_starts, removed, added } in encodings.flat_map(PlanDifference::decode) {
+            contacts
+                .extract_if(create_bound(cleared_starts.start)..create_bound(cleared_starts.end), |_| true)
+                .for_each(drop);
+            for contact in removed.get_contacts() {
+                contacts.remove(contact);
+            }
+            contacts.extend(added.get_contacts());
+        }
+        let plan = Self::new(contacts);
+        plan.subtract_plan(&plan.subtract_plan(self).select_excess_contacts())
+    }
+
+    /// Returns the contacts beyond [`MAX_ADDED_CONTACTS_PER_HOUR`].
+    pub(crate) fn select_excess_contacts(&self) -> Self {
+        let mut last_hours: BTreeMap<NodeId, BinaryHeap<Reverse<u64>>> = BTreeMap::new();
+        let mut excess = Vec::new();
+        for contact in self.get_contacts() {
+            let open = last_hours.entry(contact.sender).or_default();
+            while open.peek().is_some_and(|&Reverse(last_hour)| last_hour < contact.start.0 / HOUR_MS) {
+                open.pop();
+            }
+            if open.len() < MAX_ADDED_CONTACTS_PER_HOUR {
+                open.push(Reverse((contact.end.0 - 1) / HOUR_MS));
+            } else {
+                excess.push(*contact);
+            }
+        }
+        Self::new(excess)
+    }
+}

@@ -1,0 +1,236 @@
+use orbital_contact_plan::*;
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+use proptest::prelude::*;
+use std::sync::Arc;
+
+const HOUR_MS: u64 = 3_600_000;
+const PLANNERS: [PrincipalId; 2] = [PrincipalId(5), PrincipalId(6)];
+
+struct Fixture {
+    keys: TestFleet,
+    base: ContactPlan,
+    changes: PlanChangeSet,
+}
+
+impl Fixture {
+    fn new(base: ContactPlan, planner_count: usize) -> Self {
+        let mut spec = FleetSpec::new(4, 1);
+        for number in 0..planner_count {
+            spec.add_principal(format!("planner-{number}"), vec![Role::Planner]);
+        }
+        let keys = TestFleet::create_stand_in(&spec);
+        Self { changes: PlanChangeSet::new(&keys.genesis.registry), keys, base }
+    }
+
+    fn get_plan(&self) -> FleetPlan {
+        FleetPlan::new(self.base.clone(), self.keys.genesis.registry.contact_plan.digest, self.changes.clone())
+    }
+
+    fn create_change(&self, planner: PrincipalId, sequence: u64, difference: Vec<u8>) -> PlanChange {
+        let base_plan = self.keys.genesis.registry.contact_plan.digest;
+        PlanChange { planner, base_plan, sequence, expires_at: MissionTime::MAX, difference }
+    }
+
+    fn insert_signed_change(&mut self, change: PlanChange, signer: PrincipalId) -> Result<bool, PlanChangeError> {
+        let signed = change.sign_change(&self.keys.context, &*self.keys.create_signer(KeyOwner::Principal(signer)));
+        self.changes.insert_change(&self.keys.context, MissionTime::ZERO, Arc::new(signed))
+    }
+
+    fn insert_difference(&mut self, planner: PrincipalId, sequence: u64, difference: Vec<u8>) -> bool {
+        self.insert_signed_change(self.create_change(planner, sequence, difference), planner).unwrap()
+    }
+
+    /// Returns the size of each difference.
+    fn update_plan(
+        &mut self,
+        target: &ContactPlan,
+        planner: PrincipalId,
+        now: MissionTime,
+    ) -> Result<Vec<usize>, DraftError> {
+        self.changes.remove_expired_changes(now);
+        let mut sizes = Vec::new();
+        for change in self.get_plan().draft_changes(target, planner, now)? {
+            assert!(change.expires_at > now);
+            sizes.push(change.difference.len());
+            assert_eq!(self.insert_signed_change(change, planner), Ok(true));
+        }
+        assert_eq!(self.get_plan().current.select_unfinished_contacts(now), target.select_unfinished_contacts(now));
+        Ok(sizes)
+    }
+}
+
+fn create_pass(start_s: u64, satellite: u16) -> [Contact; 2] {
+    let (start, sender) = (MissionTime::from_seconds(start_s), NodeId(satellite));
+    let contact =
+        Contact { start, end: start.add_ms(480_000), sender, receiver: NodeId::FIRST_CENTER, bytes_per_s: 2000 };
+    [contact, contact.reverse_direction()]
+}
+
+/// The four satellites pass in turn, one every `interval_s`.
+fn create_plan(pass_count: u16, interval_s: u64, first_start_s: u64) -> ContactPlan {
+    ContactPlan::new(
+        (0..pass_count).flat_map(|index| create_pass(first_start_s + u64::from(index) * interval_s, index % 4 + 1)),
+    )
+}
+
+#[test]
+fn encode_difference_canonically() {
+    let one_way = ContactPlan::parse("a contact +0.5 +1 1001 1 7").unwrap();
+    let difference = PlanDifference {
+        cleared_starts: MissionTime(1)..MissionTime(2),
+        removed: one_way,
+        added: create_plan(1, 0, 0),
+    };
+    let expected = [1, 1, 2, 1, 244, 3, 244, 3, 233, 7, 1, 7, 0, 1, 0, 128, 166, 29, 1, 233, 7, 208, 15, 1];
+    assert_eq!(difference.encode(), expected);
+    assert_eq!(PlanDifference::decode(&expected).unwrap(), difference);
+    let oversized = PlanDifference { added: create_plan(1025, 1, 0), ..PlanDifference::default() }.encode();
+    for bytes in [&[1, 2, 1, 0, 0][..], &[2, 0, 0, 0, 0], &[1, 0, 0, 0, 0, 0], &oversized] {
+        assert!(PlanDifference::decode(bytes).is_err());
+    }
+}
+
+#[test]
+fn send_only_the_cancelled_pass() {
+    let mut fixture = Fixture::new(create_plan(20_000, 300, 0), 1);
+    let target = fixture.base.subtract_plan(&ContactPlan::new(create_pass(1_200_000, 1)));
+    assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO), Ok(vec![13]));
+    assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO), Ok(vec![]));
+}
+
+#[test]
+fn send_shifted_passes_once() {
+    let mut fixture = Fixture::new(create_plan(5000, 300, 0), 1);
+    let sizes = fixture.update_plan(&create_plan(5000, 300, 2), PLANNERS[0], MissionTime::ZERO).unwrap();
+    assert!(sizes.len() == 5 && sizes.iter().sum::<usize>() < 13 * 5000, "{sizes:?}");
+}
+
+#[test]
+fn keep_few_changes_through_a_year_of_daily_extensions() {
+    let mut fixture = Fixture::new(create_plan(168, 3600, 0), 1);
+    for day in 1..365 {
+        fixture
+            .update_plan(&create_plan(168, 3600, day * 86_400), PLANNERS[0], MissionTime(day * 24 * HOUR_MS))
+            .unwrap();
+        assert!(fixture.changes.list_changes().len() <= 9);
+    }
+}
+
+#[test]
+fn reject_unauthorized_changes() {
+    use PlanChangeError::*;
+    let mut fixture = Fixture::new(ContactPlan::default(), 2);
+    let (valid, operator) = (fixture.create_change(PLANNERS[0], 1, Vec::new()), FleetSpec::FIRST_OPERATOR);
+    let size = MAX_PLAN_DIFFERENCE_BYTES + 1;
+    for (change, signer, expected) in [
+        (valid.clone(), PLANNERS[1], InvalidSignature(PLANNERS[0])),
+        (PlanChange { planner: operator, ..valid.clone() }, operator, NotPlanner(operator)),
+        (PlanChange { base_plan: Hash([1; 32]), ..valid.clone() }, PLANNERS[0], WrongBasePlan(Hash([1; 32]))),
+        (PlanChange { expires_at: MissionTime::ZERO, ..valid.clone() }, PLANNERS[0], Expired(MissionTime::ZERO)),
+        (PlanChange { difference: vec![0; size], ..valid.clone() }, PLANNERS[0], TooLarge(size)),
+    ] {
+        assert_eq!(fixture.insert_signed_change(change, signer), Err(expected));
+    }
+    assert_eq!(fixture.changes.list_changes().len(), 0);
+}
+
+#[test]
+fn void_changes_with_their_key_role_or_base_plan() {
+    let edits: [fn(&mut Registry); 4] = [
+        |registry| drop(registry.principals.remove(&PLANNERS[0])),
+        |registry| registry.principals.get_mut(&PLANNERS[0]).unwrap().roles.clear(),
+        |registry| registry.principals.get_mut(&PLANNERS[0]).unwrap().key = registry.governance_keys.keys[0],
+        |registry| registry.contact_plan.digest = Hash([1; 32]),
+    ];
+    for (edit_registry, expected_count) in edits.into_iter().zip([1, 1, 1, 0]) {
+        let mut fixture = Fixture::new(ContactPlan::default(), 2);
+        for planner in PLANNERS {
+            fixture.insert_difference(planner, 1, Vec::new());
+        }
+        let mut registry = (*fixture.keys.genesis.registry).clone();
+        edit_registry(&mut registry);
+        fixture.changes.set_registry(&registry);
+        assert_eq!(fixture.changes.list_changes().len(), expected_count);
+    }
+}
+
+#[test]
+fn bound_storage_and_density_under_flood_of_one_planner() {
+    let mut fixture = Fixture::new(ContactPlan::default(), 2);
+    let honest_plan = create_plan(4, 3600, 86_400);
+    fixture.update_plan(&honest_plan, PLANNERS[0], MissionTime::ZERO).unwrap();
+    for index in 0..600 {
+        let difference = PlanDifference { added: create_plan(100, 1, index), ..PlanDifference::default() };
+        fixture.insert_difference(
+            PLANNERS[1],
+            u64::MAX - index,
+            if index == 0 { vec![0xff; 9] } else { difference.encode() },
+        );
+    }
+    assert_eq!(fixture.changes.list_changes().len(), 1 + MAX_PLAN_CHANGE_COUNT / 2);
+    let plan = fixture.get_plan().current;
+    assert_eq!(honest_plan.subtract_plan(&plan), ContactPlan::default());
+    assert_eq!(plan.subtract_plan(&honest_plan).get_contacts().len(), 5 * MAX_ADDED_CONTACTS_PER_HOUR);
+    assert_eq!(
+        fixture.update_plan(&honest_plan, PLANNERS[0], MissionTime::ZERO),
+        Err(DraftError::SequenceExhausted(PLANNERS[1]))
+    );
+}
+
+#[test]
+fn refuse_draft_that_nodes_would_not_keep() {
+    let mut fixture = Fixture::new(ContactPlan::default(), 256);
+    let mut update_plan = |target| fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO);
+    assert!(matches!(
+        update_plan(create_plan(65, 1, 0)),
+        Err(DraftError::TooDense { sender: NodeId::FIRST_CENTER, .. })
+    ));
+    assert_eq!(update_plan(create_plan(3000, 300, 0)), Err(DraftError::TooLarge(2)));
+}
+
+#[test]
+fn end_plan_with_its_quorum() {
+    let committee = &Fixture::new(ContactPlan::default(), 0).keys.genesis.registry.committee.clone();
+    let plan = create_plan(4, 1000, 0).merge_plan(&ContactPlan::new(create_pass(900_000, 4)));
+    assert_eq!(plan.compute_quorum_end(committee), MissionTime::from_seconds(1480));
+}
+
+fn generate_plan() -> impl Strategy<Value = ContactPlan> {
+    let contacts = (0..20u64, 1..5u16, prop::sample::select(&[1, 100][..])).prop_map(|(slot, satellite, hours)| {
+        let [contact, _] = create_pass(slot * 36_000, satellite);
+        Contact { end: contact.start.add_ms(hours * HOUR_MS), ..contact }
+    });
+    prop::collection::vec(contacts, 0..30).prop_map(ContactPlan::new)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
+
+    /// With 170 planners each keeps 3 changes, so drafts also evict and restate.
+    #[test]
+    fn keep_each_target_until_the_next_update(
+        base in generate_plan(),
+        updates in prop::collection::vec((generate_plan(), generate_plan(), 0..2usize, 0..60u64), 1..10),
+    ) {
+        let (mut fixture, mut now, mut target) = (Fixture::new(base.clone(), 170), MissionTime::ZERO, base);
+        for (added, removed, planner_index, delay_hours) in updates {
+            target = target.merge_plan(&added).subtract_plan(&removed);
+            fixture.update_plan(&target, PLANNERS[planner_index], now).unwrap();
+            now = now.add_ms(delay_hours * HOUR_MS);
+            prop_assert_eq!(fixture.update_plan(&target, PLANNERS[0], now), Ok(vec![]));
+        }
+    }
+
+    #[test]
+    fn hold_same_changes_in_any_order_of_arrival(order in Just(Vec::from_iter(0..20u8)).prop_shuffle()) {
+        let [shuffled, sorted] = [order, (0..20).collect()].map(|order| {
+            let mut fixture = Fixture::new(ContactPlan::default(), 170);
+            for number in order {
+                fixture.insert_difference(PLANNERS[usize::from(number % 2)], (number / 8).into(), vec![number]);
+            }
+            fixture.changes.compute_digest()
+        });
+        prop_assert_eq!(shuffled, sorted);
+    }
+}

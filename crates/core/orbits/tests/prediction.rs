@@ -1,0 +1,99 @@
+use orbital_contact_plan::{ContactPlan, NodeId, NodeNames};
+use orbital_orbits::*;
+use std::time::Duration;
+
+/// Invented sun-synchronous, Molniya, medium, inclined geosynchronous and transfer orbits.
+const ORBITS: &str = include_str!("data/orbits.tle");
+const EPOCH: &str = "2027-03-01T00:00:00Z";
+
+fn create_predictor(element_sets: Vec<ElementSet>, start: &str, duration_s: u64) -> Predictor {
+    let (names, start) = (NodeNames::default(), start.parse().unwrap());
+    let stations = parse_stations(include_str!("data/stations.csv"), &names).unwrap();
+    let satellites = number_satellites(element_sets, &names, start).unwrap();
+    Predictor::new(&satellites, &stations, start, Duration::from_secs(duration_s)).unwrap()
+}
+
+fn create_low_orbit() -> ElementSet {
+    parse_elements(ORBITS).unwrap().remove(0)
+}
+
+/// `skyfield.csv` has the crossings of the elevation that Skyfield 1.55 computes, sampled every 30 s and bisected.
+#[test]
+fn agree_with_skyfield_before_and_after_the_epoch() {
+    let predictor = create_predictor(parse_elements(ORBITS).unwrap(), "2027-02-28T00:00:00Z", 172_800);
+    let GroundPasses { passes, cut_passes } = predictor.find_ground_passes().unwrap();
+    assert_eq!((passes.len(), cut_passes.len()), (81, 2));
+    let plans = [
+        convert_passes(&[passes, cut_passes].concat(), 1),
+        ContactPlan::parse(include_str!("data/skyfield.csv")).unwrap(),
+    ];
+    let [actual, expected] = plans.map(|plan| {
+        let mut contacts = plan.get_contacts().to_vec();
+        contacts.sort_by_key(|contact| (contact.sender, contact.receiver));
+        contacts
+    });
+    assert_eq!(actual.len(), expected.len());
+    for (actual, expected) in actual.iter().zip(expected) {
+        let error_ms = actual.start.0.abs_diff(expected.start.0).max(actual.end.0.abs_diff(expected.end.0));
+        assert!(error_ms <= 1000, "{actual:?}, expected {expected:?}");
+    }
+}
+
+#[test]
+fn cut_ground_passes_to_central_slots() {
+    let predictor = create_predictor(vec![create_low_orbit()], EPOCH, 86_400);
+    let plan = predictor.find_opportunities(&OpportunityOptions::default()).unwrap();
+    let passes = predictor.find_ground_passes().unwrap().passes;
+    assert!(passes.len() > 10);
+    for pass in passes {
+        let middle_ms = u64::from(pass.start_s + pass.end_s) * 500;
+        let slot = plan
+            .get_contacts()
+            .iter()
+            .find(|slot| slot.sender == pass.peer && slot.start.0.midpoint(slot.end.0).abs_diff(middle_ms) <= 500);
+        let expected_ms =
+            Some(u64::from(pass.get_duration_s().min(480)) * 1000).filter(|&duration_ms| duration_ms >= 360_000);
+        assert_eq!(slot.map(|slot| slot.end.get_ms_since(slot.start)), expected_ms, "{pass:?}");
+    }
+}
+
+/// At a radius of 6,880 km, the chord of 20° is 2,390 km long. That of 36° has 4,250 km and a clearance of 165 km, and
+/// that of 42° a clearance of 45 km.
+#[test]
+fn limit_crosslinks_by_range_and_clearance() {
+    for (separation_deg, range_km, expected_count) in
+        [(0.0, 1.0, 10), (20.0, 2450.0, 10), (20.0, 2330.0, 0), (20.0, 0.0, 0), (36.0, 9000.0, 10), (42.0, 9000.0, 0)]
+    {
+        let leader = create_low_orbit();
+        let follower = ElementSet { name: None, mean_anomaly_deg: leader.mean_anomaly_deg - separation_deg, ..leader };
+        let options = OpportunityOptions { crosslink_range_km: range_km, ..OpportunityOptions::default() };
+        let plan = create_predictor(vec![leader, follower], EPOCH, 5400).find_opportunities(&options).unwrap();
+        let slots = plan.get_contacts().iter().filter(|slot| (slot.sender, slot.receiver) == (NodeId(2), NodeId(1)));
+        let expected = (0..expected_count).map(|index| (index * 540_000, index * 540_000 + 480_000));
+        assert!(slots.map(|slot| (slot.start.0, slot.end.0)).eq(expected), "{separation_deg}° at {range_km} km");
+    }
+}
+
+#[test]
+fn end_passes_at_decay() {
+    let elements = ElementSet { revolutions_per_day: 16.3, drag_term: 0.005, ..create_low_orbit() };
+    let predictor = create_predictor(vec![elements.clone()], EPOCH, 30 * 86_400);
+    let [(NodeId(1), decay_s)] = Vec::from_iter(predictor.list_decays())[..] else { panic!("expected one decay") };
+    assert!(predictor.find_ground_passes().unwrap().passes.last().unwrap().end_s <= decay_s);
+    for day in 3..=30 {
+        let predictor = create_predictor(vec![elements.clone()], &format!("2027-03-{day:02}T00:00:00Z"), 86_400);
+        assert!(decay_s < 2 * 86_400, "{decay_s}");
+        assert_eq!(predictor.find_ground_passes().unwrap().passes, [], "day {day}");
+    }
+}
+
+#[test]
+#[ignore = "needs ORBITAL_TEST_DATA"]
+fn predict_passes_of_published_fleet() {
+    let directory = std::path::PathBuf::from(std::env::var_os("ORBITAL_TEST_DATA").unwrap());
+    let element_sets =
+        parse_elements(&std::fs::read_to_string(directory.join("tle/planet-2018-12.tle")).unwrap()).unwrap();
+    assert_eq!(element_sets.len(), 205);
+    let predictor = create_predictor(element_sets, "2018-12-15T00:00:00Z", 86_400);
+    assert_eq!(predictor.find_ground_passes().unwrap().passes.len(), 4061, "the count of Skyfield 1.55");
+}

@@ -1,0 +1,234 @@
+//! The plan that a node uses, and the exchange of plan changes with its peers.
+//!
+//! Two-way peers list the changes that they hold and then send the others, newest first. A fleet without changes sends
+//! nothing. The relay polls this layer last, and a budget bounds what a planner can add to a pass.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_command::courier::SessionKind;
+use orbital_contact_plan::ContactPlan;
+use orbital_protocol::codec::Statement;
+use orbital_protocol::*;
+use orbital_root::Replica;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+
+/// A pass starts no further change after this many bytes of them in one [`PASS_INTERVAL_MS`]: 33 s at 16 kbit/s.
+const PASS_BUDGET_BYTES: usize = 64 * 1024;
+/// A long session repeats its inventory this often, which restores changes that a wrong clock has expired.
+const PASS_INTERVAL_MS: u64 = 900_000;
+const WAN_BUDGET_BYTES: usize = 256 * 1024;
+const WAN_BUDGET_INTERVAL_MS: u64 = 1000;
+/// The plan is computed at most this often, however many changes arrive.
+const MIN_UPDATE_INTERVAL_MS: u64 = 5000;
+
+/// The start of a change's hash. A planner can make only its own changes collide.
+type ChangeTag = [u8; 8];
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum PlanMessage {
+    /// Every change that the sender holds.
+    Inventory(Vec<ChangeTag>),
+    Change(Arc<SignedPlanChange>),
+}
+
+struct Session {
+    kind: SessionKind,
+    /// The changes that the peer holds or was sent. `None` until a two-way peer has sent its inventory.
+    known_tags: Option<BTreeSet<ChangeTag>>,
+    inventory_sent_at: Option<MissionTime>,
+    budget_start: MissionTime,
+    sent_bytes: usize,
+}
+
+pub struct Plans {
+    context: CryptoContext,
+    base: Arc<ContactPlan>,
+    changes: PlanChangeSet,
+    current: Arc<ContactPlan>,
+    /// The end of `current` under the final committee, once it has been computed.
+    ends_at: OnceLock<MissionTime>,
+    /// The revision of `changes` that `current` includes. `None` after a new base plan.
+    applied_revision: Option<u64>,
+    updated_at: Option<MissionTime>,
+    written_revision: u64,
+    /// The hash of the final registry and the pending revocations from which `changes` has its planners.
+    registry_inputs: (Hash, Vec<OperationId>),
+    /// The newest session with each peer, open or not.
+    sessions: BTreeMap<NodeId, Session>,
+}
+
+impl Plans {
+    pub(crate) fn new(
+        now: MissionTime,
+        base: Arc<ContactPlan>,
+        replica: &Replica,
+        stored: Vec<Arc<SignedPlanChange>>,
+    ) -> Self {
+        let mut plans = Self {
+            context: replica.get_context().clone(),
+            current: base.clone(),
+            base,
+            changes: PlanChangeSet::default(),
+            ends_at: OnceLock::new(),
+            applied_revision: Some(0),
+            updated_at: None,
+            written_revision: 0,
+            registry_inputs: Default::default(),
+            sessions: BTreeMap::new(),
+        };
+        plans.follow_registry(replica);
+        for signed in stored {
+            plans.insert_change(now, signed);
+        }
+        plans.written_revision = plans.changes.get_revision();
+        plans
+    }
+
+    /// Returns the base plan with the changes.
+    pub fn get_current_plan(&self) -> &Arc<ContactPlan> {
+        &self.current
+    }
+
+    pub fn get_changes(&self) -> &PlanChangeSet {
+        &self.changes
+    }
+
+    pub(crate) fn get_status(&self, committee: &Committee) -> PlanStatus {
+        PlanStatus {
+            ends_at: *self.ends_at.get_or_init(|| self.current.compute_quorum_end(committee)),
+            change_count: self.changes.list_changes().len() as u32,
+            changes_digest: self.changes.compute_digest(),
+        }
+    }
+
+    pub(crate) fn insert_change(&mut self, now: MissionTime, signed: Arc<SignedPlanChange>) {
+        if let Err(error) = self.changes.insert_change(&self.context, now, signed) {
+            tracing::debug!(%error, "rejected a plan change");
+        }
+    }
+
+    pub(crate) fn set_base_plan(&mut self, base: Arc<ContactPlan>) {
+        (self.base, self.applied_revision, self.updated_at) = (base, None, None);
+    }
+
+    /// Takes the planners from the final registry, without those whose revocation is pending.
+    pub(crate) fn follow_registry(&mut self, replica: &Replica) {
+        let list_revocations =
+            || replica.list_pending_operations().filter(|(_, signed)| signed.operation.has_revocation());
+        let final_registry = &replica.get_final_state().registry;
+        let inputs = (final_registry.get_hash(), list_revocations().map(|(id, _)| id).collect());
+        if inputs == self.registry_inputs {
+            return;
+        }
+        let mut registry = (**final_registry).clone();
+        for (_, signed) in list_revocations() {
+            registry.remove_revoked_principals(&signed.operation);
+        }
+        self.changes.set_registry(&registry);
+        (self.registry_inputs, self.ends_at) = (inputs, OnceLock::new());
+        // A new inventory makes peers repeat the changes that the previous registry did not authorize.
+        for session in self.sessions.values_mut() {
+            session.inventory_sent_at = None;
+        }
+    }
+
+    /// Returns the base plan and the current plan if the latter has changed.
+    pub(crate) fn poll_update(&mut self, now: MissionTime) -> Option<(Arc<ContactPlan>, Arc<ContactPlan>)> {
+        self.changes.remove_expired_changes(now);
+        if !self.is_update_pending() || is_within(self.updated_at, MIN_UPDATE_INTERVAL_MS, now) {
+            return None;
+        }
+        let change_count = self.changes.list_changes().len();
+        self.current =
+            if change_count == 0 { self.base.clone() } else { Arc::new(self.base.apply_changes(&self.changes)) };
+        (self.applied_revision, self.updated_at) = (Some(self.changes.get_revision()), Some(now));
+        self.ends_at = OnceLock::new();
+        tracing::info!(change_count, contact_count = self.current.get_contacts().len(), "updated the contact plan");
+        Some((self.base.clone(), self.current.clone()))
+    }
+
+    pub(crate) fn get_deadline(&self) -> Option<MissionTime> {
+        self.updated_at.filter(|_| self.is_update_pending()).map(|time| time.add_ms(MIN_UPDATE_INTERVAL_MS))
+    }
+
+    fn is_update_pending(&self) -> bool {
+        self.applied_revision != Some(self.changes.get_revision())
+    }
+
+    /// Returns the changes if they differ from those of the last call.
+    pub(crate) fn take_state(&mut self) -> Option<Vec<Arc<SignedPlanChange>>> {
+        let previous_revision = std::mem::replace(&mut self.written_revision, self.changes.get_revision());
+        (previous_revision != self.written_revision).then(|| self.changes.copy_changes())
+    }
+
+    pub(crate) fn open_session(&mut self, now: MissionTime, peer: NodeId, kind: SessionKind) {
+        // One-way passes continue where the last one stopped, and start again once every change has been sent.
+        let is_incomplete = |tags: &BTreeSet<ChangeTag>| list_tags(&self.changes).any(|tag| !tags.contains(&tag));
+        let previous_tags = self.sessions.remove(&peer).and_then(|session| session.known_tags);
+        let known_tags =
+            (kind == SessionKind::OneWayPass).then(|| previous_tags.filter(is_incomplete).unwrap_or_default());
+        self.sessions
+            .insert(peer, Session { kind, known_tags, inventory_sent_at: None, budget_start: now, sent_bytes: 0 });
+    }
+
+    pub(crate) fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: PlanMessage) {
+        let session = self.sessions.get_mut(&peer);
+        match message {
+            PlanMessage::Inventory(tags) => {
+                if let Some(session) = session {
+                    session.known_tags = Some(tags.into_iter().take(MAX_PLAN_CHANGE_COUNT).collect());
+                }
+            }
+            PlanMessage::Change(signed) => {
+                if let Some(tags) = session.and_then(|session| session.known_tags.as_mut()) {
+                    record_tag(tags, signed.change.compute_hash(), &self.changes);
+                }
+                self.insert_change(now, signed);
+            }
+        }
+    }
+
+    pub(crate) fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<PlanMessage> {
+        let session = self.sessions.get_mut(&peer)?;
+        if self.changes.list_changes().len() == 0 && session.known_tags.as_ref().is_none_or(BTreeSet::is_empty) {
+            return None;
+        }
+        if session.kind != SessionKind::OneWayPass && !is_within(session.inventory_sent_at, PASS_INTERVAL_MS, now) {
+            session.inventory_sent_at = Some(now);
+            return Some(PlanMessage::Inventory(list_tags(&self.changes).collect()));
+        }
+        let (budget_bytes, interval_ms) = match session.kind {
+            SessionKind::Wan => (WAN_BUDGET_BYTES, WAN_BUDGET_INTERVAL_MS),
+            SessionKind::TwoWayPass | SessionKind::OneWayPass => (PASS_BUDGET_BYTES, PASS_INTERVAL_MS),
+        };
+        if !is_within(Some(session.budget_start), interval_ms, now) {
+            (session.budget_start, session.sent_bytes) = (now, 0);
+        }
+        let tags = session.known_tags.as_mut().filter(|_| session.sent_bytes < budget_bytes)?;
+        let (hash, signed) = self.changes.list_changes().rfind(|(hash, _)| !tags.contains(&get_tag(*hash)))?;
+        record_tag(tags, hash, &self.changes);
+        session.sent_bytes += codec::get_encoded_size(signed);
+        Some(PlanMessage::Change(signed.clone()))
+    }
+}
+
+/// Returns whether `now` is less than `interval_ms` after `start`. It is not if the clock has stepped back.
+fn is_within(start: Option<MissionTime>, interval_ms: u64, now: MissionTime) -> bool {
+    start.is_some_and(|start| (start..start.add_ms(interval_ms)).contains(&now))
+}
+
+fn get_tag(hash: Hash) -> ChangeTag {
+    std::array::from_fn(|index| hash.0[index])
+}
+
+fn list_tags(changes: &PlanChangeSet) -> impl Iterator<Item = ChangeTag> {
+    changes.list_changes().map(|(hash, _)| get_tag(hash))
+}
+
+/// Adds the tag of `hash`, and bounds `tags` by dropping those of changes that this node does not hold.
+fn record_tag(tags: &mut BTreeSet<ChangeTag>, hash: Hash, changes: &PlanChangeSet) {
+    if tags.len() >= 2 * MAX_PLAN_CHANGE_COUNT {
+        *tags = list_tags(changes).filter(|tag| tags.contains(tag)).collect();
+    }
+    tags.insert(get_tag(hash));
+}

@@ -1,0 +1,55 @@
+//! `orbital plan status`.
+
+use super::loader::NameOptions;
+use crate::commands::client_session::ClientArguments;
+use orbital_contact_plan::UtcScale;
+use orbital_protocol::{MissionTime, PLAN_END_WARNING_MS};
+use std::path::PathBuf;
+
+/// Show the plan of a running fleet, and warn if it ends within two days.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Write the passes that have not ended: CSV if FILE ends in .csv, and otherwise ionrc.
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    name_options: NameOptions,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    arguments.client.run_session(async |session| {
+        let (plan, now) = (session.client.get_fleet_plan().await?, session.get_time()?);
+        let origin_unix_ms = session.profile.read_clock()?.get_origin_unix_ms();
+        let remaining = plan.current.select_unfinished_contacts(now);
+        if let Some(path) = &arguments.output {
+            arguments.name_options.create_fleet_loader(origin_unix_ms)?.write_plan(path, &remaining)?;
+        }
+        let registry = &session.client.get_session().get_head().state.registry;
+        let ends_at = plan.current.compute_quorum_end(&registry.committee);
+        let (pass_count, change_count) = (remaining.list_passes().count(), plan.changes.list_changes().len());
+        let result = serde_json::json!({
+            "base_plan": registry.contact_plan.digest, "change_count": change_count, "remaining_pass_count": pass_count,
+            "ends_at": ends_at, "is_ending": is_ending(ends_at, now),
+        });
+        let end = describe_plan_end(UtcScale::new(origin_unix_ms), ends_at, now);
+        session.print_result(
+            &result,
+            format!("{pass_count} passes remain, under {change_count} changes by planners.\n{end}"),
+        )
+    })
+}
+
+fn is_ending(ends_at: MissionTime, now: MissionTime) -> bool {
+    ends_at.get_ms_since(now) < PLAN_END_WARNING_MS
+}
+
+pub(super) fn describe_plan_end(utc: UtcScale, ends_at: MissionTime, now: MissionTime) -> String {
+    let warning = if is_ending(ends_at, now) {
+        "\nWARNING: less than two days remain; extend the plan with `orbital plan update`."
+    } else {
+        ""
+    };
+    format!("A quorum of satellites has passes until {}.{warning}", utc.format_time_from(ends_at, now))
+}
