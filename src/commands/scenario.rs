@@ -116,7 +116,9 @@ fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
                 "--workload needs --mode cluster; a simulated log is filled without clients"
             );
             let mut options = SimulationOptions::default();
-            arguments.settings.iter().try_for_each(|setting| options.apply_setting(setting))?;
+            for setting in &arguments.settings {
+                options.apply_setting(setting, scenario.fleet.satellite_count)?;
+            }
             orbital_simulator::run_scenario(&scenario, &options)?
         }
         Mode::Cluster => {

@@ -62,9 +62,10 @@ paths:
                   votes:
                     description: A gateway's unproven account. Null unless the stage is `awaiting-root` and a gateway answers.
                     type: [object, "null"]
-                    required: [gateway, phase, height, voters, missing]
+                    required: [gateway, phase, height, voters, fast_voters, missing]
                     properties:
                       phase: { enum: [proposal, prepare, commit, final], description: In `proposal` no block holds the command yet. }
+                      fast_voters: { type: [array, "null"], description: Null unless fast votes can finalize the block. }
                       missing:
                         description: By `next_pass`, which is the `center` and `start_ms` of the next planned downlink, or null.
                         type: array
@@ -481,7 +482,7 @@ components:
       additionalProperties: { $ref: "#/components/schemas/Count" }
     Overview:
       type: object
-      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, age_ms, head_age_ms, blocks_in_flight, centers, forks]
+      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, fast_quorum_size, age_ms, head_age_ms, blocks_in_flight, centers, forks]
       properties:
         time_ms: { $ref: "#/components/schemas/Count" }
         age_ms: { type: integer, description: Wall milliseconds since the collection of the nodes' reports began. }
@@ -489,12 +490,13 @@ components:
         blocks_in_flight:
           type: [array, "null"]
           description: The votes known to the gateway with the newest head. Null if no gateway answers; newer heads may then exist in orbit.
-          items: { type: object, required: [height, prepare_count, commit_count] }
+          items: { type: object, required: [height, prepare_count, commit_count, fast_count] }
         clock_speed: { type: number, description: Mission seconds per wall second. }
         genesis_hash: { $ref: "#/components/schemas/Hash" }
         head: { type: object, required: [committee_epoch, view, height, hash] }
         satellites: { type: array, items: { type: object, required: [satellite, incarnation] } }
         quorum_size: { $ref: "#/components/schemas/Count" }
+        fast_quorum_size: { type: [integer, "null"], description: The votes that finalize a block in one sweep. Null without the fast path. }
         centers:
           type: array
           items:

@@ -40,7 +40,7 @@ impl Forger<'_> {
         )
     }
 
-    /// Votes in both phases for `block`.
+    /// Votes in every phase for `block`.
     pub fn create_votes(&self, block: BlockId) -> Message {
         let sign_vote = |phase| {
             let statement = VoteStatement { phase, block };
@@ -50,7 +50,7 @@ impl Forger<'_> {
                 signature: self.replica.get_context().sign_bls(self.signer, &statement),
             }
         };
-        Message::Root(orbital_root::Message::Votes([Phase::Prepare, Phase::Commit].map(sign_vote).to_vec()))
+        Message::Root(orbital_root::Message::Votes(Phase::ALL.map(sign_vote).to_vec()))
     }
 
     /// Returns a block that conflicts with the tip and that nobody has.

@@ -5,7 +5,7 @@
 //! | Behavior | [`ByzantineSatellite`] | [`ByzantineGateway`] |
 //! |---|---|---|
 //! | withholds | every block, vote, command and outcome of others | the same, and every ledger entry |
-//! | equivocates | votes in both phases for conflicting blocks; proposes a different block to each peer | proposes likewise |
+//! | equivocates | votes in every phase for conflicting blocks; proposes a different block to each peer | proposes likewise |
 //! | complains | in every pass, for every reachable view | |
 //! | replays | old messages and frames | the same, and old heads to validators |
 //! | forges | altered messages, bundles, chunks and outcomes | the same, and uplinks commands that are not final |
@@ -14,6 +14,7 @@
 mod adversary;
 mod archive;
 mod collusion;
+mod endorsement;
 mod forgery;
 mod gateway;
 mod machine;
@@ -22,6 +23,7 @@ mod satellite;
 
 pub use adversary::FLOOD_BYTES;
 pub use collusion::{ColludingGateway, Collusion};
+pub use endorsement::forge_endorsed_block;
 pub use gateway::ByzantineGateway;
 pub use machine::NodeMachine;
 pub use proposer::CensoringSatellite;

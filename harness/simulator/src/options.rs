@@ -2,7 +2,7 @@
 
 use crate::ForkOptions;
 use anyhow::{Context, bail};
-use orbital_protocol::{FleetSpec, Parameters};
+use orbital_protocol::{FastQuorum, FleetSpec, Parameters};
 use orbital_relay::Routing;
 use orbital_root::Tuning;
 use serde::Serialize;
@@ -68,8 +68,8 @@ impl Default for SimulationOptions {
 }
 
 impl SimulationOptions {
-    /// Overrides a field of [`Parameters`] or [`Tuning`], `routing` or `entries_per_s`, from `KEY=VALUE`.
-    pub fn apply_setting(&mut self, setting: &str) -> anyhow::Result<()> {
+    /// Overrides a field of [`Parameters`] or [`Tuning`], `fast_quorum`, `routing` or `entries_per_s`, from `KEY=VALUE`.
+    pub fn apply_setting(&mut self, setting: &str, satellite_count: u16) -> anyhow::Result<()> {
         let (key, text) = setting.split_once('=').with_context(|| format!("setting `{setting}` is not KEY=VALUE"))?;
         let value = serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
         let describe_error = || format!("`{text}` is not a value of {key}");
@@ -79,6 +79,9 @@ impl SimulationOptions {
                 "flooding" => Routing::Flooding,
                 _ => bail!("{}; expected planned or flooding", describe_error()),
             };
+        } else if key == "fast_quorum" {
+            let fast_quorum = FastQuorum::parse_setting(text, satellite_count.into())?;
+            self.add_fleet_change(move |spec| spec.fast_quorum = fast_quorum);
         } else if key == "entries_per_s" {
             self.entries_per_s = text.parse::<u32>().with_context(describe_error)?.into();
         } else if let Some(tuning) = replace_field(&self.tuning, key, &value) {
@@ -86,17 +89,24 @@ impl SimulationOptions {
         } else {
             replace_field(&Parameters::default(), key, &value)
                 .with_context(|| {
-                    format!("{key} is not a protocol parameter, a tuning value, routing or entries_per_s")
+                    format!("{key} is not a protocol parameter, a tuning value, fast_quorum, routing or entries_per_s")
                 })?
                 .with_context(describe_error)?;
-            let (configure_fleet, key) = (Arc::clone(&self.configure_fleet), key.to_owned());
-            self.configure_fleet = Arc::new(move |spec| {
-                configure_fleet(spec);
+            let key = key.to_owned();
+            self.add_fleet_change(move |spec| {
                 spec.parameters =
                     replace_field(&spec.parameters, &key, &value).and_then(Result::ok).expect("the setting is valid");
             });
         }
         Ok(())
+    }
+
+    pub(crate) fn add_fleet_change(&mut self, change_spec: impl Fn(&mut FleetSpec) + Send + Sync + 'static) {
+        let configure_fleet = Arc::clone(&self.configure_fleet);
+        self.configure_fleet = Arc::new(move |spec| {
+            configure_fleet(spec);
+            change_spec(spec);
+        });
     }
 }
 

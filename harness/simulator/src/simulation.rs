@@ -177,6 +177,16 @@ impl Simulation {
         self.ground.restart_validators(&mut self.context, center, numbers, disk_state)
     }
 
+    /// Makes `gateway` keep its endorsement shares from the other gateways for the rest of the run.
+    pub fn withhold_endorsements(&mut self, gateway: NodeId) {
+        self.space.withhold_endorsements(gateway);
+    }
+
+    /// Uses the key of every gateway to lock each satellite on one of `variant_count` forged children of its tip.
+    pub fn equivocate_endorsements(&mut self, variant_count: u8) {
+        self.space.equivocate_endorsements(&mut self.context, variant_count);
+    }
+
     /// Attacks a center as `center-fork` does, with too few validators to succeed.
     pub fn add_validator_twins(&mut self, center: NodeId, numbers: &[ValidatorId]) -> anyhow::Result<()> {
         self.ground.start_fork(&mut self.context, center, numbers)

@@ -1,11 +1,11 @@
-//! Drafts a readmission from the reports of the gateways.
+//! Drafts a readmission or an emergency release from the reports of the gateways.
 
 use crate::commands::client_session::ClientSession;
 use anyhow::{Context, ensure};
 use orbital_protocol::*;
 use orbital_root::RecoveryReport;
 
-pub async fn draft_readmission(session: &ClientSession, skipped_centers: &[NodeId]) -> anyhow::Result<Readmission> {
+async fn fetch_reports(session: &ClientSession, skipped_centers: &[NodeId]) -> anyhow::Result<Vec<RecoveryReport>> {
     let client = &session.client;
     let registry = client.get_session().get_head().state.registry.clone();
     if let Some(center) = skipped_centers.iter().find(|center| !registry.centers.contains_key(center)) {
@@ -19,6 +19,23 @@ pub async fn draft_readmission(session: &ClientSession, skipped_centers: &[NodeI
             format!("gateway {center} gave no report, and may know a higher certified block; if it is lost for good, add --skip-center {center}")
         })?);
     }
+    Ok(reports)
+}
+
+pub async fn draft_emergency_release(session: &ClientSession, skipped_centers: &[NodeId]) -> anyhow::Result<BlockId> {
+    let committee = session.client.get_session().get_head().state.registry.committee.clone();
+    ensure!(committee.allows_emergency_release(), GovernanceError::EmergencyReleaseUnsupported(committee.fast_quorum));
+    let reports = fetch_reports(session, skipped_centers).await?;
+    let (context, head) = (session.client.get_session().get_context(), session.client.get_session().get_head());
+    let (block, denial_count) = orbital_root::plan_emergency_release(context, &head, &reports)?;
+    eprintln!("Releases block {} of view {}, which {denial_count} satellites have denied.", block.height, block.view);
+    Ok(block)
+}
+
+pub async fn draft_readmission(session: &ClientSession, skipped_centers: &[NodeId]) -> anyhow::Result<Readmission> {
+    let client = &session.client;
+    let registry = client.get_session().get_head().state.registry.clone();
+    let reports = fetch_reports(session, skipped_centers).await?;
     let head = client.get_session().get_head();
     let readmission = orbital_root::plan_readmission(client.get_session().get_context(), &head, &reports)?;
     ensure!(

@@ -48,12 +48,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if let (Some(first_start_s), Some(last_end_s)) = (summary.first_start_s, summary.last_end_s) {
         println!("from {first_start_s} s to {last_end_s} s");
     }
-    if let Some(FinalityEstimate { satellite_count, center_count, quorum_size, with_wan, without_wan }) =
-        summary.finality
-    {
-        println!("{satellite_count} satellites (quorum {quorum_size}) and {center_count} centers");
-        println!("earliest root finality with a WAN:    {}", format_waits(with_wan));
-        println!("earliest root finality without a WAN: {}", format_waits(without_wan));
+    if let Some(estimate) = summary.finality {
+        let FinalityEstimate { satellite_count, center_count, quorum_size, fast_quorum_size, .. } = estimate;
+        println!(
+            "{satellite_count} satellites (quorum {quorum_size}, fast quorum {fast_quorum_size}) and {center_count} centers"
+        );
+        println!("earliest root finality with the fast path:  {}", format_waits(estimate.with_fast_path));
+        println!("in two voting phases, with a WAN:           {}", format_waits(estimate.with_wan));
+        println!("in two voting phases, without a WAN:        {}", format_waits(estimate.without_wan));
     }
     Ok(())
 }

@@ -1,17 +1,22 @@
 //! The floor of root finality over a whole plan.
 
 use crate::{ContactPlan, MissionTime, NodeId, PlanFile, Topology};
-use orbital_protocol::compute_quorum_size;
+use orbital_protocol::{FastQuorum, compute_quorum_size};
 use std::collections::{BTreeMap, BTreeSet};
 
 const SAMPLE_COUNT: u64 = 500;
 
-/// The wait from a submission until its center can hold two phases of votes.
+/// The wait from a submission until its center can hold a final block.
 #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
 pub struct FinalityEstimate {
     pub satellite_count: usize,
     pub center_count: usize,
     pub quorum_size: usize,
+    /// The default fast quorum.
+    pub fast_quorum_size: usize,
+    /// The wait with a WAN for one phase of the fast quorum or for two phases, whichever ends first.
+    pub with_fast_path: WaitSummary,
+    /// The waits for two phases.
     pub with_wan: WaitSummary,
     pub without_wan: WaitSummary,
 }
@@ -47,12 +52,14 @@ pub fn estimate_finality(file: &PlanFile, centers: &BTreeSet<u64>) -> Option<Fin
 
     let (first_start_ms, last_end_ms) = (file.get_first_start_ms()?, file.get_last_end_ms()?);
     let quorum_size = compute_quorum_size(satellites.len());
-    let summarize_waits = |has_wan: bool| {
+    let fast_quorum_size = FastQuorum::High.compute_size(satellites.len())?;
+    let summarize_waits = |has_wan: bool, fast_quorum_size: Option<usize>| {
         let topology = Topology::new(&plan, satellites.iter().copied(), centers.iter().copied(), has_wan);
         let mut waits_ms: Vec<u64> = ((0..SAMPLE_COUNT).zip(centers.iter().cycle()))
             .filter_map(|(index, &center)| {
                 let start = MissionTime(first_start_ms + (last_end_ms - first_start_ms) * index / (2 * SAMPLE_COUNT));
-                Some(topology.compute_quorum_time(center, center, start, quorum_size, 2)?.get_ms_since(start))
+                let end = topology.compute_finality_time(center, center, start, quorum_size, fast_quorum_size)?;
+                Some(end.get_ms_since(start))
             })
             .collect();
         waits_ms.sort_unstable();
@@ -65,7 +72,9 @@ pub fn estimate_finality(file: &PlanFile, centers: &BTreeSet<u64>) -> Option<Fin
         satellite_count: satellites.len(),
         center_count: centers.len(),
         quorum_size,
-        with_wan: summarize_waits(true),
-        without_wan: summarize_waits(false),
+        fast_quorum_size,
+        with_fast_path: summarize_waits(true, Some(fast_quorum_size)),
+        with_wan: summarize_waits(true, None),
+        without_wan: summarize_waits(false, None),
     })
 }

@@ -1,7 +1,7 @@
 //! Predicts when a hazardous command becomes root-final and reaches its satellite.
 //!
-//! The forecast replays the command over the contact plan: to the proposer, two voting phases, back to the center, and
-//! on to the target. It does so many times, each with a random share of the passes missed, and reports the median and
+//! The forecast replays the command over the contact plan: to the proposer, one sweep of fast votes or two voting
+//! phases, back to the center, and on to the target. It does so many times, each with a random share of the passes missed, and reports the median and
 //! a late case. Votes that the gateway should have heard by now and has not mark past passes as missed. The result is
 //! advice from unproven data; no rule of the protocol depends on it.
 
@@ -172,10 +172,11 @@ impl ForecastInput<'_> {
         if self.progress.is_final {
             return Some((self.now, topology.compute_arrival(self.center, self.target, self.now)));
         }
-        let replayed =
-            self.compute_phase_end(&topology, self.get_proposer(), self.compute_proposal_time(&topology)?, 2)?;
-        // The replay can end in the past if crosslinks were missed, which no gateway can tell.
-        let root_final = if replayed > self.now { replayed } else { self.compute_overdue_end(&topology)? };
+        let proposal_time = self.compute_proposal_time(&topology)?;
+        // A replay can end in the past if crosslinks were missed, which no gateway can tell.
+        let two_phase_end = (self.compute_phase_end(&topology, self.get_proposer(), proposal_time, 2))
+            .and_then(|end| if end > self.now { Some(end) } else { self.compute_overdue_end(&topology) });
+        let root_final = two_phase_end.into_iter().chain(self.compute_fast_end(&topology, proposal_time)).min()?;
         Some((root_final, topology.compute_arrival(self.center, self.target, root_final)))
     }
 
@@ -184,9 +185,29 @@ impl ForecastInput<'_> {
         if !self.progress.is_prepared {
             return self.compute_phase_end(topology, self.center, self.now, 2);
         }
-        let missing_count = self.registry.committee.get_quorum_size().saturating_sub(self.progress.commit_voters.len());
+        self.compute_collection_end(topology, &self.progress.commit_voters, self.registry.committee.get_quorum_size())
+    }
+
+    /// Returns when the center can hold a fast certificate for a block of `proposal_time`.
+    fn compute_fast_end(&self, topology: &Topology, proposal_time: MissionTime) -> Option<MissionTime> {
+        let quorum_size = self.registry.get_fast_quorum_size().filter(|_| self.progress.is_fast_path_open)?;
+        let end = topology.compute_quorum_time(self.get_proposer(), self.center, proposal_time, quorum_size, 1)?;
+        if end > self.now {
+            return Some(end);
+        }
+        self.compute_collection_end(topology, &self.progress.fast_voters, quorum_size)
+    }
+
+    /// Returns when round trips from now on can have raised the votes of `known_voters` to `quorum_size`.
+    fn compute_collection_end(
+        &self,
+        topology: &Topology,
+        known_voters: &[NodeId],
+        quorum_size: usize,
+    ) -> Option<MissionTime> {
+        let missing_count = quorum_size.saturating_sub(known_voters.len());
         let arrivals = topology.compute_arrivals(self.center, self.now).into_iter();
-        let voters = arrivals.filter(|(node, _)| node.is_satellite() && !self.progress.commit_voters.contains(node));
+        let voters = arrivals.filter(|(node, _)| node.is_satellite() && !known_voters.contains(node));
         let mut returns: Vec<_> =
             voters.filter_map(|(node, time)| topology.compute_arrival(node, self.center, time)).collect();
         returns.sort_unstable();
@@ -243,6 +264,15 @@ mod tests {
             Estimate { expected: Some(convert_hours(5)), late: Some(convert_hours(5).add_ms(TRANSFER_ALLOWANCE_MS)) }
         );
         assert_eq!((forecast.uplinked.expected, forecast.warning), (Some(convert_hours(7)), None));
+    }
+
+    #[test]
+    fn forecast_one_sweep_while_fast_path_is_open() {
+        let mut progress = VoteProgress { is_fast_path_open: true, ..VoteProgress::default() };
+        assert_eq!(forecast_command(|_| {}, &progress).root_final.expected, Some(convert_hours(4)));
+        // The fast quorum is all four. Without satellite 4, satellites 3, 1 and 2 commit.
+        progress.silent_nodes = vec![NodeId(4)];
+        assert_eq!(forecast_command(|_| {}, &progress).root_final.expected, Some(convert_hours(6)));
     }
 
     #[test]

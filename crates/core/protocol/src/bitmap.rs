@@ -29,7 +29,10 @@ pub enum CertificateError {
 }
 
 pub fn check_quorum(signer_count: usize, member_count: usize) -> Result<(), CertificateError> {
-    let quorum_size = compute_quorum_size(member_count);
+    check_signer_count(signer_count, compute_quorum_size(member_count))
+}
+
+pub fn check_signer_count(signer_count: usize, quorum_size: usize) -> Result<(), CertificateError> {
     if signer_count < quorum_size {
         return Err(CertificateError::InsufficientSigners { signer_count, quorum_size });
     }

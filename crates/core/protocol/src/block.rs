@@ -79,7 +79,7 @@ impl BlockHeader {
     }
 }
 
-/// A final header with its commit certificate.
+/// A final header with its commit or fast certificate.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CertifiedHeader {

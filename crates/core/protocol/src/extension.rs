@@ -77,6 +77,25 @@ pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
+/// Reads the value that follows [`EXTENSION_MARKER`], or returns the default if `reader` does not start with the marker.
+/// Also returns the rest of the input. `owner` names the enclosing type in an error.
+pub(crate) fn read_extension<T: BorshDeserialize + Default + PartialEq>(
+    reader: &mut impl io::Read,
+    owner: &'static str,
+) -> io::Result<(T, impl io::Read)> {
+    let prefix = <[u8; 4]>::deserialize_reader(reader)?;
+    let mut unread_prefix = std::io::Cursor::new(prefix);
+    let mut extension = T::default();
+    if prefix == EXTENSION_MARKER {
+        unread_prefix.set_position(EXTENSION_MARKER.len() as u64);
+        extension = T::deserialize_reader(reader)?;
+        if is_default(&extension) {
+            return Err(create_error(format!("{owner} has the extension marker and no extension")));
+        }
+    }
+    Ok((extension, io::Read::chain(unread_prefix, reader)))
+}
+
 fn create_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
@@ -105,17 +124,8 @@ impl BorshSerialize for Registry {
 
 impl BorshDeserialize for Registry {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let prefix = <[u8; 4]>::deserialize_reader(reader)?;
-        let (extensions, unread_prefix) = if prefix == EXTENSION_MARKER {
-            let extensions = RegistryExtensions::deserialize_reader(reader)?;
-            if is_default(&extensions) {
-                return Err(create_error("registry has the extension marker and no extension".into()));
-            }
-            (extensions, &[][..])
-        } else {
-            (RegistryExtensions::default(), &prefix[..])
-        };
-        let reader = &mut io::Read::chain(unread_prefix, reader);
+        let (extensions, mut reader) = read_extension(reader, "registry")?;
+        let reader = &mut reader;
         Ok(Self {
             committee: BorshDeserialize::deserialize_reader(reader)?,
             centers: BorshDeserialize::deserialize_reader(reader)?,

@@ -83,6 +83,9 @@ pub struct VoteProgress {
     pub is_final: bool,
     pub prepare_voters: Vec<NodeId>,
     pub commit_voters: Vec<NodeId>,
+    pub fast_voters: Vec<NodeId>,
+    /// Whether every gateway currently endorses the sequencer's blocks, so that fast votes can finalize the entry.
+    pub is_fast_path_open: bool,
     /// Satellites that have not voted for a long time, and centers that the WAN does not reach.
     pub silent_nodes: Vec<NodeId>,
 }

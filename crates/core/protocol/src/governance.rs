@@ -73,6 +73,15 @@ pub enum GovernanceAction {
     SetDictionary {
         dictionary: BlobId,
     },
+    /// Starts a committee epoch with a fast quorum. A committee that has one keeps it for good.
+    EnableFastPath {
+        quorum: FastQuorum,
+    },
+    /// The emergency release. While it is pending, a node that holds an endorsed rival of `block` and denials of `block`
+    /// by more than `f` satellites treats `block` as released. In a block it is only recorded.
+    ReleaseFastLock {
+        block: BlockId,
+    },
 }
 
 /// Actions that take effect together or not at all, with the exceptions that [`OperationResult`] names.
@@ -114,6 +123,12 @@ pub enum GovernanceError {
     CenterExists(NodeId),
     #[error("operation opens more than one epoch of center {0}")]
     RepeatedEpochChange(NodeId),
+    #[error("the fast quorum is already `{0}`, and can only change once, from `off`")]
+    FastQuorumFixed(FastQuorum),
+    #[error("the fast path needs the parameters has_wan, has_sequencer and lock_rule `unlock`")]
+    FastPathUnsupported,
+    #[error("a fleet with fast quorum `{0}` has no emergency release")]
+    EmergencyReleaseUnsupported(FastQuorum),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]
@@ -164,6 +179,14 @@ impl SignedGovernance {
 }
 
 impl GovernanceOperation {
+    /// Lists the blocks of the operation's `ReleaseFastLock` actions.
+    pub fn list_emergency_releases(&self) -> impl Iterator<Item = BlockId> {
+        self.actions.iter().filter_map(|action| match action {
+            GovernanceAction::ReleaseFastLock { block } => Some(*block),
+            _ => None,
+        })
+    }
+
     /// Returns the key sets that must sign: those of its `RequireSigners` action, or else `current_keys`.
     pub fn get_required_signers<'a>(&'a self, current_keys: &'a GovernanceKeys) -> &'a [GovernanceKeys] {
         let key_sets = self.actions.iter().find_map(|action| match action {
@@ -187,13 +210,14 @@ impl GovernanceOperation {
 pub(crate) struct Draft {
     pub registry: Registry,
     pub members: Vec<Satellite>,
+    fast_quorum: FastQuorum,
     chain: ChainState,
 }
 
 impl Draft {
     pub fn new(state: &RootState) -> Self {
-        let members = state.registry.committee.members.clone();
-        Self { registry: (*state.registry).clone(), members, chain: state.chain.clone() }
+        let Committee { members, fast_quorum, .. } = Committee::clone(&state.registry.committee);
+        Self { registry: (*state.registry).clone(), members, fast_quorum, chain: state.chain.clone() }
     }
 
     /// Validates the result. `state` is the one before the operation.
@@ -202,15 +226,15 @@ impl Draft {
         scheme: &dyn SignatureScheme,
         state: &RootState,
     ) -> Result<RootState, GovernanceError> {
-        let Self { mut registry, members, chain } = self;
+        let Self { mut registry, members, fast_quorum, chain } = self;
         // `Registry::validate` checks only the newest validator set of each center.
         for (id, center) in &registry.centers {
             if center.epochs.len() > state.registry.centers.get(id).map_or(0, |center| center.epochs.len()) + 1 {
                 return Err(GovernanceError::RepeatedEpochChange(*id));
             }
         }
-        if members != registry.committee.members {
-            registry.committee = Hashed::new(Committee { epoch: registry.committee.epoch + 1, members });
+        if members != registry.committee.members || fast_quorum != registry.committee.fast_quorum {
+            registry.committee = Hashed::new(Committee { epoch: registry.committee.epoch + 1, fast_quorum, members });
         }
         registry.governance_sequence += 1;
         registry.validate(scheme, Some(&state.registry))?;
@@ -264,10 +288,26 @@ impl Draft {
             GovernanceAction::SetRecoveryRules { rules } => self.registry.extensions.recovery_rules = rules,
             GovernanceAction::SetDictionary { dictionary } => self.registry.extensions.set_dictionary(dictionary),
             GovernanceAction::RevokeKey { key } => self.registry.principals.retain(|_, principal| principal.key != key),
+            GovernanceAction::EnableFastPath { quorum } => self.enable_fast_path(quorum)?,
+            GovernanceAction::ReleaseFastLock { .. } if !self.registry.committee.allows_emergency_release() => {
+                return Err(GovernanceError::EmergencyReleaseUnsupported(self.registry.committee.fast_quorum));
+            }
             GovernanceAction::Queue { .. }
+            | GovernanceAction::ReleaseFastLock { .. }
             | GovernanceAction::ReadmitSatellites(_)
             | GovernanceAction::RequireSigners { .. } => {}
         }
+        Ok(())
+    }
+
+    fn enable_fast_path(&mut self, quorum: FastQuorum) -> Result<(), GovernanceError> {
+        if self.fast_quorum != FastQuorum::Off || quorum == FastQuorum::Off {
+            return Err(GovernanceError::FastQuorumFixed(self.fast_quorum));
+        }
+        if !self.registry.parameters.supports_fast_path() {
+            return Err(GovernanceError::FastPathUnsupported);
+        }
+        self.fast_quorum = quorum;
         Ok(())
     }
 

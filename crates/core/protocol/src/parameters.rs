@@ -48,6 +48,12 @@ impl Default for Parameters {
 }
 
 impl Parameters {
+    /// Only the sequencer's blocks are endorsed. Under [`LockRule::Reports`] a new view drops the uncertified blocks,
+    /// which fast locks forbid.
+    pub fn supports_fast_path(&self) -> bool {
+        self.has_wan && self.has_sequencer && self.lock_rule == LockRule::Unlock
+    }
+
     /// Returns the name of a parameter that must be positive and is 0.
     pub(crate) fn find_zero_parameter(&self) -> Option<&'static str> {
         [

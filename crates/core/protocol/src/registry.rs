@@ -8,40 +8,6 @@ pub const MAX_CENTER_COUNT: usize = 64;
 pub const MAX_PRINCIPAL_COUNT: usize = 65_536;
 pub const MAX_NAME_BYTES: usize = 64;
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Satellite {
-    pub id: NodeId,
-    pub keys: NodeKeys,
-}
-
-/// The satellites that vote. Bitmaps index `members`.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Committee {
-    pub epoch: u32,
-    /// In strictly ascending order of `id`.
-    pub members: Vec<Satellite>,
-}
-
-impl Statement for Committee {
-    const DOMAIN: &'static str = "orbital/1/committee";
-}
-
-impl Committee {
-    pub fn get_quorum_size(&self) -> usize {
-        compute_quorum_size(self.members.len())
-    }
-
-    pub fn get_index(&self, satellite: NodeId) -> Option<usize> {
-        self.members.binary_search_by_key(&satellite, |member| member.id).ok()
-    }
-
-    pub fn get_keys(&self, satellite: NodeId) -> Option<&NodeKeys> {
-        Some(&self.members[self.get_index(satellite)?].keys)
-    }
-}
-
 /// The validators of one log, in order of [`ValidatorId`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -150,6 +116,11 @@ pub enum RegistryError {
 }
 
 impl Registry {
+    /// Returns how many fast votes finalize a block of the sequencer, or `None` if the fleet has no fast path.
+    pub fn get_fast_quorum_size(&self) -> Option<usize> {
+        self.committee.get_certificate_size(Phase::Fast).filter(|_| self.parameters.supports_fast_path())
+    }
+
     pub fn get_validators(&self, log: LogId) -> Option<&Hashed<ValidatorSet>> {
         self.centers.get(&log.center)?.epochs.get(usize::try_from(log.epoch).ok()?)
     }

@@ -124,7 +124,7 @@ impl RootVerifier {
         Ok(())
     }
 
-    /// Checks that `head` is genesis or has a commit certificate of a known committee.
+    /// Checks that `head` is genesis or has a commit or fast certificate of a known committee.
     pub fn verify_head(&self, head: &CertifiedHeader) -> Result<(), CertificateError> {
         let Some(certificate) = &head.certificate else {
             let is_genesis = head.header == self.genesis_header;
@@ -134,10 +134,14 @@ impl RootVerifier {
         if self.memory.lock().verified_heads.contains(&cache_key) {
             return Ok(());
         }
-        if certificate.phase != Phase::Commit || certificate.compute_block_id() != head.header.compute_id() {
+        if certificate.phase == Phase::Prepare || certificate.compute_block_id() != head.header.compute_id() {
             return Err(CertificateError::Malformed("certificate does not commit the head"));
         }
-        certificate.verify(&self.context, &*self.get_committee(certificate.committee_epoch)?)?;
+        let committee = self.get_committee(certificate.committee_epoch)?;
+        if certificate.phase == Phase::Fast && head.header.state.committee_hash != committee.get_hash() {
+            return Err(CertificateError::Malformed("a change of the committee needs a commit certificate"));
+        }
+        certificate.verify(&self.context, &committee)?;
         let verified_heads = &mut self.memory.lock().verified_heads;
         verified_heads.truncate(VERIFIED_HEAD_CACHE_SIZE - 1);
         verified_heads.push_front(cache_key);

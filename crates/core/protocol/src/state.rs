@@ -101,7 +101,8 @@ pub struct StateDigest {
     pub state_hash: Hash,
 }
 
-/// A satellite's request to vote again after it lost its disk.
+/// A satellite's request to vote again after it lost its disk. In a fleet with a fast quorum, a gateway signs one after
+/// each start, before it endorses blocks.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RejoinRequest {
     pub satellite: NodeId,
@@ -226,7 +227,11 @@ impl RootState {
 
     pub fn apply_rejoin(&mut self, context: &CryptoContext, rejoin: &SignedRejoin) -> Result<(), StateError> {
         let RejoinRequest { satellite, previous_incarnation: incarnation, .. } = rejoin.request;
-        let keys = self.registry.committee.get_keys(satellite).ok_or(StateError::UnknownSatellite(satellite))?;
+        let keys = match self.registry.committee.fast_quorum {
+            FastQuorum::Off => self.registry.committee.get_keys(satellite),
+            _ => self.registry.get_node_keys(satellite),
+        };
+        let keys = keys.ok_or(StateError::UnknownSatellite(satellite))?;
         let expected_incarnation = self.get_incarnation(satellite);
         if incarnation != expected_incarnation {
             return Err(StateError::WrongIncarnation { incarnation, expected_incarnation });

@@ -16,6 +16,12 @@ pub const MAX_CERTIFICATE_SPAN: usize = 1024;
 pub enum Phase {
     Prepare,
     Commit,
+    /// The signer is locked on the block, which every gateway has endorsed. A [`FastQuorum`] of these finalizes it.
+    Fast,
+}
+
+impl Phase {
+    pub const ALL: [Self; 3] = [Self::Prepare, Self::Commit, Self::Fast];
 }
 
 /// What a satellite signs. The block's state names the signer's incarnation, which binds the vote to it.
@@ -141,7 +147,9 @@ impl QuorumCertificate {
             let keys = members.iter().map(|member| &member.keys.bls).collect();
             groups.push(BlsGroup { keys, message: context.compute_message(&statement) });
         }
-        check_quorum(signers.count_indexes(), committee.members.len())?;
+        let quorum_size = (committee.get_certificate_size(self.phase))
+            .ok_or(CertificateError::Malformed("the committee has no fast quorum"))?;
+        check_signer_count(signers.count_indexes(), quorum_size)?;
         context
             .scheme
             .verify_bls_aggregate(&groups, &self.signature)

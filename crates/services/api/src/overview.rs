@@ -24,6 +24,8 @@ pub(crate) struct Overview {
     pub head: BlockId,
     pub satellites: Vec<SatelliteOverview>,
     pub quorum_size: usize,
+    /// `None` in a fleet without the fast path.
+    pub fast_quorum_size: Option<usize>,
     /// The wall time since validators last confirmed `head`.
     pub head_age_ms: Option<u64>,
     /// The wall time since the collection of `report` began.
@@ -59,6 +61,7 @@ impl Overview {
             head: head.head.header.compute_id(),
             satellites: committee.members.iter().map(describe_satellite).collect(),
             quorum_size: committee.get_quorum_size(),
+            fast_quorum_size: head.state.registry.get_fast_quorum_size(),
             head_age_ms: state.heads.get_head_age().map(|age| age.as_millis() as u64),
             age_ms: report.start_time.elapsed().as_millis() as u64,
             blocks_in_flight: gateways

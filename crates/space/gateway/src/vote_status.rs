@@ -34,13 +34,14 @@ pub fn list_blocks_in_flight(replica: &Replica) -> Vec<BlockVotes> {
             0
         }),
         commit_count: count_votes(Phase::Commit, height),
+        fast_count: count_votes(Phase::Fast, height),
     };
     (status.final_height + 1..=status.tip_height).map(summarize_block).collect()
 }
 
 pub fn list_last_vote_heights(replica: &Replica) -> Vec<(NodeId, u64)> {
     let mut heights = BTreeMap::new();
-    for vote in [Phase::Prepare, Phase::Commit].into_iter().flat_map(|phase| replica.list_newest_votes(phase)) {
+    for vote in Phase::ALL.into_iter().flat_map(|phase| replica.list_newest_votes(phase)) {
         let height = heights.entry(vote.voter).or_default();
         *height = vote.statement.block.height.max(*height);
     }
@@ -71,6 +72,8 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
         is_final,
         prepare_voters: collect_voters(Phase::Prepare),
         commit_voters: collect_voters(Phase::Commit),
+        fast_voters: collect_voters(Phase::Fast),
+        is_fast_path_open: replica.is_fast_path_open(),
         silent_nodes: list_silent_satellites(replica, now)
             .into_iter()
             .chain(registry.centers.keys().copied().filter(is_cut_off))

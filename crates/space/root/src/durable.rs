@@ -1,9 +1,12 @@
 //! What a replica keeps on disk.
 
-use crate::{BlockError, SignedBlock, ViewCertificate, safety::VoteState};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::{
+    BlockError, ReleaseCertificate, SignedBlock, ViewCertificate,
+    safety::{FastMarks, VoteState},
+};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use orbital_protocol::*;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// One record that replaces the previous one. The driver stores it atomically, with a checksum.
 ///
@@ -11,6 +14,13 @@ use std::sync::Arc;
 /// extend the locks.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DurableState {
+    pub(crate) chain: TwoPhaseState,
+    pub(crate) fast_path: FastPathState,
+}
+
+/// The whole record of the first format.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TwoPhaseState {
     pub(crate) genesis_hash: Hash,
     pub(crate) node: NodeId,
     pub(crate) votes: VoteState,
@@ -22,14 +32,28 @@ pub struct DurableState {
     pub(crate) prepare_certificate: Option<Arc<QuorumCertificate>>,
 }
 
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FastPathState {
+    pub marks: FastMarks,
+    pub evidence: FastEvidence,
+}
+
+/// What a node knows about the fast locks that satellites may hold. It covers only blocks of the tree.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FastEvidence {
+    pub endorsements: BTreeMap<BlockId, BlsSignature>,
+    /// An emergency release has no certificate.
+    pub releases: BTreeMap<BlockId, Option<Arc<ReleaseCertificate>>>,
+}
+
 impl DurableState {
     pub fn get_snapshot(&self) -> &Arc<RootSnapshot> {
-        &self.snapshot
+        &self.chain.snapshot
     }
 }
 
-/// What the driver stores, and finds on disk at a start. The order of the variants is part of the disk format.
-#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+/// What the driver stores, and finds on disk at a start.
+#[derive(Debug, Clone, Default)]
 pub enum StoredState {
     /// The disk is empty or corrupt, so the node may have voted and forgotten it. A satellite must rejoin.
     #[default]
@@ -37,6 +61,42 @@ pub enum StoredState {
     /// The record that provisioning wrote: this key has never signed.
     Provisioned,
     Restored(Arc<DurableState>),
+}
+
+/// The disk format of [`StoredState`]. The order of the variants is part of it.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum StoredRecord<Chain, Whole> {
+    Lost,
+    Provisioned,
+    WithoutFastPath(Chain),
+    WithFastPath(Whole),
+}
+
+impl BorshSerialize for StoredState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let record = match self {
+            Self::Lost => StoredRecord::Lost,
+            Self::Provisioned => StoredRecord::Provisioned,
+            Self::Restored(state) if state.fast_path == FastPathState::default() => {
+                StoredRecord::WithoutFastPath(&state.chain)
+            }
+            Self::Restored(state) => StoredRecord::WithFastPath(state),
+        };
+        record.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for StoredState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match StoredRecord::deserialize_reader(reader)? {
+            StoredRecord::Lost => Self::Lost,
+            StoredRecord::Provisioned => Self::Provisioned,
+            StoredRecord::WithoutFastPath(chain) => {
+                Self::Restored(Arc::new(DurableState { chain, fast_path: FastPathState::default() }))
+            }
+            StoredRecord::WithFastPath(state) => Self::Restored(state),
+        })
+    }
 }
 
 /// Why a stored state is unusable. The replica then starts as after [`StoredState::Lost`].

@@ -1,6 +1,9 @@
 //! The messages between replicas. Each one except the summary verifies on its own, so no relay is trusted.
 
-use crate::{Complaints, Equivocation, Item, SignedBlock, SignedHeartbeat, SignedReport, Summary, ViewCertificate};
+use crate::{
+    Complaints, Denials, Endorsement, EndorsementShare, Equivocation, Item, ReleaseCertificate, SignedBlock,
+    SignedHeartbeat, SignedReport, Summary, ViewCertificate,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -26,4 +29,8 @@ pub enum Message {
     Item(Item),
     /// The next committee change that the peer lacks. They precede a jump one by one, so any number fit into passes.
     Handover(Arc<Handover>),
+    EndorsementShare(EndorsementShare),
+    Endorsement(Endorsement),
+    Denials(Denials),
+    Release(Arc<ReleaseCertificate>),
 }

@@ -1,6 +1,6 @@
-//! What gateways report about a stopped root, and the readmission that follows from their reports.
+//! What gateways report about a stopped root, and the readmission or emergency release that follows from their reports.
 
-use crate::{Parent, ViewCertificate, get_first_view};
+use crate::{Denial, Denials, Parent, ViewCertificate, get_first_view};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +11,8 @@ pub struct RecoveryReport {
     pub prepare_certificate: Option<QuorumCertificate>,
     pub view_certificate: Option<ViewCertificate>,
     pub rejoins: Vec<SignedRejoin>,
+    /// The denials of the blocks at which endorsed branches fork.
+    pub denials: Vec<Denials>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -43,7 +45,10 @@ pub fn plan_readmission(
         let rejoins: BTreeMap<_, _> = report.rejoins.iter().map(|signed| (signed.request.satellite, signed)).collect();
         for (satellite, signed) in rejoins {
             let entry = (satellite, signed.request.nonce);
-            if !nonces.contains(&entry) && head.state.clone().apply_rejoin(context, signed).is_ok() {
+            if satellite.is_satellite()
+                && !nonces.contains(&entry)
+                && head.state.clone().apply_rejoin(context, signed).is_ok()
+            {
                 nonces.insert(entry);
             }
         }
@@ -53,4 +58,35 @@ pub fn plan_readmission(
     }
     let requests = nonces.into_iter().map(|(satellite, nonce)| ReadmittedRequest { satellite, nonce }).collect();
     Ok(Readmission { base, view, requests })
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("none of the {report_count} reports holds a contested block that {min_denial_count} satellites have denied")]
+pub struct NoContestError {
+    pub report_count: usize,
+    pub min_denial_count: usize,
+}
+
+/// Returns the contested block with the most valid denials in `reports`, which is the least likely to be final, and their
+/// number. `head` must be the newest final head of any reporter.
+pub fn plan_emergency_release(
+    context: &CryptoContext,
+    head: &RootSnapshot,
+    reports: &[RecoveryReport],
+) -> Result<(BlockId, usize), NoContestError> {
+    let (committee, head) = (&head.state.registry.committee, Parent::from_snapshot(head).id);
+    let mut signers: BTreeMap<BlockId, BTreeSet<NodeId>> = BTreeMap::new();
+    for Denials { block, signatures } in reports.iter().flat_map(|report| &report.denials) {
+        let is_valid = |(signer, signature): &&(NodeId, BlsSignature)| {
+            committee.get_keys(*signer).is_some_and(|keys| context.verify_bls(&keys.bls, &Denial(*block), signature))
+        };
+        if block.committee_epoch == committee.epoch && *block > head {
+            signers.entry(*block).or_default().extend(signatures.iter().filter(is_valid).map(|(signer, _)| *signer));
+        }
+    }
+    let min_denial_count = committee.get_fault_count() + 1;
+    (signers.into_iter().map(|(block, signers)| (block, signers.len())))
+        .filter(|(_, denial_count)| *denial_count >= min_denial_count)
+        .max_by_key(|(_, denial_count)| *denial_count)
+        .ok_or(NoContestError { report_count: reports.len(), min_denial_count })
 }

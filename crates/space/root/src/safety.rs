@@ -1,6 +1,6 @@
 //! The voting rules on which safety rests, and the state that they keep on disk.
 
-use crate::{Position, tree::BlockTree};
+use crate::{Position, endorsement::is_fast_votable, tree::BlockTree};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 
@@ -16,6 +16,19 @@ pub(crate) struct VoteState {
     /// Governance has replaced what was lost. It is not stored: a readmission holds for one start.
     #[borsh(skip)]
     pub is_readmitted: bool,
+    /// These marks are stored after the fields of the first format, by [`crate::durable::FastPathState`].
+    #[borsh(skip)]
+    pub fast: FastMarks,
+}
+
+/// The high-water marks of the fast path.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FastMarks {
+    pub last_vote: Option<BlockId>,
+    /// Read it with [`VoteState::get_fast_lock`], since a final head supersedes it.
+    pub lock: Option<BlockId>,
+    /// The last block that a gateway has endorsed.
+    pub last_endorsed: Option<BlockId>,
 }
 
 impl VoteState {
@@ -28,6 +41,7 @@ impl VoteState {
         match phase {
             Phase::Prepare => self.last_prepare,
             Phase::Commit => self.last_commit,
+            Phase::Fast => self.fast.last_vote,
         }
     }
 
@@ -35,6 +49,7 @@ impl VoteState {
         match phase {
             Phase::Prepare => self.last_prepare = Some(block),
             Phase::Commit => self.last_commit = Some(block),
+            Phase::Fast => (self.fast.last_vote, self.fast.lock) = (Some(block), Some(block)),
         }
     }
 
@@ -44,25 +59,57 @@ impl VoteState {
         self.last_commit.map_or(head, |block| block.max(head))
     }
 
-    /// Returns the vote that the rules allow next in `phase`. `certified` is the highest block with a certificate.
-    pub fn select_vote(
+    /// Returns the block from which every further prepare or fast vote must descend. The tree keeps the locked block
+    /// until it is final or conflicts with a final block.
+    pub fn get_fast_lock(&self, tree: &BlockTree) -> BlockId {
+        self.fast.lock.filter(|lock| tree.contains_block(lock)).unwrap_or(tree.get_root().id)
+    }
+
+    /// Moves the fast lock below each block that can have no fast certificate: one that conflicts with the `certified`
+    /// block of its own or a higher view, or one that `is_released` accepts.
+    pub fn release_fast_lock(&mut self, tree: &BlockTree, certified: BlockId, is_released: impl Fn(&BlockId) -> bool) {
+        while let Some(lock) = self.fast.lock.filter(|lock| tree.contains_block(lock)) {
+            let is_overruled = certified.view >= lock.view && tree.is_conflict(&certified, &lock);
+            if !is_overruled && !is_released(&lock) {
+                break;
+            }
+            self.fast.lock = tree.get_parent_id(&lock);
+        }
+    }
+
+    /// Returns whether the rules allow `vote` in `view`. A prepare vote is for the tip, a commit vote for `certified`,
+    /// the highest block with a certificate, and a fast vote for an endorsed block.
+    pub fn allows_vote(
         &self,
-        phase: Phase,
+        VoteStatement { phase, block }: VoteStatement,
         tree: &BlockTree,
         view: View,
         certified: BlockId,
         lock_rule: LockRule,
-    ) -> Option<VoteStatement> {
-        let block = match phase {
-            Phase::Prepare => tree.get_tip().id,
-            Phase::Commit => certified,
-        };
-        let is_allowed = !self.is_suspended()
+    ) -> bool {
+        let is_in_order = !self.is_suspended()
             && block.view == view
             && tree.contains_block(&block)
-            && self.extends_last_vote(phase, tree, &block)
-            && (phase == Phase::Commit || lock_rule == LockRule::Reports || self.respects_lock(tree, certified));
-        is_allowed.then_some(VoteStatement { phase, block })
+            && extends_mark(tree, self.get_last_vote(phase), &block);
+        let respects_fast_lock = || tree.is_ancestor(&self.get_fast_lock(tree), &block);
+        is_in_order
+            && match phase {
+                Phase::Prepare => {
+                    (lock_rule == LockRule::Reports || self.respects_lock(tree, certified)) && respects_fast_lock()
+                }
+                Phase::Commit => true,
+                Phase::Fast => {
+                    !self.is_rejoining
+                        && self.has_prepare_vote(tree, &block)
+                        && respects_fast_lock()
+                        && [certified, tree.get_root().id].iter().any(|base| is_fast_votable(tree, base, &block))
+                }
+            }
+    }
+
+    /// Returns whether the last prepare vote counts for `block`.
+    fn has_prepare_vote(&self, tree: &BlockTree, block: &BlockId) -> bool {
+        self.last_prepare.is_some_and(|last| last.view == block.view && tree.is_ancestor(block, &last))
     }
 
     /// Returns whether the tip extends the lock, or a block that was certified in a higher view than the lock's.
@@ -73,34 +120,37 @@ impl VoteState {
 
     /// Returns whether a signature on `vote` proves that this state has lost a write.
     pub fn is_beyond_last_vote(&self, vote: VoteStatement) -> bool {
-        let get_order = |block: BlockId| (block.committee_epoch, Position::from(block));
-        self.get_last_vote(vote.phase).is_none_or(|last| get_order(vote.block) > get_order(last))
+        is_beyond_mark(self.get_last_vote(vote.phase), vote.block)
     }
 
     /// Starts a new incarnation at a final `head` that holds its rejoin request.
     pub fn resume_at(&mut self, head: BlockId) {
         self.last_prepare = self.last_prepare.max(Some(head));
         self.last_commit = self.last_commit.max(Some(head));
+        self.fast.last_vote = self.fast.last_vote.max(Some(head));
         (self.is_rejoining, self.is_readmitted) = (false, false);
     }
 
-    /// Sets the marks as if the satellite had commit-voted for `lock`, and prepare-voted at every height of `view`.
+    /// Sets the marks as if the satellite had commit-voted for `lock`, and prepare- and fast-voted at every height of `view`.
     pub fn readmit_at(&mut self, lock: BlockId, view: View) {
         let view_end = BlockId { view, height: u64::MAX, hash: Hash::default(), ..lock };
         self.last_prepare = self.last_prepare.max(Some(view_end));
+        self.fast.last_vote = self.fast.last_vote.max(Some(view_end));
         self.last_commit = self.last_commit.max(Some(lock));
         self.last_report = self.last_report.max(Some((lock.committee_epoch, view)));
         self.is_readmitted = true;
     }
+}
 
-    /// Within a view, the votes of one phase lie on one chain. The tree keeps the block of the last vote until it is
-    /// final or conflicts with a final block, and in neither case can it conflict with a later certificate.
-    fn extends_last_vote(&self, phase: Phase, tree: &BlockTree, block: &BlockId) -> bool {
-        self.is_beyond_last_vote(VoteStatement { phase, block: *block })
-            && self.get_last_vote(phase).is_none_or(|last| {
-                last.view != block.view
-                    || !tree.contains_block(&last)
-                    || tree.list_ancestry(&block.hash).any(|node| node.id == last)
-            })
-    }
+fn is_beyond_mark(mark: Option<BlockId>, block: BlockId) -> bool {
+    let get_order = |block: BlockId| (block.committee_epoch, Position::from(block));
+    mark.is_none_or(|last| get_order(block) > get_order(last))
+}
+
+/// Within a view, a node's signatures of one kind lie on one chain. The tree keeps the block of the last one, `mark`,
+/// until it is final or conflicts with a final block, and in neither case can it conflict with a later certificate.
+pub(crate) fn extends_mark(tree: &BlockTree, mark: Option<BlockId>, block: &BlockId) -> bool {
+    is_beyond_mark(mark, *block)
+        && mark
+            .is_none_or(|last| last.view != block.view || !tree.contains_block(&last) || tree.is_ancestor(&last, block))
 }

@@ -1,7 +1,7 @@
 //! What a node tells a peer about its holdings, and what it believes about the peer's.
 
 use crate::{
-    Complaint, Item, Message, Position, Proposer, SignedReport,
+    Complaint, Denials, Item, Message, Position, Proposer, SignedReport,
     anchor_transfer::{AnchorRanges, LogKnowledge},
     block::{BlockKey, get_block_key},
     item::ItemKey,
@@ -37,6 +37,11 @@ pub struct Summary {
     /// The receiver's newest signatures that the sender knows. They reveal a rolled-back disk.
     pub(crate) receiver_votes: Vec<Vote>,
     pub(crate) receiver_report: Option<SignedReport>,
+    pub(crate) receiver_denial: Option<Denials>,
+    /// The highest endorsed block of each branch.
+    pub(crate) endorsements: Vec<BlockKey>,
+    pub(crate) denials: Vec<(BlockKey, Bitmap)>,
+    pub(crate) releases: Vec<BlockKey>,
 }
 
 /// How far a node has come.
@@ -78,7 +83,7 @@ pub(crate) struct Knowledge {
     pub handover_count: u32,
     pub blocks: BTreeSet<BlockKey>,
     /// By [`NodeId`] and [`Phase`]. Every poll compares all votes, so this is no map.
-    votes: Vec<[Position; 2]>,
+    votes: Vec<[Position; Phase::ALL.len()]>,
     /// The replica's count of received votes at which the peer lacked none that it could use.
     pub drained_vote_count: Option<u64>,
     pub complaints: BTreeSet<(Complaint, NodeId)>,
@@ -86,6 +91,11 @@ pub(crate) struct Knowledge {
     pub heartbeats: BTreeMap<Proposer, MissionTime>,
     pub logs: BTreeMap<LogId, LogKnowledge>,
     pub items: BTreeSet<ItemKey>,
+    /// The block of the last endorsement share that was sent to the peer.
+    pub sent_share: Option<BlockId>,
+    endorsements: BTreeSet<BlockKey>,
+    denials: BTreeSet<(BlockKey, NodeId)>,
+    releases: BTreeSet<BlockKey>,
 }
 
 impl From<&Summary> for Knowledge {
@@ -98,6 +108,8 @@ impl From<&Summary> for Knowledge {
         });
         let complaints = (summary.complaints.iter())
             .flat_map(|(complaint, signers)| list_signers(signers).map(|signer| (*complaint, signer)));
+        let denials =
+            summary.denials.iter().flat_map(|(block, signers)| list_signers(signers).map(|signer| (*block, signer)));
         let mut knowledge = Self {
             progress: summary.progress,
             handover_count: summary.handover_count,
@@ -109,6 +121,10 @@ impl From<&Summary> for Knowledge {
             heartbeats: summary.heartbeats.iter().copied().collect(),
             logs: BTreeMap::new(),
             items: summary.items.iter().copied().collect(),
+            sent_share: None,
+            endorsements: summary.endorsements.iter().copied().collect(),
+            denials: denials.take(MAX_SIGNER_ENTRY_COUNT).collect(),
+            releases: summary.releases.iter().copied().collect(),
         };
         votes.for_each(|(phase, voter, position)| knowledge.record_vote(phase, voter, position));
         for (log, size) in &summary.log_sizes {
@@ -124,6 +140,26 @@ impl From<&Summary> for Knowledge {
 impl Knowledge {
     pub fn has_block(&self, id: &BlockId) -> bool {
         self.blocks.contains(&get_block_key(&id.hash))
+    }
+
+    pub fn has_endorsement(&self, block: &BlockId) -> bool {
+        self.endorsements.contains(&get_block_key(&block.hash))
+    }
+
+    pub fn has_denial(&self, block: &BlockId, signer: NodeId) -> bool {
+        self.denials.contains(&(get_block_key(&block.hash), signer))
+    }
+
+    pub fn has_release(&self, block: &BlockId) -> bool {
+        self.releases.contains(&get_block_key(&block.hash))
+    }
+
+    /// Forgets the blocks other than `kept_blocks`, with their endorsements, denials and releases.
+    pub fn retain_blocks(&mut self, kept_blocks: impl Iterator<Item = BlockKey>) {
+        self.blocks = kept_blocks.filter(|key| self.blocks.contains(key)).collect();
+        self.endorsements.retain(|key| self.blocks.contains(key));
+        self.denials.retain(|(key, _)| self.blocks.contains(key));
+        self.releases.retain(|key| self.blocks.contains(key));
     }
 
     pub fn has_vote(&self, vote: &Vote) -> bool {
@@ -163,7 +199,12 @@ impl Knowledge {
     /// Records that the peer has the content of `message`. The callers record final heads and certificates.
     pub fn record_message(&mut self, message: &Message) {
         match message {
-            Message::Summary(_) | Message::Jump(_) | Message::Certificate(_) => {}
+            Message::Summary(_) | Message::Jump(_) | Message::Certificate(_) | Message::EndorsementShare(_) => {}
+            Message::Endorsement(endorsement) => self.endorsements.extend([get_block_key(&endorsement.block.hash)]),
+            Message::Release(certificate) => self.releases.extend([get_block_key(&certificate.block.hash)]),
+            Message::Denials(Denials { block, signatures }) => {
+                self.denials.extend(signatures.iter().map(|(signer, _)| (get_block_key(&block.hash), *signer)));
+            }
             Message::Handover(handover) => self.handover_count = self.handover_count.max(handover.committee.epoch),
             Message::View(certificate) => self.record_view(certificate.complaint.target),
             Message::Block(signed) => {

@@ -105,6 +105,33 @@ impl BlockTree {
         std::iter::successors(self.get_node(hash), |node| self.get_node(&node.header.parent_hash))
     }
 
+    /// Returns whether `block` is `ancestor` or descends from it. Both are in the tree, or are its root.
+    pub fn is_ancestor(&self, ancestor: &BlockId, block: &BlockId) -> bool {
+        if *ancestor == self.root {
+            return true;
+        }
+        if self.is_on_tip_chain(block) {
+            return ancestor.height <= block.height && self.is_on_tip_chain(ancestor);
+        }
+        let mut ancestry = self.list_ancestry(&block.hash);
+        ancestry.find(|node| node.id.height <= ancestor.height).is_some_and(|node| node.id == *ancestor)
+    }
+
+    /// Returns whether no chain holds both blocks.
+    pub fn is_conflict(&self, left: &BlockId, right: &BlockId) -> bool {
+        !self.is_ancestor(left, right) && !self.is_ancestor(right, left)
+    }
+
+    /// Returns the parent of a block above the root.
+    pub fn get_parent_id(&self, block: &BlockId) -> Option<BlockId> {
+        Some(self.get_parent(&self.get_node(&block.hash)?.header.parent_hash)?.id)
+    }
+
+    /// Returns whether some block is not on the tip's chain.
+    pub fn has_branches(&self) -> bool {
+        self.nodes.len() > self.tip_chain.len()
+    }
+
     pub fn is_on_tip_chain(&self, id: &BlockId) -> bool {
         let index = id.height.checked_sub(self.root.height + 1).and_then(|index| usize::try_from(index).ok());
         *id == self.root || index.and_then(|index| self.tip_chain.get(index)).is_some_and(|node| node.id == *id)
@@ -121,12 +148,12 @@ impl BlockTree {
         extends_tip
     }
 
-    /// Makes the highest descendant of `certified` the tip, unless only another branch has reached `view`.
+    /// Makes the highest descendant of `base` the tip, unless only another branch has reached `view`.
     /// Returns the blocks that left the tip's chain.
-    pub fn select_tip(&mut self, certified: &BlockId, view: View) -> Vec<Arc<Node>> {
+    pub fn select_tip(&mut self, base: &BlockId, view: View) -> Vec<Arc<Node>> {
         let get_preference = |node: &&Arc<Node>| (Position::from(node.id), self.is_on_tip_chain(&node.id));
-        let descendants = self.list_descendants(&certified.hash);
-        let mut tip = descendants.into_iter().max_by_key(get_preference).map_or(*certified, |node| node.id);
+        let descendants = self.list_descendants(&base.hash);
+        let mut tip = descendants.into_iter().max_by_key(get_preference).map_or(*base, |node| node.id);
         if tip.view < view {
             tip = self
                 .list_nodes()

@@ -60,17 +60,39 @@ impl ViewCertificate {
         complaint: Complaint,
         signatures: &BTreeMap<NodeId, BlsSignature>,
     ) -> Option<Self> {
-        let indexes: Vec<_> = signatures.keys().map(|&signer| committee.get_index(signer)).collect::<Option<_>>()?;
-        let signature = context.scheme.aggregate_bls(&signatures.values().copied().collect::<Vec<_>>())?;
-        Some(Self { complaint, signers: Bitmap::from_indexes(committee.members.len(), indexes), signature })
+        let (signers, signature) = aggregate_signatures(context, committee, signatures)?;
+        Some(Self { complaint, signers, signature })
     }
 
     pub(crate) fn verify(&self, context: &CryptoContext, committee: &Committee) -> Result<(), CertificateError> {
-        let members = self.signers.select_members(&committee.members)?;
-        check_quorum(members.len(), committee.members.len())?;
-        let keys = members.iter().map(|member| &member.keys.bls).collect();
-        verify_groups(context, &[BlsGroup { keys, message: context.compute_message(&self.complaint) }], &self.signature)
+        let aggregate = (&self.signers, &self.signature);
+        verify_signers(context, committee, &self.complaint, aggregate, committee.get_quorum_size())
     }
+}
+
+/// Aggregates the `signatures` of one statement. Returns `None` if a signer is not a member of `committee`.
+pub(crate) fn aggregate_signatures(
+    context: &CryptoContext,
+    committee: &Committee,
+    signatures: &BTreeMap<NodeId, BlsSignature>,
+) -> Option<(Bitmap, BlsSignature)> {
+    let indexes: Vec<_> = signatures.keys().map(|&signer| committee.get_index(signer)).collect::<Option<_>>()?;
+    let signature = context.scheme.aggregate_bls(&signatures.values().copied().collect::<Vec<_>>())?;
+    Some((Bitmap::from_indexes(committee.members.len(), indexes), signature))
+}
+
+/// Checks that at least `quorum_size` members of `committee` have signed `statement`.
+pub(crate) fn verify_signers(
+    context: &CryptoContext,
+    committee: &Committee,
+    statement: &impl Statement,
+    (signers, signature): (&Bitmap, &BlsSignature),
+    quorum_size: usize,
+) -> Result<(), CertificateError> {
+    let members = signers.select_members(&committee.members)?;
+    check_signer_count(members.len(), quorum_size)?;
+    let keys = members.iter().map(|member| &member.keys.bls).collect();
+    verify_groups(context, &[BlsGroup { keys, message: context.compute_message(statement) }], signature)
 }
 
 /// A satellite's lock after it entered `view`.

@@ -47,10 +47,11 @@ impl VoteTable {
         &self,
         context: &CryptoContext,
         tree: &BlockTree,
+        phase: Phase,
         certified: Position,
     ) -> Option<QuorumCertificate> {
         let committee = &tree.get_root().state.registry.committee;
-        let quorum_size = committee.get_quorum_size();
+        let quorum_size = committee.get_certificate_size(phase)?;
         if self.list_votes_above(certified).count() < quorum_size {
             return None;
         }

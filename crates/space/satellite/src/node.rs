@@ -112,6 +112,10 @@ impl SatelliteNode {
         &self.relay
     }
 
+    pub fn get_relay_mut(&mut self) -> &mut Relay {
+        &mut self.relay
+    }
+
     fn update_gate_clock(&mut self, now: MissionTime) {
         self.gate.handle_time(now, self.uptime_ms.unwrap_or(now.get_ms_since(self.start_time)));
         for (peer, (briefing, is_fresh)) in self.relay.get_briefings_mut().take_received() {

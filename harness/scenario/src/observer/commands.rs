@@ -196,10 +196,13 @@ impl Observer {
             });
             let quorum_size = self.root.quorum_sizes.iter().copied().fold(scenario.fleet.get_root_quorum(), usize::min);
             let start = MissionTime(command.submit_time.0.saturating_sub(FLOOR_TOLERANCE_MS));
-            let floor = topology.compute_quorum_time(command.center, command.satellite, start, quorum_size, 2);
+            let fast_size = self.root.fast_quorum_sizes.first().copied();
+            let floor =
+                topology.compute_finality_time(command.center, command.satellite, start, quorum_size, fast_size);
             if floor.is_none_or(|floor| floor > accepted_time.add_ms(FLOOR_TOLERANCE_MS)) {
-                let description =
-                    format!("command {index} was accepted before {quorum_size} satellites could have voted twice");
+                let description = format!(
+                    "command {index} was accepted before {quorum_size} satellites could have voted twice, or a fast quorum once"
+                );
                 self.record_violation(accepted_time, Promise::P5, description);
             }
         }

@@ -4,7 +4,7 @@ use super::Observer;
 use crate::{ForkReport, Promise};
 use orbital_merkle::{hash_children, hash_leaf};
 use orbital_protocol::{
-    BlockHeader, EpochRecord, EpochStatus, Hash, LogId, MissionTime, NodeId, RootSnapshot, ValidatorId, View,
+    BlockHeader, EpochRecord, EpochStatus, Hash, LogId, MissionTime, NodeId, Phase, RootSnapshot, ValidatorId, View,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -25,6 +25,9 @@ pub(super) struct RootRecords {
     pub height: u64,
     /// The quorum sizes of the committees in final heads.
     pub quorum_sizes: BTreeSet<usize>,
+    pub fast_quorum_sizes: BTreeSet<usize>,
+    /// How many distinct heads were first seen with a fast certificate.
+    pub fast_head_count: usize,
 }
 
 /// The known hashes of one Merkle tree. Nodes skip blocks, so two heads are compared through the subtrees that their
@@ -70,7 +73,11 @@ impl Observer {
             return self.record_violation(now, Promise::P2, description);
         }
         self.check_header(now, header);
-        self.root.quorum_sizes.insert(snapshot.state.registry.committee.get_quorum_size());
+        let committee = &snapshot.state.registry.committee;
+        self.root.quorum_sizes.insert(committee.get_quorum_size());
+        self.root.fast_quorum_sizes.extend(committee.get_certificate_size(Phase::Fast));
+        let phase = snapshot.head.certificate.as_ref().map(|certificate| certificate.phase);
+        self.root.fast_head_count += usize::from(phase == Some(Phase::Fast));
         self.check_ancestry(now, snapshot);
         for &log in snapshot.state.chain.logs.keys() {
             self.check_anchor(now, log, snapshot);

@@ -18,6 +18,11 @@ pub(super) enum Disruption {
     ValidatorTwins(NodeId, Vec<ValidatorId>),
     /// An entry for the twins' side of the center.
     RivalEntry(NodeId),
+    WithheldEndorsements(NodeId),
+    /// Every gateway endorses conflicting blocks.
+    EquivocatingGateways {
+        variant_count: u8,
+    },
     /// A queued operation, submitted through this center.
     Governance(NodeId, Operation),
     /// Plan changes, submitted through this center.
@@ -42,6 +47,7 @@ pub(super) enum Operation {
     /// Replaces the key that signs no operation.
     ReplaceGovernanceKey,
     SetParameters(Parameters),
+    EnableFastPath(FastQuorum),
 }
 
 impl Disruption {
@@ -60,6 +66,14 @@ impl Disruption {
                 simulation.submit_entry(center, Branch::Second, entry)
             }
             &Self::PlanChange(center, action) => action.submit_changes(scenario, simulation, center),
+            &Self::WithheldEndorsements(gateway) => {
+                simulation.withhold_endorsements(gateway);
+                Ok(())
+            }
+            &Self::EquivocatingGateways { variant_count } => {
+                simulation.equivocate_endorsements(variant_count);
+                Ok(())
+            }
             Self::Governance(center, operation) => {
                 let actions = operation.prepare_actions(scenario, simulation, *center);
                 simulation.submit_governance(*center, actions)
@@ -129,6 +143,7 @@ impl Operation {
                 governance_keys.keys.push(keys.ed25519);
                 vec![SetGovernanceKeys { keys: governance_keys }]
             }
+            Self::EnableFastPath(quorum) => vec![EnableFastPath { quorum }],
             Self::SetParameters(ref parameters) => vec![SetParameters { parameters: parameters.clone() }],
         }
     }

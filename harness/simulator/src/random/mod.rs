@@ -6,6 +6,7 @@
 
 mod check;
 mod disruption;
+mod fast_path;
 mod faults;
 mod planner;
 
@@ -54,6 +55,8 @@ pub struct RandomRun {
     options: SimulationOptions,
     shape: PlanShape,
     parameters: Parameters,
+    /// The fast quorum of genesis.
+    fast_quorum: FastQuorum,
     /// In time order.
     disruptions: Vec<(MissionTime, Disruption)>,
 }
@@ -100,7 +103,8 @@ impl RandomRun {
             configure_fleet: Arc::new(move |spec| spec.parameters = genesis_parameters.clone()),
             ..SimulationOptions::default()
         };
-        let mut run = Self { scenario, options, shape, parameters, disruptions: Vec::new() };
+        let mut run =
+            Self { scenario, options, shape, parameters, fast_quorum: FastQuorum::Off, disruptions: Vec::new() };
         run.draw_commands(random);
         run.add_satellite_faults(random);
         run.add_root_faults(random);
@@ -108,6 +112,7 @@ impl RandomRun {
         run.add_operations(random);
         run.options.has_monotonic_counter = random.random_ratio(1, 3);
         run.add_planner(random);
+        run.add_fast_path_faults(random);
         run.disruptions.sort_by_key(|(time, _)| *time);
         run
     }
@@ -181,7 +186,7 @@ impl fmt::Display for RandomRun {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { scenario, options, .. } = self;
         writeln!(formatter, "{:?}, {:?} passes, {:?}", scenario.fleet, self.shape, scenario.link)?;
-        writeln!(formatter, "{:?}", self.parameters)?;
+        writeln!(formatter, "{:?}, fast_quorum {}", self.parameters, self.fast_quorum)?;
         writeln!(formatter, "Byzantine nodes: {:?}, {:?}", options.byzantine_behavior, options.fork)?;
         writeln!(formatter, "has_monotonic_counter {}", options.has_monotonic_counter)?;
         let (loss, jitter_ms) = (options.validator_message_loss, options.validator_jitter_ms);

@@ -2,6 +2,7 @@
 
 mod disk;
 mod effects;
+mod endorsement_faults;
 mod host;
 mod lost_votes;
 
@@ -77,6 +78,7 @@ pub(crate) struct Space {
     /// The number of each open WAN session, under both orders of its ends.
     wan_sessions: BTreeMap<(HostId, HostId), u64>,
     wan_session_count: u64,
+    withholding_gateways: BTreeSet<NodeId>,
     /// The hosts that have had input since their last poll.
     unpolled: BTreeSet<HostId>,
     pub lost_votes: LostVotes,
@@ -101,6 +103,7 @@ impl Space {
             twin_links: BTreeSet::new(),
             wan_sessions: BTreeMap::new(),
             wan_session_count: 0,
+            withholding_gateways: BTreeSet::new(),
             unpolled: BTreeSet::new(),
             lost_votes: LostVotes::default(),
         };
@@ -127,6 +130,7 @@ impl Space {
             }
             SpaceEvent::WanMessage { sender, recipient, session, message } => {
                 if self.wan_sessions.get(&(sender, recipient)) == Some(&session)
+                    && !self.is_withheld(sender.node, &message)
                     && let Some(gateway) = self.get_gateway_for_input(recipient)
                 {
                     gateway.handle_wan_message(context.get_local_time(recipient.node), sender.node, *message);

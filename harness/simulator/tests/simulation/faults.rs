@@ -67,7 +67,7 @@ fn repair_flipped_bits_without_rejoin() {
         create_fault(FaultKind::SatelliteBitFlip { nodes: (1..=4).map(NodeId).collect(), count: 30 }, 0.0, Some(12.0));
     let mut simulation = Simulation::new(&create_scenario(&COMMANDS, vec![fault]), &SimulationOptions::default());
     assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed; 3]);
-    assert!(simulation.get_client_head(CENTERS[0]).state.chain.rejoins.is_empty());
+    assert!(simulation.get_client_head(CENTERS[0]).state.chain.rejoins.keys().all(|node| node.is_center()));
 }
 
 #[test]
@@ -154,17 +154,21 @@ fn report_lost_entries_if_every_validator_loses_its_disk() {
 #[test]
 fn apply_known_settings_and_name_invalid_ones() {
     let mut options = SimulationOptions::default();
-    for setting in ["block_window=7", "lock_rule=unlock", "fixed_timeout_ms=5000"] {
-        options.apply_setting(setting).unwrap();
+    for setting in ["block_window=7", "lock_rule=unlock", "fixed_timeout_ms=5000", "fast_quorum=21"] {
+        options.apply_setting(setting, 31).unwrap();
     }
     let mut spec = FleetSpec::new(4, 1);
     (options.configure_fleet)(&mut spec);
     assert_eq!((spec.parameters.block_window, spec.parameters.lock_rule), (7, LockRule::Unlock));
+    assert_eq!(spec.fast_quorum, FastQuorum::Low);
     assert_eq!(options.tuning.fixed_timeout_ms, Some(5000));
-    for (setting, expected) in
-        [("block_window=many", "not a value of block_window"), ("colour=1", "colour"), ("x", "KEY=VALUE")]
-    {
-        assert!(options.apply_setting(setting).unwrap_err().to_string().contains(expected));
+    for (setting, expected) in [
+        ("block_window=many", "not a value of block_window"),
+        ("colour=1", "colour"),
+        ("x", "KEY=VALUE"),
+        ("fast_quorum=27", "high or 28"),
+    ] {
+        assert!(options.apply_setting(setting, 31).unwrap_err().to_string().contains(expected));
     }
 }
 

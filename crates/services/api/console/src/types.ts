@@ -20,7 +20,8 @@ export interface Overview {
   head: { height: number; hash: string; view: { term: number; rank: number } };
   satellites: { satellite: number; incarnation: number }[];
   quorum_size: number;
-  blocks_in_flight: { height: number; prepare_count: number; commit_count: number }[] | null;
+  fast_quorum_size: number | null;
+  blocks_in_flight: { height: number; prepare_count: number; commit_count: number; fast_count: number }[] | null;
   centers: Center[];
   forks: Fork[];
 }
@@ -124,6 +125,7 @@ export interface PendingVotes {
   phase: "proposal" | "prepare" | "commit" | "final";
   height: number | null;
   voters: number[];
+  fast_voters: number[] | null;
   missing: { satellite: number; is_silent: boolean; next_pass: { center: number; start_ms: number } | null }[];
 }
 

@@ -45,6 +45,8 @@ struct PendingVotes {
     phase: VotePhase,
     height: Option<u64>,
     voters: Vec<NodeId>,
+    /// `None` unless fast votes can finalize the block.
+    fast_voters: Option<Vec<NodeId>>,
     /// The missing votes, in the order of their next passes.
     missing: Vec<MissingVote>,
 }
@@ -146,7 +148,9 @@ fn summarize_votes(
         })
         .collect();
     missing.sort_by_key(|vote| vote.next_pass.map_or(MissionTime::MAX, |pass| pass.start_ms));
-    PendingVotes { gateway, phase, height: progress.height, voters, missing }
+    let has_fast_path = progress.height.is_some() && (progress.is_fast_path_open || !progress.fast_voters.is_empty());
+    let fast_voters = has_fast_path.then_some(progress.fast_voters);
+    PendingVotes { gateway, phase, height: progress.height, voters, fast_voters, missing }
 }
 
 #[cfg(test)]

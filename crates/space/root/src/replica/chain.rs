@@ -1,7 +1,9 @@
 //! The transitions of the chain: new blocks, certificates, final heads and views. All inputs here are verified.
 
 use super::{Replica, monitor::Monitor};
-use crate::{Equivocation, Item, Position, SignedBlock, ViewCertificate, get_first_view, tree::Node};
+use crate::{
+    Equivocation, Item, Position, SignedBlock, ViewCertificate, get_first_view, safety::FastMarks, tree::Node,
+};
 use orbital_protocol::*;
 use std::{cmp::Reverse, sync::Arc};
 
@@ -23,33 +25,42 @@ impl Replica {
         for item in node.signed.block.items.iter().filter(|item| !matches!(item, Item::Anchor(_))) {
             self.pool.insert_item(&self.context, &self.tree, self.now, item, true);
         }
-        if self.tree.list_nodes().len() as u64 > 2 * self.get_block_window() + SPARE_BLOCK_COUNT {
-            let mut sessions: Vec<_> = self.sessions.values().filter(|session| session.last_block.is_some()).collect();
-            sessions.sort_by_key(|session| Reverse(session.last_activity));
-            let branches = sessions.iter().take(PROTECTED_PEER_COUNT).filter_map(|session| session.last_block);
-            let leaves: Vec<_> = self.list_essential_blocks().chain(branches).chain([node.id.hash]).collect();
-            self.tree.retain_chains(leaves);
-        }
         // A satellite syncs its blocks when it signs. A gateway signs no vote, and its blocks may be the only copies.
         self.needs_sync |= self.config.node.is_center();
         self.needs_certificate_check = true;
         self.revision += 1;
     }
 
+    /// Bounds the tree. The chain of `newest_block` stays.
+    pub(super) fn evict_blocks(&mut self, newest_block: Hash) {
+        if self.tree.list_nodes().len() as u64 > 2 * self.get_block_window() + SPARE_BLOCK_COUNT {
+            let mut sessions: Vec<_> = self.sessions.values().filter(|session| session.last_block.is_some()).collect();
+            sessions.sort_by_key(|session| Reverse(session.last_activity));
+            let branches = sessions.iter().take(PROTECTED_PEER_COUNT).filter_map(|session| session.last_block);
+            let leaves: Vec<_> = self.list_essential_blocks().chain(branches).chain([newest_block]).collect();
+            self.tree.retain_chains(leaves);
+            self.prune_fast_evidence();
+        }
+    }
+
     /// Lists the blocks whose chains the voting rules depend on.
     pub(super) fn list_essential_blocks(&self) -> impl Iterator<Item = Hash> + use<> {
-        let blocks =
-            [Some(self.get_certified(Phase::Prepare)), self.vote_state.last_prepare, self.vote_state.last_commit];
-        blocks.into_iter().flatten().map(|block| block.hash)
+        let votes = Phase::ALL.map(|phase| self.vote_state.get_last_vote(phase));
+        let FastMarks { lock, last_endorsed, .. } = self.vote_state.fast;
+        let blocks = [Some(self.get_certified(Phase::Prepare)), lock, last_endorsed];
+        let branches = self.list_rival_branches().into_iter().map(|branch| branch.endorsed);
+        votes.into_iter().chain(blocks).flatten().chain(branches).map(|block| block.hash)
     }
 
     pub(super) fn form_certificates(&mut self) {
         if !std::mem::take(&mut self.needs_certificate_check) {
             return;
         }
-        for phase in [Phase::Commit, Phase::Prepare] {
+        for phase in [Phase::Commit, Phase::Fast, Phase::Prepare] {
             let certified = self.get_certified(phase).into();
-            if let Some(certificate) = self.get_votes(phase).build_certificate(&self.context, &self.tree, certified) {
+            if let Some(certificate) =
+                self.get_votes(phase).build_certificate(&self.context, &self.tree, phase, certified)
+            {
                 self.apply_certificate(Arc::new(certificate));
             }
         }
@@ -80,6 +91,7 @@ impl Replica {
     pub(super) fn apply_head(&mut self, snapshot: Arc<RootSnapshot>) {
         let (previous_epoch, previous_registry) = (self.get_epoch(), self.get_final_state().registry.get_hash());
         let dropped_blocks = self.tree.advance_root(snapshot);
+        self.prune_fast_evidence();
         let head = self.tree.get_root().id;
         tracing::debug!(node = %self.config.node, height = head.height, view = %head.view, "finalized a root block");
         self.prepare_certificate.take_if(|(block, _)| !self.tree.contains_block(block) || *block < head);
@@ -140,7 +152,9 @@ impl Replica {
 
     /// Chooses the tip again, and returns the items of abandoned blocks to the pool.
     pub(super) fn select_tip(&mut self, mut dropped_blocks: Vec<Arc<Node>>) {
-        dropped_blocks.extend(self.tree.select_tip(&self.get_certified(Phase::Prepare), self.view));
+        let certified = self.get_certified(Phase::Prepare);
+        let base = if certified.view < self.view { self.get_view_base() } else { certified };
+        dropped_blocks.extend(self.tree.select_tip(&base, self.view));
         self.pool.update_tip(&self.context, self.now, self.tree.get_tip());
         for item in dropped_blocks.iter().flat_map(|node| &node.signed.block.items) {
             self.pool.insert_item(&self.context, &self.tree, self.now, item, true);

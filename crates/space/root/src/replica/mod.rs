@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod chain;
+mod endorse;
 mod monitor;
 mod pacing;
 mod probe;
@@ -9,6 +10,7 @@ mod propose;
 mod readmit;
 mod receive;
 mod recover;
+mod release;
 mod send;
 mod vote;
 
@@ -16,8 +18,9 @@ pub use propose::{Proposal, ProposalError};
 
 use crate::{
     BlockError, Complaint, DurableState, Equivocation, Item, Parent, Proposer, ReplicaConfig, SessionKind,
-    SignedReport, StoredState, Tuning, ViewCertificate, get_first_view, heartbeat::HeartbeatTable, pool::Pool,
-    safety::VoteState, session::Session, summary::Progress, tree::BlockTree, votes::VoteTable,
+    SignedReport, StoredState, Tuning, ViewCertificate, durable::FastEvidence, endorsement::ShareTable, get_first_view,
+    heartbeat::HeartbeatTable, pool::Pool, safety::VoteState, session::Session, summary::Progress, tree::BlockTree,
+    votes::VoteTable,
 };
 use monitor::Monitor;
 use orbital_contact_plan::ContactPlan;
@@ -68,6 +71,8 @@ pub struct Status {
     /// The height of the highest block with a prepare certificate.
     pub certified_height: u64,
     pub tip_height: u64,
+    /// The height of the fast lock, which is the final head unless a fast vote is in flight.
+    pub fast_lock_height: u64,
     /// The blocks in memory, on all branches.
     pub block_count: usize,
     pub pending_item_count: usize,
@@ -101,13 +106,17 @@ pub struct Replica {
     vote_state: VoteState,
 
     /// By [`Phase`].
-    votes: [VoteTable; 2],
+    votes: [VoteTable; Phase::ALL.len()],
     /// How many votes have ever entered `votes`.
     vote_count: u64,
     complaints: BTreeMap<Complaint, BTreeMap<NodeId, BlsSignature>>,
     /// The reports of the current view.
     reports: BTreeMap<NodeId, SignedReport>,
     equivocation: Option<Arc<Equivocation>>,
+    fast_evidence: FastEvidence,
+    /// Only gateways collect shares.
+    endorsement_shares: ShareTable,
+    denials: BTreeMap<BlockId, BTreeMap<NodeId, BlsSignature>>,
     heartbeats: HeartbeatTable,
     pool: Pool,
     /// Submitted anchors that depend on a later final head, oldest first.
@@ -140,13 +149,18 @@ impl Replica {
         let is_lost = match stored {
             StoredState::Provisioned => false,
             StoredState::Lost => true,
-            StoredState::Restored(state) => replica.restore_state(state).is_err_and(|error| {
-                tracing::error!(node = %config.node, %error, "discarding the stored root state");
-                replica = Self::create_at_genesis(config, now);
-                true
-            }),
+            StoredState::Restored(state) => match replica.restore_state(state) {
+                Ok(()) => false,
+                Err(error) => {
+                    tracing::error!(node = %config.node, %error, "discarding the stored root state");
+                    replica = Self::create_at_genesis(config, now);
+                    true
+                }
+            },
         };
-        if is_lost || replica.vote_state.is_rejoining {
+        if replica.config.node.is_center() {
+            replica.draw_rejoin_nonce();
+        } else if is_lost || replica.vote_state.is_rejoining {
             replica.begin_rejoin();
         }
         replica.apply_registry();
@@ -171,6 +185,9 @@ impl Replica {
             complaints: BTreeMap::new(),
             reports: BTreeMap::new(),
             equivocation: None,
+            fast_evidence: FastEvidence::default(),
+            endorsement_shares: ShareTable::default(),
+            denials: BTreeMap::new(),
             heartbeats: HeartbeatTable::default(),
             pool: Pool::default(),
             early_items: VecDeque::new(),
@@ -321,6 +338,7 @@ impl Replica {
             final_height: self.get_final_height(),
             certified_height: self.get_certified(Phase::Prepare).height,
             tip_height: self.tree.get_tip().id.height,
+            fast_lock_height: self.vote_state.get_fast_lock(&self.tree).height,
             block_count: self.tree.list_nodes().len(),
             pending_item_count: self.pool.count_items(),
             commit_vote_count: count_votes(Phase::Commit),
@@ -339,8 +357,10 @@ impl Replica {
             self.form_certificates();
             self.advance_rejoin();
             self.advance_readmission();
+            self.advance_releases();
             self.sign_report();
             self.run_proposer();
+            self.endorse_tip();
             self.cast_votes();
             if self.revision == revision {
                 break;

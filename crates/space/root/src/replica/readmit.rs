@@ -1,20 +1,25 @@
 //! Acts on a readmission while it is pending, since the root cannot finalize it before.
 
 use super::Replica;
-use crate::{Item, Position, RecoveryReport};
+use crate::{Denials, Item, Position, RecoveryReport};
 use orbital_protocol::*;
 use std::sync::Arc;
 
 impl Replica {
     pub fn create_recovery_report(&self) -> RecoveryReport {
         let rejoins = self.pool.list_keyed_items().filter_map(|(_, item)| match item {
-            Item::Rejoin(signed) => Some(SignedRejoin::clone(signed)),
+            Item::Rejoin(signed) if signed.request.satellite.is_satellite() => Some(SignedRejoin::clone(signed)),
             _ => None,
         });
         RecoveryReport {
             prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| (**certificate).clone()),
             view_certificate: self.view_certificate.as_deref().cloned(),
             rejoins: rejoins.collect(),
+            denials: (self.list_contested_blocks().into_iter())
+                .filter_map(|block| {
+                    Some(Denials { block, signatures: Vec::from_iter(self.denials.get(&block)?.clone()) })
+                })
+                .collect(),
         }
     }
 
@@ -39,6 +44,8 @@ impl Replica {
         let lock = own_vote.map_or(certified, |vote| vote.statement.block.max(certified));
         tracing::warn!(node = %self.config.node, lock_height = lock.height, %view, "readmitted by governance");
         self.vote_state.readmit_at(lock, view);
+        // The satellite may have fast-voted for any endorsed block.
+        self.vote_state.fast.lock = Some(self.get_view_base()).filter(|base| *base != certified);
         self.needs_sync = true;
         self.revision += 1;
     }

@@ -18,7 +18,7 @@ const MAX_SILENT_PROPOSER_COUNT: usize = MAX_RANK_STEP as usize + 2;
 /// A day of anchors from 24 centers, at most 4 kB each.
 const MAX_EARLY_ITEM_COUNT: usize = 2048;
 
-type Outcome = Result<Verdict, BlockError>;
+pub(super) type Outcome = Result<Verdict, BlockError>;
 
 impl Replica {
     /// Handles a message from an authenticated `peer`.
@@ -94,6 +94,7 @@ impl Replica {
         )?;
         let (header, state) = self.validate_block(block, parent)?;
         self.insert_block(Arc::clone(signed), header, state);
+        self.evict_blocks(block.compute_id().hash);
         Ok(Verdict::Accepted)
     }
 
@@ -161,6 +162,10 @@ impl Replica {
             Message::Equivocation(equivocation) => self.receive_equivocation(equivocation),
             Message::Heartbeat(signed) => self.receive_heartbeat(signed),
             Message::Item(item) => Ok(self.receive_item(item)),
+            Message::EndorsementShare(share) => Ok(self.receive_share(peer, *share)),
+            Message::Endorsement(endorsement) => self.receive_endorsement(endorsement),
+            Message::Denials(denials) => self.receive_denials(denials),
+            Message::Release(certificate) => self.receive_release(certificate),
         };
         let verdict = outcome.unwrap_or_else(Verdict::Invalid);
         let Some(session) = self.sessions.get_mut(&peer) else { return verdict };
@@ -209,8 +214,10 @@ impl Replica {
             if includes_certificates && progress.certified != previous.certified {
                 knowledge.record_certified(progress.certified);
             }
-            // A view change reorders blocks and items, which takes a full comparison.
-            if is_wan_peer && progress.view == previous.view && session.idle_revision == Some(previous_revision) {
+            // A view change reorders blocks and items, which takes a full comparison. A share may complete an endorsement
+            // that the other gateways cannot form.
+            let has_news = progress.view != previous.view || matches!(message, Message::EndorsementShare(_));
+            if is_wan_peer && !has_news && session.idle_revision == Some(previous_revision) {
                 session.idle_revision = Some(self.revision);
             }
         }
@@ -236,11 +243,22 @@ impl Replica {
         }
     }
 
+    /// Fails unless the tree holds `block`, which a message refers to.
+    pub(super) fn require_block(&self, block: &BlockId) -> Result<(), Verdict> {
+        self.check_epoch(block.committee_epoch)?;
+        let head = self.tree.get_root().id;
+        if block.height <= head.height || block.view < head.view {
+            return Err(Verdict::Ignored);
+        }
+        self.tree.contains_block(block).then_some(()).ok_or(Verdict::Deferred)
+    }
+
     fn receive_summary(&mut self, peer: NodeId, summary: &Summary) -> Outcome {
-        if codec::get_encoded_size(summary) > MAX_SUMMARY_BYTES || summary.receiver_votes.len() > 2 {
+        if codec::get_encoded_size(summary) > MAX_SUMMARY_BYTES || summary.receiver_votes.len() > Phase::ALL.len() {
             return Err(CertificateError::Malformed("summary is too large").into());
         }
         self.check_own_signatures(&summary.receiver_votes, summary.receiver_report.as_slice())?;
+        summary.receiver_denial.iter().try_for_each(|denial| self.check_own_denial(denial))?;
         // A retired satellite keeps its links, but its key may have leaked.
         self.has_exchanged_state |= self.get_final_state().registry.get_node_keys(peer).is_some();
         self.sessions.entry(peer).or_default().apply_summary(self.now, Knowledge::from(summary), summary.needs_reply);
@@ -391,7 +409,7 @@ impl Replica {
     }
 
     /// Verifies signatures of committee members in one batch.
-    fn verify_signatures<S: Statement>(
+    pub(super) fn verify_signatures<S: Statement>(
         &self,
         signatures: impl Iterator<Item = (NodeId, S, BlsSignature)>,
     ) -> Result<(), CertificateError> {
@@ -404,6 +422,6 @@ impl Replica {
     }
 }
 
-fn check_batch_size(size: usize) -> Result<(), CertificateError> {
+pub(super) fn check_batch_size(size: usize) -> Result<(), CertificateError> {
     if size > MAX_BATCH_SIZE { Err(CertificateError::Malformed("batch is too large")) } else { Ok(()) }
 }

@@ -2,7 +2,8 @@
 
 use super::Replica;
 use crate::{
-    Complaints, Item, Message, Position, SessionKind, Summary,
+    Complaints, Denials, Item, Message, Position, SessionKind, Summary,
+    block::get_block_key,
     item::ItemKey,
     message::MAX_BATCH_SIZE,
     session::Session,
@@ -63,8 +64,7 @@ impl Replica {
     fn prune_knowledge(&mut self, now: MissionTime, peer: NodeId) {
         let session = self.sessions.get_mut(&peer).filter(|session| !session.has_recent_summary(now));
         let Some(Session { knowledge: Some(knowledge), .. }) = session else { return };
-        knowledge.blocks =
-            self.tree.list_nodes().map(|node| node.get_key()).filter(|key| knowledge.blocks.contains(key)).collect();
+        knowledge.retain_blocks(self.tree.list_nodes().map(|node| node.get_key()));
         knowledge.complaints.retain(|(complaint, _)| self.complaints.contains_key(complaint));
         knowledge.items.retain(|key| !key.is_superseded(&self.tree.get_snapshot().state));
         for (log, known) in &mut knowledge.logs {
@@ -75,7 +75,7 @@ impl Replica {
     fn create_summary(&self, peer: NodeId, needs_reply: bool) -> Summary {
         let progress = self.get_progress();
         let mut votes: BTreeMap<(Phase, View), Vec<&Vote>> = BTreeMap::new();
-        for phase in [Phase::Prepare, Phase::Commit] {
+        for phase in Phase::ALL {
             for vote in self.get_votes(phase).list_votes_above(self.get_certified(phase).into()) {
                 votes.entry((phase, vote.statement.block.view)).or_default().push(vote);
             }
@@ -112,6 +112,19 @@ impl Replica {
             items: self.pool.list_keyed_items().map(|(key, _)| *key).collect(),
             receiver_votes: self.votes.iter().filter_map(|table| table.get_vote(peer)).copied().collect(),
             receiver_report: self.reports.get(&peer).copied(),
+            receiver_denial: (self.denials.iter().rev()).find_map(|(&block, signatures)| {
+                Some(Denials { block, signatures: vec![(peer, *signatures.get(&peer)?)] })
+            }),
+            endorsements: (self.list_tip_endorsements().take(1))
+                .chain(self.list_rival_branches().into_iter().map(|branch| branch.endorsed))
+                .map(|block| get_block_key(&block.hash))
+                .collect(),
+            denials: (self.denials.iter())
+                .map(|(block, signatures)| {
+                    (get_block_key(&block.hash), create_signer_bitmap(signatures.keys().copied()))
+                })
+                .collect(),
+            releases: self.fast_evidence.releases.keys().map(|block| get_block_key(&block.hash)).collect(),
         }
     }
 
@@ -137,12 +150,14 @@ impl Replica {
             return Some(message);
         }
         if block_streak.is_multiple_of(MAX_BLOCK_STREAK)
-            && let Some(message) = self.select_votes(peer)
+            && let Some(message) = self.select_endorsement(peer, kind).or_else(|| self.select_votes(peer))
         {
             return Some(message);
         }
         (self.select_block(peer))
+            .or_else(|| self.select_endorsement(peer, kind))
             .or_else(|| self.select_votes(peer))
+            .or_else(|| self.select_release(peer))
             .or_else(|| self.select_reports(peer))
             .or_else(|| self.select_item(peer, kind))
             .or_else(|| self.select_complaints(peer, 1))
@@ -194,7 +209,7 @@ impl Replica {
         )
     }
 
-    /// The certified block's chain precedes the tip's. They differ only around a view change.
+    /// The certified block's chain precedes the tip's, and endorsed branches follow. They differ only around a view change.
     fn select_block(&self, peer: &Knowledge) -> Option<Message> {
         let certified = self.get_certified(Phase::Prepare);
         let is_above_head = |id: &BlockId| id.height > peer.progress.head.height && id.view >= peer.progress.head.view;
@@ -203,7 +218,12 @@ impl Replica {
             .then(|| self.tree.list_ancestry(&certified.hash).take_while(|node| is_missing(&node.id)).last())
             .flatten();
         let tip_node = || self.tree.get_tip_chain().iter().rev().take_while(|node| is_missing(&node.id)).last();
-        certified_node.or_else(tip_node).map(|node| Message::Block(Arc::clone(&node.signed)))
+        let branch_node = || {
+            self.list_rival_branches().iter().find_map(|branch| {
+                self.tree.list_ancestry(&branch.endorsed.hash).take_while(|node| is_missing(&node.id)).last()
+            })
+        };
+        certified_node.or_else(tip_node).or_else(branch_node).map(|node| Message::Block(Arc::clone(&node.signed)))
     }
 
     /// Returns the prepare certificate or a batch of votes, for blocks that the peer has.
@@ -218,7 +238,11 @@ impl Replica {
         if peer.drained_vote_count == Some(self.vote_count) {
             return None;
         }
-        let phases = [(Phase::Commit, peer.progress.head), (Phase::Prepare, peer.progress.certified)];
+        let phases = [
+            (Phase::Fast, peer.progress.head),
+            (Phase::Commit, peer.progress.head),
+            (Phase::Prepare, peer.progress.certified),
+        ];
         let votes = phases.into_iter().flat_map(|(phase, peer_certified)| {
             let votes = self.get_votes(phase).list_votes_above(self.get_certified(phase).into());
             votes.filter(move |vote| get_vote_position(vote) > peer_certified)
@@ -262,6 +286,6 @@ impl Replica {
     }
 }
 
-fn collect_batch<T>(values: impl Iterator<Item = T>) -> Option<Vec<T>> {
+pub(super) fn collect_batch<T>(values: impl Iterator<Item = T>) -> Option<Vec<T>> {
     Some(values.take(MAX_BATCH_SIZE).collect::<Vec<_>>()).filter(|batch| !batch.is_empty())
 }

@@ -1,7 +1,7 @@
 //! Signs the votes and reports that the rules allow.
 
 use super::Replica;
-use crate::{Report, SignedReport};
+use crate::{Complaint, Report, SignedReport};
 use orbital_protocol::*;
 
 /// A peer that has been quiet for this long is not in the middle of a transfer.
@@ -18,12 +18,8 @@ impl Replica {
     pub(super) fn cast_votes(&mut self) {
         let deadline = self.vote_deadline.take();
         let Some(signer) = self.get_voting_signer() else { return };
-        let certified = self.get_certified(Phase::Prepare);
-        let statements = [Phase::Prepare, Phase::Commit].map(|phase| {
-            let next = self.vote_state.select_vote(phase, &self.tree, self.view, certified, self.get_lock_rule());
-            next.or_else(|| self.find_forgotten_vote(phase))
-        });
-        if statements == [None, None] {
+        let statements = Phase::ALL.map(|phase| self.select_vote(phase).or_else(|| self.find_forgotten_vote(phase)));
+        if statements.iter().all(Option::is_none) {
             return;
         }
         // One vote after the last block of a transfer replaces a signature and a sync for each block.
@@ -38,6 +34,31 @@ impl Replica {
             let signature = self.context.sign_bls(&*signer, &statement);
             self.insert_vote(Vote { statement, voter: self.config.node, signature });
         }
+    }
+
+    /// Returns the highest vote that the rules allow next in `phase`.
+    fn select_vote(&self, phase: Phase) -> Option<VoteStatement> {
+        let certified = self.get_certified(Phase::Prepare);
+        let check_vote = |block| {
+            let vote = VoteStatement { phase, block };
+            self.vote_state.allows_vote(vote, &self.tree, self.view, certified, self.get_lock_rule()).then_some(vote)
+        };
+        match phase {
+            Phase::Prepare => check_vote(self.tree.get_tip().id),
+            Phase::Commit => check_vote(certified),
+            Phase::Fast => {
+                let endorsed = self.fast_evidence.endorsements.keys().rev().copied();
+                let mut unsigned = endorsed.take_while(|&block| Some(block) > self.vote_state.fast.last_vote);
+                unsigned.find_map(check_vote).filter(|_| !self.has_current_complaint())
+            }
+        }
+    }
+
+    /// A satellite that complains takes no new fast lock, which the next proposer might not learn of in time.
+    fn has_current_complaint(&self) -> bool {
+        let period = Complaint::compute_period(self.now);
+        (self.complaints.iter())
+            .any(|(complaint, signatures)| complaint.period == period && signatures.contains_key(&self.config.node))
     }
 
     /// Returns whether the view waits for a block with a justified base.

@@ -77,7 +77,11 @@ impl Forge {
 
     /// Starts satellite 1 and completes its state exchange.
     pub fn start_voter(&self, stored: StoredState) -> Replica {
-        let mut replica = Replica::new(self.create_config(NodeId(1)), stored, MissionTime::ZERO);
+        self.start_node(NodeId(1), stored)
+    }
+
+    pub fn start_node(&self, node: NodeId, stored: StoredState) -> Replica {
+        let mut replica = Replica::new(self.create_config(node), stored, MissionTime::ZERO);
         deliver(&mut replica, Message::Summary(Arc::default()));
         replica
     }
@@ -94,8 +98,12 @@ impl Forge {
     }
 
     pub fn build_block(&self, parent: &TestBlock, rank: u16, items: Vec<Item>) -> TestBlock {
-        let block = Block::build(&self.fleet.context, parent.as_parent(), create_view(rank), items);
-        let (header, state) = block.execute(&self.fleet.context, parent.as_parent(), |_| true).unwrap();
+        self.extend_parent(parent.as_parent(), create_view(rank), items)
+    }
+
+    pub fn extend_parent(&self, parent: Parent<'_>, view: View, items: Vec<Item>) -> TestBlock {
+        let block = Block::build(&self.fleet.context, parent, view, items);
+        let (header, state) = block.execute(&self.fleet.context, parent, |_| true).unwrap();
         TestBlock { block: Some(block), header, state }
     }
 
@@ -117,14 +125,55 @@ impl Forge {
         Message::Block(Arc::new(SignedBlock { block, authorization: Authorization::Node(signature) }))
     }
 
+    /// Signs as the proposer of the block's view. For the sequencer, every gateway of genesis signs.
     pub fn sign_block(&self, block: &TestBlock, justification: Option<Justification>) -> Message {
-        let Proposer::Node(proposer) = Proposer::select(&self.genesis.registry, block.header.view) else {
-            panic!("view {} belongs to the sequencer", block.header.view);
-        };
-        self.sign_block_as(
-            proposer,
-            Block { justification: justification.map(Box::new), ..block.block.clone().unwrap() },
-        )
+        let block = Block { justification: justification.map(Box::new), ..block.block.clone().unwrap() };
+        if let Proposer::Node(proposer) = Proposer::select(&self.genesis.registry, block.view) {
+            return self.sign_block_as(proposer, block);
+        }
+        let shares = self.sign_as_gateways(block.compute_message(&self.fleet.context));
+        let authorization = Authorization::aggregate(&self.fleet.context, &self.genesis.registry, &shares).unwrap();
+        Message::Block(Arc::new(SignedBlock { block, authorization }))
+    }
+
+    pub fn sign_as_gateways(&self, message: Hash) -> Vec<(NodeId, BlsSignature)> {
+        let gateways = self.genesis.registry.centers.keys();
+        gateways.map(|&gateway| (gateway, self.create_signer(gateway).sign_bls(&message))).collect()
+    }
+
+    pub fn endorse_block(&self, block: &TestBlock) -> Message {
+        let message = self.fleet.context.compute_message(&EndorsementStatement(block.get_id()));
+        self.aggregate_endorsement(block, &self.sign_as_gateways(message))
+    }
+
+    pub fn aggregate_endorsement(&self, block: &TestBlock, shares: &[(NodeId, BlsSignature)]) -> Message {
+        let signatures: Vec<_> = shares.iter().map(|share| share.1).collect();
+        let signature = self.fleet.context.scheme.aggregate_bls(&signatures).unwrap();
+        Message::Endorsement(Endorsement { block: block.get_id(), signature })
+    }
+
+    pub fn sign_as_satellites(
+        &self,
+        statement: &impl codec::Statement,
+        signers: &[u16],
+    ) -> Vec<(NodeId, BlsSignature)> {
+        let signers = signers.iter().copied().map(NodeId);
+        signers.map(|signer| (signer, self.fleet.context.sign_bls(&*self.create_signer(signer), statement))).collect()
+    }
+
+    pub fn deny_block(&self, block: &TestBlock, signers: &[u16]) -> Message {
+        let block = block.get_id();
+        Message::Denials(Denials { block, signatures: self.sign_as_satellites(&Denial(block), signers) })
+    }
+
+    pub fn release_block(&self, block: &TestBlock, signers: &[u16]) -> Message {
+        self.aggregate_release(block.get_id(), self.sign_as_satellites(&Denial(block.get_id()), signers))
+    }
+
+    pub fn aggregate_release(&self, block: BlockId, denials: Vec<(NodeId, BlsSignature)>) -> Message {
+        let (context, committee) = (&self.fleet.context, &self.genesis.registry.committee);
+        let certificate = ReleaseCertificate::aggregate(context, committee, block, &BTreeMap::from_iter(denials));
+        Message::Release(Arc::new(certificate.unwrap()))
     }
 
     pub fn sign_votes(&self, phase: Phase, block: &TestBlock, voters: &[u16]) -> Vec<Vote> {
@@ -150,14 +199,15 @@ impl Forge {
     }
 
     pub fn sign_complaints(&self, complaint: Complaint, signers: &[u16]) -> Complaints {
-        let sign_complaint = |&signer: &u16| {
-            (NodeId(signer), self.fleet.context.sign_bls(&*self.create_signer(NodeId(signer)), &complaint))
-        };
-        Complaints { complaint, signatures: signers.iter().map(sign_complaint).collect() }
+        Complaints { complaint, signatures: self.sign_as_satellites(&complaint, signers) }
     }
 
     pub fn certify_view(&self, rank: u16, signers: &[u16]) -> Message {
-        let complaint = Complaint { committee_epoch: 0, target: create_view(rank), period: 0 };
+        self.certify_target(create_view(rank), signers)
+    }
+
+    pub fn certify_target(&self, target: View, signers: &[u16]) -> Message {
+        let complaint = Complaint { committee_epoch: 0, target, period: 0 };
         let signatures: BTreeMap<_, _> = self.sign_complaints(complaint, signers).signatures.into_iter().collect();
         let committee = &self.genesis.registry.committee;
         Message::View(Arc::new(

@@ -1,6 +1,8 @@
 //! Tests of the root replica through its public interface.
 
 mod deadlines;
+mod fast_fleet;
+mod fast_rules;
 mod forge;
 mod governance;
 mod limits;

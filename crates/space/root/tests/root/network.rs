@@ -115,6 +115,11 @@ pub fn create_spec(satellite_count: u16, center_count: u16, lock_rule: LockRule)
     spec
 }
 
+/// A fleet with a sequencer and `fast_quorum`.
+pub fn create_fast_spec(satellite_count: u16, center_count: u16, fast_quorum: FastQuorum) -> FleetSpec {
+    FleetSpec { fast_quorum, ..FleetSpec::new(satellite_count, center_count) }
+}
+
 pub fn map_in_parallel<T: Sync, R: Send>(inputs: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
     let (queue, results) = (Mutex::new(inputs.iter()), Mutex::new(Vec::new()));
     std::thread::scope(|scope| {
@@ -411,7 +416,7 @@ impl Network {
                 signature: self.forge.fleet.context.sign_bls(&*self.forge.create_signer(voter), &statement),
             }
         };
-        let voters = self.byzantine_voters.iter().flat_map(|voter| [(voter, Phase::Prepare), (voter, Phase::Commit)]);
+        let voters = self.byzantine_voters.iter().flat_map(|voter| Phase::ALL.map(|phase| (voter, phase)));
         let view = self.replicas[&receiver].get_view();
         let complaint = Complaint {
             committee_epoch: block.committee_epoch,

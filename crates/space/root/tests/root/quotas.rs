@@ -113,11 +113,11 @@ fn restore_stored_blocks_that_exceed_every_quota() {
     // A record ends with its blocks and its prepare certificate.
     let mut empty_replica = forge.start_voter(StoredState::Provisioned);
     deliver(&mut empty_replica, forge.certify_view(2, &[2, 3, 4]));
-    let bytes = codec::encode(&empty_replica.take_durable_state().unwrap());
+    let bytes = codec::encode(&StoredState::Restored(empty_replica.take_durable_state().unwrap()));
     let encode_tail = |blocks: Vec<Arc<SignedBlock>>| codec::encode(&(blocks, None::<QuorumCertificate>));
     let prefix = bytes.strip_suffix(&encode_tail(Vec::new())[..]).unwrap();
     let stored = codec::decode(&[prefix, &encode_tail(chain.iter().map(sign_block).collect())].concat()).unwrap();
-    let status = forge.start_voter(StoredState::Restored(stored)).get_status();
+    let status = forge.start_voter(stored).get_status();
     assert_eq!((status.standing, status.tip_height), (Standing::Voting, 202));
 }
 

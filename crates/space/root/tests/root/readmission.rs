@@ -172,6 +172,7 @@ fn plan_from_the_highest_valid_report() {
             prepare_certificate: Some(forge.certify_block(Phase::Prepare, &chain[index], signers)),
             view_certificate: Some(Arc::unwrap_or_clone(certificate)),
             rejoins: rejoins.clone(),
+            denials: Vec::new(),
         }
     };
     let mut reports = [create_report(1, QUORUM), create_report(0, QUORUM), create_report(2, &[3, 4])];

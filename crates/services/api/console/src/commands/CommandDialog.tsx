@@ -121,7 +121,7 @@ function Progress({ command }: { command: Command }): VNode {
 }
 
 function MissingVotes({ votes }: { votes: PendingVotes | null }): VNode {
-  const { quorum_size, time_ms } = useOverview();
+  const { quorum_size, fast_quorum_size, time_ms } = useOverview();
   if (!votes) return <Alert>The votes are unknown: no gateway answers.</Alert>;
   const tally = `Block ${votes.height} has ${votes.voters.length} of the ${quorum_size} ${votes.phase} votes that it needs`;
   const summary = {
@@ -135,6 +135,8 @@ function MissingVotes({ votes }: { votes: PendingVotes | null }): VNode {
       <h3>Missing votes</h3>
       <p>
         {summary}, according to gateway {votes.gateway}.
+        {votes.fast_voters &&
+          ` It is also final with ${fast_quorum_size} fast votes, and has ${votes.fast_voters.length}.`}
       </p>
       <Table
         rows={votes.missing}

@@ -9,27 +9,33 @@ const [TOP, BOTTOM, LEFT] = [8, 130, 72];
 const LABEL_WIDTH = 60;
 
 export function VoteChart(): VNode | null {
-  const { blocks_in_flight: blocks, satellites, quorum_size } = useOverview();
+  const { blocks_in_flight: blocks, satellites, quorum_size, fast_quorum_size } = useOverview();
   if (useContext(StaleContext)) return null;
   if (blocks === null) return <Alert>The votes are unknown: no gateway answers.</Alert>;
   if (blocks.length === 0) return <p class="hint">No block is waiting for votes.</p>;
   const scaleCount = (voteCount: number): number => BOTTOM - (voteCount / satellites.length) * (BOTTOM - TOP);
+  const phases = (["prepare", "commit", "fast"] as const).filter((phase) => phase !== "fast" || fast_quorum_size);
+  const quorums = new Map([
+    [fast_quorum_size ?? quorum_size, "fast"],
+    [quorum_size, "quorum"],
+  ]);
   const renderShapes = (width: number): VNode => {
     const step = Math.min((width - LEFT) / blocks.length, LABEL_WIDTH);
+    const barStep = (0.84 * step) / phases.length;
     return (
       <>
         {blocks.map((block, index) => (
           <g key={block.height} transform={`translate(${LEFT + index * step})`}>
-            {(["prepare", "commit"] as const).map((phase, column) => {
+            {phases.map((phase, column) => {
               const voteCount = block[`${phase}_count`];
               const y = scaleCount(voteCount);
               return (
                 <rect
                   key={phase}
                   class={phase}
-                  x={column * 0.42 * step}
+                  x={column * barStep}
                   y={y}
-                  width={step * 0.4}
+                  width={barStep * 0.95}
                   height={BOTTOM - y + 1}
                 >
                   <title>{`Block ${block.height}: ${voteCount} ${phase} votes`}</title>
@@ -39,11 +45,17 @@ export function VoteChart(): VNode | null {
             {index % Math.ceil(LABEL_WIDTH / step) === 0 && <text y={BOTTOM + 16}>#{block.height}</text>}
           </g>
         ))}
-        <line class="marker" x1={LEFT} x2={width} y1={scaleCount(quorum_size)} y2={scaleCount(quorum_size)} />
-        <text y={scaleCount(quorum_size) + 4}>quorum {quorum_size}</text>
+        {[...quorums].map(([size, label]) => (
+          <g key={size} transform={`translate(0 ${scaleCount(size)})`}>
+            <line class="marker" x1={LEFT} x2={width} />
+            <text y={4}>
+              {label} {size}
+            </text>
+          </g>
+        ))}
       </>
     );
   };
-  const legend = { "prepare votes": "prepare", "commit votes": "commit" };
+  const legend = Object.fromEntries(phases.map((phase) => [`${phase} votes`, phase]));
   return <Chart label="Votes per block" height={BOTTOM + 20} legend={legend} renderShapes={renderShapes} />;
 }

@@ -1,0 +1,153 @@
+//! The satellites that vote, and the sizes of their quorums.
+
+use crate::{codec::Statement, derive::*, extension::EXTENSION_MARKER, *};
+use borsh::io;
+use std::fmt;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Satellite {
+    pub id: NodeId,
+    pub keys: NodeKeys,
+}
+
+/// How many fast votes finalize a block, as a function of the committee's size. `journal/fast-path.md` compares the
+/// variants, and the figures below are for 31 satellites.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FastQuorum {
+    /// Only commit votes finalize a block. Committees of the first format have this value.
+    #[default]
+    Off,
+    /// 28 votes, the default of a new fleet. If all gateways equivocate, the root resumes with 27 satellites.
+    High,
+    /// 26 votes. The wait is about a tenth shorter than with `High`. It is not the default, because the root needs all
+    /// 31 satellites or an emergency release to resume if all gateways equivocate. Choose it if four or five satellites
+    /// are usually unreachable.
+    Medium,
+    /// 21 votes. The wait is about a third shorter than with `High`. It is not the default, because only an emergency
+    /// release resumes the root if all gateways equivocate, and that is safe only without a Byzantine satellite. Choose
+    /// it if the compromise of all gateways is ruled out.
+    Low,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("fast quorum `{text}` is unknown; with {member_count} satellites, expected {expected}")]
+pub struct FastQuorumError {
+    text: String,
+    member_count: usize,
+    expected: String,
+}
+
+impl FastQuorum {
+    pub const ALL: [Self; 4] = [Self::Off, Self::High, Self::Medium, Self::Low];
+
+    /// Accepts the name of a variant, or its size in a committee of `member_count`.
+    pub fn parse_setting(text: &str, member_count: usize) -> Result<Self, FastQuorumError> {
+        let is_selected = |quorum: &Self| {
+            quorum.to_string() == text || quorum.compute_size(member_count).is_some_and(|size| text.parse() == Ok(size))
+        };
+        let describe_quorum = |quorum: Self| match quorum.compute_size(member_count) {
+            Some(size) => format!("{quorum} or {size}"),
+            None => quorum.to_string(),
+        };
+        Self::ALL.into_iter().find(is_selected).ok_or_else(|| FastQuorumError {
+            text: text.to_owned(),
+            member_count,
+            expected: Self::ALL.map(describe_quorum).join(", "),
+        })
+    }
+
+    /// Returns `None` for [`Self::Off`]. The size is at least that of the two-phase quorum, and at most `member_count`.
+    pub fn compute_size(self, member_count: usize) -> Option<usize> {
+        let quorum_size = compute_quorum_size(member_count);
+        let fault_count = member_count.saturating_sub(quorum_size);
+        let size = match self {
+            Self::Off => return None,
+            Self::High => (2 * member_count + 2 * fault_count + 1).div_ceil(3),
+            Self::Medium => (member_count + 2 * fault_count + 1).div_ceil(2),
+            Self::Low => quorum_size,
+        };
+        Some(size.max(quorum_size))
+    }
+}
+
+impl fmt::Display for FastQuorum {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Serialize::serialize(self, formatter)
+    }
+}
+
+/// The satellites that vote. Bitmaps index `members`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Committee {
+    pub epoch: u32,
+    /// It is part of the committee, so that the chain of committees in a proof determines it.
+    #[serde(default, skip_serializing_if = "extension::is_default")]
+    pub fast_quorum: FastQuorum,
+    /// In strictly ascending order of `id`.
+    pub members: Vec<Satellite>,
+}
+
+impl Statement for Committee {
+    const DOMAIN: &'static str = "orbital/1/committee";
+}
+
+impl Committee {
+    pub fn get_quorum_size(&self) -> usize {
+        compute_quorum_size(self.members.len())
+    }
+
+    /// Returns how many members may be Byzantine.
+    pub fn get_fault_count(&self) -> usize {
+        self.members.len().saturating_sub(self.get_quorum_size())
+    }
+
+    /// Returns how many votes form a certificate of `phase`, or `None` if the committee has no such certificate.
+    pub fn get_certificate_size(&self, phase: Phase) -> Option<usize> {
+        match phase {
+            Phase::Prepare | Phase::Commit => Some(self.get_quorum_size()),
+            Phase::Fast => self.fast_quorum.compute_size(self.members.len()),
+        }
+    }
+
+    /// Returns how many denials prove that a block has no fast certificate.
+    pub fn get_release_size(&self) -> Option<usize> {
+        Some(self.members.len() + self.get_fault_count() + 1 - self.get_certificate_size(Phase::Fast)?)
+    }
+
+    /// Under the default quorum, safety does not depend on the governance keys.
+    pub fn allows_emergency_release(&self) -> bool {
+        let size = self.get_certificate_size(Phase::Fast);
+        size.is_some() && size < FastQuorum::High.compute_size(self.members.len())
+    }
+
+    pub fn get_index(&self, satellite: NodeId) -> Option<usize> {
+        self.members.binary_search_by_key(&satellite, |member| member.id).ok()
+    }
+
+    pub fn get_keys(&self, satellite: NodeId) -> Option<&NodeKeys> {
+        Some(&self.members[self.get_index(satellite)?].keys)
+    }
+}
+
+/// Without a fast quorum the encoding is that of the first format. With one, [`EXTENSION_MARKER`] and the quorum precede
+/// the member count, which never equals the marker.
+impl BorshSerialize for Committee {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.epoch, writer)?;
+        if self.fast_quorum != FastQuorum::Off {
+            BorshSerialize::serialize(&(EXTENSION_MARKER, self.fast_quorum), writer)?;
+        }
+        BorshSerialize::serialize(&self.members, writer)
+    }
+}
+
+impl BorshDeserialize for Committee {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let epoch = u32::deserialize_reader(reader)?;
+        let (fast_quorum, mut reader) = extension::read_extension(reader, "committee")?;
+        Ok(Self { epoch, fast_quorum, members: BorshDeserialize::deserialize_reader(&mut reader)? })
+    }
+}
