@@ -5,14 +5,17 @@ from .entries import Entry, Position, VerifiedEntry, create_command_record, crea
 from .errors import ApiError, OrphanedError, ProofError, ReplacedKeyError
 from .genesis import Genesis
 from .keys import SecretKey
+from .orders import Campaign, OrderReview
 from .proof import Verifier
 
 __all__ = [
     "ApiError",
+    "Campaign",
     "Client",
     "CommandStatus",
     "Entry",
     "Genesis",
+    "OrderReview",
     "OrphanedError",
     "Position",
     "ProofError",

@@ -2,12 +2,14 @@
 
 import hashlib
 import json
+import os
 import secrets
 import ssl
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Any, Self
+from datetime import datetime
+from typing import Any, Self, TypedDict, Unpack
 
 import httpx
 
@@ -16,6 +18,7 @@ from .entries import Entry, Position, VerifiedEntry, compute_command_id
 from .errors import ApiError, ReplacedKeyError, require
 from .genesis import Genesis
 from .keys import SecretKey
+from .orders import Campaign, OrderCodec, OrderReview
 from .proof import Verifier
 from .reader import RULED_STATUSES, LogReader
 from .submitter import Submitter
@@ -38,6 +41,31 @@ class CommandStatus:
     forecast: Json | None
     # Set instead of `outcome` if only a replaced key of the target has signed it, before or after the replacement.
     replaced_key_outcome: str | None = None
+    # The packet's "result", "name", "arguments" and "text". None for an action that is not a packet.
+    decoded: Json | None = None
+    # The server's unproven name of the author, and its count of the image's bytes that were sent.
+    author: str | None = None
+    image_sent_bytes: int | None = None
+
+    @property
+    def order(self) -> Json:
+        """The signed fields, such as "satellite", "reason" and "owner"."""
+        return dict(_extract_command(self.command)["order"])
+
+
+class OrderOptions(TypedDict, total=False):
+    """A time is a datetime with a time zone or RFC 3339. With the suffix _ms it is mission time."""
+
+    reason: str | None
+    # The start of the validity window. The default is the server's time.
+    not_before: datetime | str | None
+    now_ms: int | None
+    valid_for_ms: int
+    # A timed command starts at most tolerance_ms (by default 60,000) after its time, or never.
+    execute_at: datetime | str | None
+    execute_at_ms: int | None
+    tolerance_ms: int | None
+    predecessor: str | None
 
 
 class Client:
@@ -62,12 +90,14 @@ class Client:
             raise ValueError(f"key {key.public_key} is not in genesis; pass its principal")
         self.principal: int = principal
         self.center = center
+        self.genesis = genesis
         self.verifier = Verifier(genesis)
         self._key = key._native
         self._genesis = genesis._native
         self._http = httpx.Client(base_url=url, timeout=timeout_s + LONG_POLL_S, verify=tls or True)
         self._transport = Transport(self._http, self.create_token, timeout_s)
         self._reader = LogReader(self._transport, self.verifier, center)
+        self._orders = OrderCodec(self._transport, self._genesis, self.verifier._native)
         self._submitter = Submitter(self._transport, self._reader, principal, self._sign_submission)
 
     def __enter__(self) -> Self:
@@ -102,41 +132,68 @@ class Client:
             entry = self.get_entry(entry.position, entry.leaf_hash, wait_s=LONG_POLL_S)
         return entry
 
-    def search_entries(self, **parameters: str | int) -> Iterator[VerifiedEntry]:
+    def search_entries(self, **parameters: str | int | datetime) -> Iterator[VerifiedEntry]:
         """Yield the entries that match, newest first. The parameters are those of the HTTP search."""
-        return self._reader.search_entries(parameters)
+        return self._reader.search_entries(self._convert_period(parameters))
 
     def find_packet(self, packet: bytes) -> list[VerifiedEntry]:
         """Return every entry that records this telemetry or command packet."""
         return list(self.search_entries(packet_digest=hashlib.sha256(packet).hexdigest()))
 
-    def subscribe_entries(self, cursor: Position | None = None, **filters: str | int) -> Iterator[VerifiedEntry]:
+    def subscribe_entries(
+        self, cursor: Position | None = None, **filters: str | int | datetime
+    ) -> Iterator[VerifiedEntry]:
         """Yield each entry after `cursor` that matches, forever, resuming after a lost connection."""
-        return self._reader.subscribe_entries(cursor, filters)
+        return self._reader.subscribe_entries(cursor, self._convert_period(filters))
 
     def issue_command(
-        self,
-        satellite: int,
-        packet: bytes,
-        *,
-        valid_for_ms: int = DEFAULT_VALIDITY_MS,
-        execute_at_ms: int | None = None,
-        predecessor: str | None = None,
-        now_ms: int | None = None,
-        tolerance_ms: int | None = None,
+        self, satellite: int, packet: bytes | str, arguments: Json | None = None, **options: Unpack[OrderOptions]
     ) -> str:
-        """Sign and log a CCSDS packet for the satellite, and return the command's identifier.
+        """Sign and log a command, and return its identifier.
 
-        The validity window starts at now_ms, by default the server's mission time. A timed command starts at most
-        tolerance_ms (by default 60,000) after execute_at_ms, or never.
+        `packet` is a CCSDS packet, or the name of a command in the fleet's dictionary that takes `arguments`.
         """
-        action = {"kind": "packet", "bytes": packet.hex()}
-        return self._issue_action(satellite, action, valid_for_ms, execute_at_ms, predecessor, now_ms, tolerance_ms)
+        return self._issue_order(self._draft_packet_order(satellite, packet, arguments, options))
 
-    def issue_software_load(self, satellite: int, image: bytes, *, valid_for_ms: int = DEFAULT_VALIDITY_MS) -> str:
+    def preview_command(
+        self, satellite: int, packet: bytes | str, arguments: Json | None = None, **options: Unpack[OrderOptions]
+    ) -> OrderReview:
+        """Return what issue_command would sign, with its forecast. Nothing is logged."""
+        return self._preview_orders([self._draft_packet_order(satellite, packet, arguments, options)])[0]
+
+    def issue_software_load(self, satellite: int, image: bytes, **options: Unpack[OrderOptions]) -> str:
         self._transport.send_request("POST", "v1/blobs", content=image)
         action = {"kind": "software-load", "image": {"digest": hashlib.sha256(image).hexdigest(), "size": len(image)}}
-        return self._issue_action(satellite, action, valid_for_ms, None, None, None)
+        return self._issue_order(self._draft_order(satellite, action, **options))
+
+    def preview_campaign(self, path: str | os.PathLike[str]) -> list[OrderReview]:
+        """Return what issue_campaign would sign, with forecasts. Nothing is logged or uploaded."""
+        return self._preview_orders(self._orders.draft_campaign(path, self.principal)[0])
+
+    def issue_campaign(self, path: str | os.PathLike[str]) -> str:
+        """Sign and log every command of a TOML or CSV file, and return the campaign's identifier."""
+        orders, images = self._orders.draft_campaign(path, self.principal)
+        for image in images:
+            self._transport.send_request("POST", "v1/blobs", content=image)
+        self._submit_commands("commands", [{"order": order, "signatures": []} for order in orders])
+        return compute_command_id(orders[-1])
+
+    def get_campaign(self, campaign_id: str) -> Campaign:
+        """Read a campaign, and verify that its orders are exactly those that the identifier covers."""
+        reports = self._transport.send_request("GET", f"v1/campaigns/{campaign_id}")["commands"]
+        orders = [report["command"]["order"] for report in reports]
+        orders = json.loads(_native.verify_campaign(campaign_id, json.dumps(orders)))
+        return Campaign(campaign_id, orders[0]["campaign"]["name"], self._review_orders(orders, reports))
+
+    def approve_campaign(self, campaign_id: str) -> int:
+        """Sign each command that awaits approval, and return their number. Read them with get_campaign first."""
+        commands = [
+            {"order": review.order, "signatures": review.report["command"]["signatures"]}
+            for review in self.get_campaign(campaign_id).commands
+            if not review.report["is_authorized"]
+        ]
+        self._submit_commands(f"campaigns/{campaign_id}/approvals", commands)
+        return len(commands)
 
     def approve_command(self, command_id: str) -> VerifiedEntry:
         """Add this principal's signature. Read the order with get_command first."""
@@ -161,8 +218,7 @@ class Client:
         target_json = json.dumps(_extract_command(self._verify_report(command_id, report).command)["order"])
         nonce, boot = secrets.token_bytes(16), bytes.fromhex(report["held_boot"])
         order = json.loads(_native.create_confirmation(target_json, nonce, boot, json.dumps(report["class"])))
-        self._submit_command("commands", order, [])
-        return compute_command_id(order)
+        return self._issue_order(order)
 
     def get_command(self, command_id: str) -> CommandStatus:
         return self._verify_report(command_id, self._fetch_report(command_id))
@@ -176,12 +232,23 @@ class Client:
         order = _extract_command(command)["order"]
         require(compute_command_id(order) == command_id, f"entry is not command {command_id}")
         kind = report["outcomes"][-1]["kind"] if report["outcomes"] else None
+        replaced_key_kind = None
         if kind is not None:
             try:
                 self._verify_outcome({"command": command_id, "satellite": order["satellite"], "kind": kind})
             except ReplacedKeyError:
-                return CommandStatus(command_id, command, None, report["stage"], report.get("forecast"), kind)
-        return CommandStatus(command_id, command, kind, report["stage"], report.get("forecast"))
+                kind, replaced_key_kind = None, kind
+        return CommandStatus(
+            command_id,
+            command,
+            kind,
+            report["stage"],
+            report.get("forecast"),
+            replaced_key_kind,
+            self._orders.decode_orders([order])[0],
+            report.get("author"),
+            report.get("image_sent_bytes"),
+        )
 
     def _get_reader(self, center: int) -> LogReader:
         return self._reader if center == self.center else LogReader(self._transport, self.verifier, center)
@@ -206,40 +273,82 @@ class Client:
             raise key_error
         raise ApiError("unavailable", f"the server reports outcome {expected} without its entry{''.join(failures)}")
 
-    def _issue_action(
+    def _draft_packet_order(
+        self, satellite: int, packet: bytes | str, arguments: Json | None, options: OrderOptions
+    ) -> Json:
+        self._orders.refresh_head()
+        if isinstance(packet, str):
+            packet = self._orders.encode_packet(packet, arguments or {})
+        elif arguments:
+            raise ValueError("arguments require a command's name, not a packet")
+        order = self._draft_order(satellite, {"kind": "packet", "bytes": packet.hex()}, **options)
+        return order | {"dictionary": self._orders.get_dictionary_digest()}
+
+    def _draft_order(
         self,
         satellite: int,
         action: Json,
-        valid_for_ms: int,
-        execute_at_ms: int | None,
-        predecessor: str | None,
-        now_ms: int | None,
+        *,
+        reason: str | None = None,
+        now_ms: int | None = None,
+        not_before: datetime | str | None = None,
+        valid_for_ms: int = DEFAULT_VALIDITY_MS,
+        execute_at_ms: int | None = None,
+        execute_at: datetime | str | None = None,
         tolerance_ms: int | None = None,
-    ) -> str:
+        predecessor: str | None = None,
+    ) -> Json:
         overview = self.get_overview()
         incarnations = {item["satellite"]: item["incarnation"] for item in overview["satellites"]}
-        not_before = overview["time_ms"] if now_ms is None else now_ms
-        order = {
+        start_ms = self._select_time("not_before", not_before, now_ms)
+        start_ms = overview["time_ms"] if start_ms is None else start_ms
+        return {
             "nonce": secrets.token_hex(16),
             "satellite": satellite,
             "incarnation": incarnations.get(satellite, 0),
-            "not_before": not_before,
-            "not_after": not_before + valid_for_ms,
-            "execute_at": execute_at_ms,
+            "not_before": start_ms,
+            "not_after": start_ms + valid_for_ms,
+            "execute_at": self._select_time("execute_at", execute_at, execute_at_ms),
             "predecessor": predecessor,
-            "issued_at": min(not_before, overview["time_ms"]),
+            "issued_at": min(start_ms, overview["time_ms"]),
             "owner": self.principal,
             "tolerance_ms": tolerance_ms,
+            "reason": reason,
             "action": action,
         }
+
+    def _select_time(self, name: str, utc: datetime | str | None, time_ms: int | None) -> int | None:
+        if utc is not None and time_ms is not None:
+            raise ValueError(f"{name} is given both in UTC and in milliseconds")
+        return time_ms if utc is None else self.genesis.convert_to_mission_ms(utc)
+
+    def _convert_period(self, parameters: Json) -> Json:
+        for bound in ("from", "to"):
+            if (utc := parameters.pop(f"{bound}_utc", None)) is not None:
+                parameters[f"{bound}_ms"] = self._select_time(bound, utc, parameters.get(f"{bound}_ms"))
+        return parameters
+
+    def _preview_orders(self, orders: list[Json]) -> list[OrderReview]:
+        response = self._transport.send_request("POST", f"{self._reader.path}/forecasts", json={"orders": orders})
+        return self._review_orders(orders, response["items"])
+
+    def _review_orders(self, orders: list[Json], reports: list[Json]) -> list[OrderReview]:
+        return [
+            OrderReview(*fields) for fields in zip(orders, self._orders.decode_orders(orders), reports, strict=True)
+        ]
+
+    def _issue_order(self, order: Json) -> str:
         self._submit_command("commands", order, [])
         return compute_command_id(order)
 
     def _submit_command(self, path: str, order: Json, signatures: list[list[Any]]) -> VerifiedEntry:
-        command_json = json.dumps({"order": order, "signatures": signatures})
-        return self._submitter.submit_entries(
-            path, [json.loads(self._key.sign_command(self._genesis, self.principal, command_json))]
-        )
+        return self._submit_commands(path, [{"order": order, "signatures": signatures}])[0]
+
+    def _submit_commands(self, path: str, commands: list[Json]) -> list[VerifiedEntry]:
+        """Return the last entry of each submission."""
+        entries = (self._key.sign_command(self._genesis, self.principal, json.dumps(command)) for command in commands)
+        submissions = json.loads(_native.split_submissions(f"[{','.join(entries)}]"))
+        return [self._submitter.submit_entries(path, entries) for entries in submissions]
 
     def _sign_submission(self, epoch: int, sequence: int, entries_json: str) -> bytes:
         return self._key.sign_submission(self._genesis, self.center, epoch, self.principal, sequence, entries_json)

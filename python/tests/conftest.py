@@ -20,6 +20,7 @@ SATELLITES = range(1, 5)
 CENTER = 1001
 BURN = bytes.fromhex("1100c0000001beef")
 HOUSEKEEPING = bytes.fromhex("1010c0000001beef")
+CAMPAIGN_PATH = REPOSITORY / "docs/example-campaign.toml"
 
 
 def wait_until(get_result, timeout_s=120):
@@ -104,7 +105,8 @@ def run_deployment(directory, center_count=1, speed=600):
     deployment = Deployment(directory)
     (deployment.directory / "plan.ionrc").write_text(format_plan())
     fleet = ("--satellite-count", len(SATELLITES), "--center-count", center_count)
-    deployment.run_orbital("cluster", "init", *fleet, "--plan", "plan.ionrc", "--speed", speed)
+    dictionary = ("--dictionary", REPOSITORY / "docs/example-dictionary.xml")
+    deployment.run_orbital("cluster", "init", *fleet, *dictionary, "--plan", "plan.ionrc", "--speed", speed)
     deployment.run_orbital("cluster", "up")
     try:
         deployment.start_main_server()

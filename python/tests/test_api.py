@@ -9,7 +9,7 @@ import httpx
 import jsonschema
 import pytest
 import yaml
-from conftest import CENTER, HOUSEKEEPING, wait_until
+from conftest import CAMPAIGN_PATH, CENTER, HOUSEKEEPING, wait_until
 
 from orbital_ledger import ApiError, Position, create_operator_action
 
@@ -27,13 +27,16 @@ def test_match_openapi_document(deployment, operator, specification):
     command_id = operator.issue_command(4, HOUSEKEEPING)
     wait_until(lambda: operator.get_command(command_id).outcome)
     http = deployment.open_http("auditor")
+    campaign_id, digest = operator.issue_campaign(CAMPAIGN_PATH), http.get("/v1/dictionary").json()["digest"]
+    deployment.run_orbital("campaign", "cancel", campaign_id)
     for template, operations in specification["paths"].items():
         schema = (
             operations.get("get", {}).get("responses", {}).get("200", {}).get("content", {}).get("application/json")
         )
         if schema:
             parameters = {"from_ms": 0, "to_ms": 3_600_000} if template == "/v1/passes" else {}
-            path = template.format(center=CENTER, satellite=4, position="0:0", id=command_id)
+            identifier = campaign_id if "campaigns" in template else command_id
+            path = template.format(center=CENTER, satellite=4, position="0:0", id=identifier, digest=digest)
             response = http.get(path, params=parameters)
             assert response.status_code == 200 and response.json(), template
             validate_body(specification, schema["schema"], response.json())
@@ -45,7 +48,7 @@ def test_match_openapi_document(deployment, operator, specification):
 def test_require_token_everywhere_but_health(deployment, operator, specification):
     forged = operator.create_token()[:-2] + ("00" if operator.create_token()[-2:] != "00" else "11")
     for template, operations in specification["paths"].items():
-        url = deployment.url + template.format(center=CENTER, satellite=4, position="0:0", id="0" * 64)
+        url = deployment.url + template.format(center=CENTER, satellite=4, position="0:0", id="0" * 64, digest="0" * 64)
         for method in operations.keys() - {"parameters"}:
             for token in (None, "garbage", forged, operator.create_token(-1)):
                 response = httpx.request(method, url, headers={"Authorization": f"Bearer {token}"} if token else {})

@@ -3,7 +3,7 @@
 use super::center_copy::CenterCopy;
 use super::history_file::write_history;
 use super::input::parse_satellite;
-use super::time_argument::PeriodArguments;
+use super::period_arguments::PeriodArguments;
 use anyhow::ensure;
 use orbital_audit::HistoryCollector;
 use orbital_config::{ClientProfile, ClockConfig, ConfigFile, FormatVersion, MissionClock};
@@ -25,6 +25,8 @@ pub struct HistoryArguments {
     other_sources: Vec<String>,
     #[command(flatten)]
     period: PeriodArguments,
+    #[command(flatten)]
+    offline: super::order_text::OfflineArguments,
 }
 
 impl HistoryArguments {
@@ -56,8 +58,13 @@ impl HistoryArguments {
         copies.iter_mut().for_each(|copy| copy.operations.clone_from(&operations));
         let heads = copies.iter().flat_map(|copy| copy.heads.clone()).chain(current_head).collect();
         let verifier = RootVerifier::new(genesis, Arc::new(StandardScheme::default()));
-        let mut collector =
-            HistoryCollector::new(genesis, verifier, heads, self.period.create_query(satellite, &clock)?)?;
+        let context = self.offline.create_context(genesis)?;
+        let mut collector = HistoryCollector::new(
+            genesis,
+            verifier,
+            heads,
+            self.period.create_query(satellite, context.utc, clock.get_time())?,
+        )?;
         for copy in &copies {
             let (reports, _) = copy.audit_logs(genesis, None, |log, records| {
                 collector.add_records(log, records);
@@ -67,6 +74,6 @@ impl HistoryArguments {
                 ensure!(report.finding.is_none(), "the copy is altered or incomplete: {report}");
             }
         }
-        write_history(path, &collector.create_proof(genesis)?, is_json)
+        write_history(path, &collector.create_proof(genesis)?, &context, is_json)
     }
 }

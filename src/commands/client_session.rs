@@ -1,10 +1,12 @@
 //! What every subcommand that acts as a client shares: the profile, the runtime, the saved state and the output.
 
 use super::input::parse_timeout;
+use super::order_text::TextContext;
 use anyhow::{Context, anyhow};
 use orbital_client::{Client, ClientError, Submitter, Timeouts};
-use orbital_config::{ClientProfile, ConfigFile};
-use orbital_protocol::{LogId, MissionTime, NodeId, Role};
+use orbital_config::{ClientProfile, ConfigFile, UtcScale};
+use orbital_orders::{Dictionaries, DraftContext};
+use orbital_protocol::{CommandOrder, LogId, MissionTime, NodeId, Role};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -38,7 +40,9 @@ pub struct ClientSession {
     pub profile: ClientProfile,
     pub center: NodeId,
     pub is_json: bool,
+    pub utc: UtcScale,
     timeout: Duration,
+    dictionaries: futures::lock::Mutex<Dictionaries>,
 }
 
 /// Reads the profile of the principal `name` of the local cluster in `directory`.
@@ -92,7 +96,8 @@ impl ClientArguments {
                 Timeouts { request: self.timeout, ..Timeouts::default() },
             )?;
             let center = self.center.unwrap_or(profile.center);
-            let session = ClientSession { client, profile, center, is_json: self.json, timeout: self.timeout };
+            let utc = UtcScale::from_genesis(client.get_session().get_genesis());
+            let session = ClientSession { client, profile, center, is_json: self.json, utc, timeout: self.timeout, dictionaries: Default::default() };
             let result = run_action(&session).await;
             for log in session.client.get_session().list_mirrored_logs() {
                 eprintln!("warning: the validators of {log} are unreachable; a mirror answered, which may lack the newest entries");
@@ -118,6 +123,29 @@ impl ClientArguments {
 impl ClientSession {
     pub fn get_time(&self) -> anyhow::Result<MissionTime> {
         Ok(self.profile.read_clock()?.get_time())
+    }
+
+    pub fn create_draft_context(&self) -> anyhow::Result<DraftContext> {
+        let state = self.client.get_session().get_head().state.clone();
+        Ok(DraftContext { state, owner: self.client.get_principal()?, utc: self.utc, now: self.get_time()? })
+    }
+
+    /// Returns the current dictionary and those that `orders` name.
+    pub async fn load_dictionaries(&self, orders: &[&CommandOrder]) -> Dictionaries {
+        let (mut dictionaries, head) = (self.dictionaries.lock().await, self.client.get_session().get_head());
+        dictionaries.load_missing(&head.state.registry, orders, |id| self.client.get_dictionary(id)).await;
+        dictionaries.clone()
+    }
+
+    pub async fn create_text_context(&self, orders: impl IntoIterator<Item = &CommandOrder>) -> TextContext {
+        let orders = Vec::from_iter(orders);
+        let dictionaries =
+            if orders.is_empty() { Dictionaries::default() } else { self.load_dictionaries(&orders).await };
+        TextContext {
+            utc: self.utc,
+            dictionaries,
+            registry: self.client.get_session().get_head().state.registry.clone(),
+        }
     }
 
     pub fn get_timeout(&self) -> Duration {
@@ -165,7 +193,7 @@ impl ClientSession {
 
     /// Prints `value` with --json, and `text` otherwise.
     pub fn print_result(&self, value: &impl serde::Serialize, text: impl std::fmt::Display) -> anyhow::Result<()> {
-        let text = if self.is_json { serde_json::to_string_pretty(value)? } else { text.to_string() };
+        let text = if self.is_json { format!("{:#}", self.utc.to_json(value)?) } else { text.to_string() };
         Ok(writeln!(std::io::stdout(), "{text}")?)
     }
 }

@@ -1,8 +1,8 @@
 //! Argument values and input files that several subcommands accept.
 
 use anyhow::Context;
-use orbital_protocol::{Hash, NodeId, Role};
-use std::path::Path;
+use orbital_protocol::{BlobId, Hash, MAX_BLOB_BYTES, NodeId, Role};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub use orbital_protocol::parse_hex_bytes;
@@ -31,4 +31,27 @@ pub fn parse_timeout(text: &str) -> Result<Duration, String> {
 
 pub fn read_input_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn read_image(path: &Path) -> anyhow::Result<(BlobId, Vec<u8>)> {
+    let bytes = read_input_file(path)?;
+    Ok((identify_blob(&bytes).with_context(|| format!("{} is not a usable image", path.display()))?, bytes))
+}
+
+/// Joins XTCE files into the text that the registry names, and warns of each command that is not supported.
+pub fn read_dictionary(paths: &[PathBuf]) -> anyhow::Result<(BlobId, String)> {
+    let texts = paths.iter().map(|path| orbital_config::read_text(path)).collect::<Result<Vec<_>, _>>()?;
+    let text = texts.join(orbital_xtce::FILE_SEPARATOR);
+    let id = identify_blob(text.as_bytes()).context("the dictionary is not usable")?;
+    for command in orbital_xtce::Dictionary::parse(&text)?.list_commands() {
+        if let Some(reason) = command.unsupported {
+            eprintln!("warning: {:?} can be neither issued by name nor decoded: {reason}", command.name);
+        }
+    }
+    Ok((id, text))
+}
+
+fn identify_blob(bytes: &[u8]) -> anyhow::Result<BlobId> {
+    let id = BlobId::from_bytes(bytes).filter(|id| (1..=MAX_BLOB_BYTES).contains(&id.size));
+    id.with_context(|| format!("it has {} bytes, expected 1 to {MAX_BLOB_BYTES}", bytes.len()))
 }

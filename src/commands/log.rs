@@ -57,7 +57,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             };
             batch.leaves.truncate(remaining_count.try_into().unwrap_or(usize::MAX));
             let get_status = |index| if index < batch.root_final_size { "root-final" } else { "ground-final" };
-            print_leaves(batch.start, &batch.leaves, get_status, session.is_json)?;
+            print_leaves(batch.start, &batch.leaves, get_status, session).await?;
             remaining_count -= batch.leaves.len() as u64;
             location.index += batch.leaves.len() as u64;
         }
@@ -94,40 +94,38 @@ async fn print_non_final_entries(
                 }
                 result => result?,
             };
-        print_leaves(
-            location,
-            &leaves,
-            |index| if index < anchor_size { "unproven" } else { "orphaned" },
-            session.is_json,
-        )?;
+        print_leaves(location, &leaves, |index| if index < anchor_size { "unproven" } else { "orphaned" }, session)
+            .await?;
         remaining_count -= leaves.len() as u64;
         location.index += leaves.len() as u64;
     }
     Ok(())
 }
 
-fn print_leaves(
+async fn print_leaves(
     start: EntryLocation,
     leaves: &[Leaf],
     get_status: impl Fn(u64) -> &'static str,
-    is_json: bool,
+    session: &ClientSession,
 ) -> anyhow::Result<()> {
+    let context = session
+        .create_text_context(leaves.iter().filter_map(|leaf| leaf.entry.get_order()).filter(|_| !session.is_json))
+        .await;
     let mut output = BufWriter::new(std::io::stdout().lock());
     for (leaf, index) in leaves.iter().zip(start.index..) {
-        let status = get_status(index);
-        if is_json {
+        let (status, time) = (get_status(index), session.utc.format_time(leaf.time));
+        if session.is_json {
             writeln!(
                 output,
                 "{}",
-                serde_json::json!({"log": start.log, "index": index, "status": status, "leaf": leaf})
+                serde_json::json!({"log": start.log, "index": index, "status": status, "time_utc": time, "text": leaf.entry.get_text(), "leaf": leaf})
             )?;
         } else {
             writeln!(
                 output,
-                "{index}  {status}  {}  client {}  {}",
-                leaf.time,
+                "{index}  {status}  {time}  client {}  {}",
                 leaf.client,
-                serde_json::to_string(&leaf.entry)?
+                super::get::format_content(&leaf.entry, &context)?
             )?;
         }
     }

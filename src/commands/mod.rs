@@ -7,6 +7,7 @@ mod bench;
 mod byzantine;
 #[cfg(feature = "harness")]
 mod byzantine_validator;
+mod campaign;
 mod checkpoint;
 mod cluster;
 mod command;
@@ -27,7 +28,6 @@ mod serve;
 mod store;
 mod submit;
 mod telemetry;
-mod time_argument;
 mod token;
 mod validator;
 mod verify;
@@ -41,6 +41,8 @@ mod center_copy;
 mod client_session;
 mod history_file;
 mod input;
+mod order_text;
+mod period_arguments;
 mod progress;
 
 use orbital_satellite::cli as satellite;
@@ -57,6 +59,7 @@ pub enum Command {
     Log(log::Arguments),
     #[command(name = "command")]
     Spacecraft(command::Arguments),
+    Campaign(campaign::Arguments),
     Verify(verify::Arguments),
     Checkpoint(checkpoint::Arguments),
     Governance(governance::Arguments),
@@ -97,6 +100,7 @@ impl Command {
             Self::Get(arguments) => get::run_command(arguments),
             Self::Log(arguments) => log::run_command(arguments),
             Self::Spacecraft(arguments) => command::run_command(arguments),
+            Self::Campaign(arguments) => campaign::run_command(arguments),
             Self::Verify(arguments) => verify::run_command(arguments),
             Self::Checkpoint(arguments) => checkpoint::run_command(arguments),
             Self::Governance(arguments) => governance::run_command(arguments),

@@ -1,5 +1,6 @@
 //! The client subcommands and `orbital workload`, as a user runs them, against real processes.
 
+mod campaigns;
 mod command_flood;
 mod commands;
 mod entries;

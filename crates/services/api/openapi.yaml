@@ -5,7 +5,7 @@ info:
   license: { name: Apache-2.0, identifier: Apache-2.0 }
   description: >-
     Submit, read and follow the entries of an Orbital ledger. Clients sign their own submissions and can verify every
-    proof from genesis. All times are mission milliseconds.
+    proof from genesis. Times are mission milliseconds, and come with a field `NAME_utc` in RFC 3339 outside signed objects.
 servers: [{ url: / }]
 security: [{ token: [] }]
 
@@ -38,10 +38,10 @@ paths:
       summary: The token's principal, and the constants that a client needs to sign and to show times.
       responses:
         "200":
-          description: Mission time t is Unix time `clock_origin_unix_ms + t / clock_speed`.
+          description: Mission time t is shown as the UTC of `mission_start_unix_ms + t`, and is reached at the wall time `clock_origin_unix_ms + t / clock_speed`.
           content:
             application/json:
-              schema: { type: object, required: [principal, name, key, roles, genesis_hash, clock_origin_unix_ms, clock_speed] }
+              schema: { type: object, required: [principal, name, key, roles, genesis_hash, mission_start_unix_ms, clock_origin_unix_ms, clock_speed] }
         default: { $ref: "#/components/responses/Error" }
   /v1/commands/{id}:
     parameters: [{ $ref: "#/components/parameters/Command" }]
@@ -83,10 +83,12 @@ paths:
   /v1/passes:
     get:
       operationId: listPasses
-      summary: The planned contacts that overlap an interval; at most 20,000.
+      summary: The planned contacts that overlap an interval; at most 20,000. Give each bound in one of its two forms.
       parameters:
-        - { name: from_ms, in: query, required: true, schema: { $ref: "#/components/schemas/Count" } }
-        - { name: to_ms, in: query, required: true, schema: { $ref: "#/components/schemas/Count" } }
+        - { name: from_ms, in: query, schema: { $ref: "#/components/schemas/Count" } }
+        - { name: to_ms, in: query, schema: { $ref: "#/components/schemas/Count" } }
+        - &from_utc { name: from_utc, in: query, description: Instead of from_ms., schema: { type: string, format: date-time } }
+        - &to_utc { name: to_utc, in: query, description: Instead of to_ms., schema: { type: string, format: date-time } }
       responses:
         "200":
           description: One item per direction, in order of start.
@@ -146,6 +148,8 @@ paths:
         - &client { name: client, in: query, description: The principal that submitted the entry., schema: { type: integer, minimum: 0, maximum: 4294967295 } }
         - &from_ms { name: from_ms, in: query, description: Inclusive., schema: { $ref: "#/components/schemas/Count" } }
         - &to_ms { name: to_ms, in: query, description: Exclusive., schema: { $ref: "#/components/schemas/Count" } }
+        - *from_utc
+        - *to_utc
         - &packet_digest { name: packet_digest, in: query, description: The SHA-256 of a packet or image., schema: { $ref: "#/components/schemas/Hash" } }
         - &cursor { name: cursor, in: query, description: Results come after this position., schema: { $ref: "#/components/schemas/Position" } }
         - &order { name: order, in: query, schema: { enum: [ascending, descending], default: descending } }
@@ -183,7 +187,7 @@ paths:
     get:
       operationId: searchBatches
       summary: The search of searchEntries, with the results as batch proofs.
-      parameters: [*kind, *satellite, *client, *from_ms, *to_ms, *packet_digest, *cursor, *order,
+      parameters: [*kind, *satellite, *client, *from_ms, *to_ms, *from_utc, *to_utc, *packet_digest, *cursor, *order,
                    &batch_limit { name: limit, in: query, description: Counts entries., schema: { type: integer, minimum: 1, maximum: 32768, default: 100 } }]
       responses:
         "200":
@@ -252,6 +256,8 @@ paths:
         - { name: client, in: query, description: The principal that logged the order or its approval., schema: { type: integer, minimum: 0, maximum: 4294967295 } }
         - { name: from_ms, in: query, description: Inclusive; the time of that entry., schema: { $ref: "#/components/schemas/Count" } }
         - { name: to_ms, in: query, description: Exclusive., schema: { $ref: "#/components/schemas/Count" } }
+        - *from_utc
+        - *to_utc
         - { name: packet_digest, in: query, description: The SHA-256 of a packet or image., schema: { $ref: "#/components/schemas/Hash" } }
         - { name: cursor, in: query, description: The `next_cursor` of the previous page., schema: { type: string } }
         - { name: order, in: query, schema: { enum: [ascending, descending], default: descending } }
@@ -267,6 +273,8 @@ paths:
       parameters:
         - { name: from_ms, in: query, description: Inclusive; by the satellite's clock., schema: { $ref: "#/components/schemas/Count" } }
         - { name: to_ms, in: query, description: Inclusive. The default is just before its newest root-final statement., schema: { $ref: "#/components/schemas/Count" } }
+        - *from_utc
+        - *to_utc
       responses:
         "200": { description: A file for `orbital verify`., content: { application/json: { schema: { $ref: "#/components/schemas/History" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -279,7 +287,7 @@ paths:
       responses: *commandPage
     post:
       operationId: issueCommand
-      summary: Log a submission of one command with an operator's signature.
+      summary: Log a submission of commands that each have an operator's signature.
       requestBody: { $ref: "#/components/requestBodies/Submission" }
       responses: *submitted
   /v1/centers/{center}/commands/{id}:
@@ -295,6 +303,96 @@ paths:
     post:
       operationId: approveCommand
       summary: Log a submission of the command with the operator's and an approver's signatures, unless its cancellation has been logged.
+      requestBody: { $ref: "#/components/requestBodies/Submission" }
+      responses: *submitted
+  /v1/head:
+    get:
+      operationId: getHead
+      summary: The newest root head with its state, which verifies from genesis.
+      responses:
+        "200":
+          description: An encoded RootSnapshot.
+          content:
+            application/json:
+              schema: { type: object, required: [snapshot_hex, time_ms, time_utc] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/dictionary:
+    get:
+      operationId: listDictionaryCommands
+      summary: The commands of the current dictionary.
+      responses:
+        "200":
+          description: Each command with its arguments.
+          content:
+            application/json:
+              schema: { type: object, required: [digest, commands] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/dictionaries/{digest}:
+    parameters: [{ name: digest, in: path, required: true, schema: { $ref: "#/components/schemas/Hash" } }]
+    get:
+      operationId: getDictionary
+      summary: A dictionary that the registry names.
+      responses:
+        "200":
+          description: Its XTCE files, joined by NUL.
+          content:
+            application/json:
+              schema: { type: object, required: [text] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/packets:
+    post:
+      operationId: encodePacket
+      summary: Encode a command of the current dictionary. Nothing is logged.
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [command], properties: { arguments: { type: object } } } } } }
+      responses:
+        "200":
+          description: The packet, and the digest for its order.
+          content:
+            application/json:
+              schema: { type: object, required: [packet_hex, dictionary, decoded] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/forecasts:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    post:
+      operationId: forecastOrders
+      summary: A dry run of up to 2,000 orders, as if they were issued and approved now. Nothing is logged.
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [orders] } } } }
+      responses:
+        "200":
+          description: For each order its class, decoded, forecast, miss_probability and image_sent_bytes, as in a Command.
+          content:
+            application/json:
+              schema: { type: object, required: [items] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/campaigns:
+    get:
+      operationId: listCampaigns
+      summary: The newest 1,000 campaigns of all centers.
+      responses:
+        "200":
+          description: Each with its id, name, command_count, stage_counts, center, signers and issued_at_ms.
+          content:
+            application/json:
+              schema: { type: object, required: [items, total_count, is_complete, unread_logs] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/campaigns/{id}:
+    parameters: [{ $ref: "#/components/parameters/Command" }]
+    get:
+      operationId: getCampaign
+      summary: Every command of a campaign, in order.
+      responses:
+        "200":
+          description: The campaign.
+          content:
+            application/json:
+              schema: { type: object, required: [id, name, stage_counts, commands],
+                        properties: { commands: { type: array, items: { $ref: "#/components/schemas/Command", required: [order_hex] } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/campaigns/{id}/approvals:
+    parameters: [{ $ref: "#/components/parameters/Center" }, { $ref: "#/components/parameters/Command" }]
+    post:
+      operationId: approveCampaign
+      summary: Log a submission of the campaign's commands with both signatures, unless one of its commands can no longer be approved.
       requestBody: { $ref: "#/components/requestBodies/Submission" }
       responses: *submitted
   /v1/centers/{center}/commands/{id}/cancellations:
@@ -359,6 +457,8 @@ components:
         position: { $ref: "#/components/schemas/Position" }
         status: { $ref: "#/components/schemas/Status" }
         command_id: { $ref: "#/components/schemas/Hash", description: Present if the entry is an order or a delivery or outcome of one. }
+        time_utc: { type: [string, "null"], format: date-time }
+        text: { type: string, description: The content of an operator action in UTF-8. }
         leaf:
           type: object
           required: [time_ms, client, sequence, position, entry]
@@ -461,14 +561,31 @@ components:
           type: array
           description: Signed only with a key that had been replaced when they were logged. They set no stage.
           items: { type: object, required: [command, center, satellite, kind, time] }
+        author: { type: [string, "null"], description: The name of the order's owner. Null if the owner has not signed. }
+        decoded: { $ref: "#/components/schemas/Decoding" }
+        image_sent_bytes: { type: [integer, "null"], description: What gateways have sent of the image of a load that is under way. }
+        miss_probability: { type: [number, "null"], description: The share of missed passes that the forecast assumes. }
         forecast:
-          description: For a hazardous command that is under way; from the plan and a gateway's unproven vote counts.
+          description: For a command that is under way and waits for more than a pass; from the plan and gateways' unproven reports.
           type: [object, "null"]
-          required: [root_final, uplinked, warning]
+          required: [root_final, uplinked, executed, warning]
           properties:
             root_final: { $ref: "#/components/schemas/Estimate" }
             uplinked: { $ref: "#/components/schemas/Estimate" }
+            executed: { $ref: "#/components/schemas/Estimate" }
             warning: { enum: [null, may-miss-window, expected-to-miss-window] }
+    Decoding:
+      type: [object, "null"]
+      description: The packet under the dictionary that its order names. Null for any other action.
+      required: [result, text]
+      properties:
+        result: { enum: [decoded, ambiguous, undecodable] }
+        text: { type: string, description: One line with control characters escaped. }
+        name: { type: string }
+        arguments: { type: array, items: { type: object, required: [name, value, unit, text] } }
+        warnings: { type: array, items: { type: string } }
+        candidates: { type: array, items: { type: string } }
+        reason: { type: string, description: Why the packet is undecodable. }
     Estimate:
       type: object
       description: A time is null if the plan has no way to get there within a week.
@@ -479,6 +596,7 @@ components:
     Pass:
       type: object
       required: [start_ms, end_ms, sender, receiver, bytes_per_s]
+      patternProperties: { _utc$: { type: [string, "null"], format: date-time } }
       additionalProperties: { $ref: "#/components/schemas/Count" }
     Overview:
       type: object

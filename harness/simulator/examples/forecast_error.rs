@@ -1,87 +1,155 @@
-//! Measures the forecast against a simulated run: `forecast_error SCENARIO.toml`.
+//! Measures the forecast against a simulated run: `forecast_error SCENARIO.toml [IMAGE_BYTES]`.
 //!
-//! Each command is forecast at its submission and 2 and 4 hours later, from what its center's gateway knows then. The
-//! error is relative to the whole wait from submission.
+//! Each command is forecast at its submission and 2 and 4 hours later, from what the gateways know then. With
+//! `IMAGE_BYTES`, each satellite also gets a software load, and an hour later a burn with that load as its predecessor.
+//! The error is relative to the whole wait from submission. A negative bias means that the forecast is early.
 
 use anyhow::Context;
-use orbital_forecast::{DEFAULT_MISS_PROBABILITY, Estimate, Forecast, ForecastInput, compute_forecast};
-use orbital_protocol::MissionTime;
-use orbital_scenario::{CommandReport, Distribution, Scenario};
-use orbital_simulator::{Simulation, SimulationOptions};
-use std::path::PathBuf;
+use orbital_forecast::{
+    Estimate, Forecast, ForecastInput, Prerequisites, compute_forecasts, estimate_miss_probability,
+};
+use orbital_protocol::*;
+use orbital_scenario::{CommandKind, Distribution, Scenario, ScenarioCommand};
+use orbital_simulator::{Branch, Simulation, SimulationOptions};
+use std::collections::BTreeMap;
+use std::path::Path;
 
+const STEP_MS: u64 = 10_000;
+const HOUR_MS: u64 = 3_600_000;
 /// The first delay lets the command get its receipt.
-const DELAYS_MS: [u64; 3] = [1_000, 2 * 3_600_000, 4 * 3_600_000];
+const DELAYS_MS: [u64; 3] = [STEP_MS, 2 * HOUR_MS, 4 * HOUR_MS];
+
+/// The orders that scenarios cannot express, by the index of a routine command that is logged right after each.
+type ExtraOrders = BTreeMap<usize, CommandOrder>;
 
 fn main() -> anyhow::Result<()> {
-    let path = PathBuf::from(std::env::args_os().nth(1).context("usage: forecast_error SCENARIO.toml")?);
-    let scenario = Scenario::read_file(&path)?;
-    let commands = scenario.commands.iter().enumerate();
-    let mut requests: Vec<_> = commands
-        .flat_map(|(index, command)| DELAYS_MS.map(|delay_ms| (command.submit_time.add_ms(delay_ms), delay_ms, index)))
-        .collect();
-    requests.sort_unstable();
-
+    let path = std::env::args().nth(1).context("usage: forecast_error SCENARIO.toml [IMAGE_BYTES]")?;
+    let mut scenario = Scenario::read_file(Path::new(&path))?;
+    let image = vec![7; std::env::args().nth(2).map_or(Ok(0), |text| text.parse())?];
+    let extra_orders = if image.is_empty() { ExtraOrders::new() } else { add_loads(&mut scenario, &image) };
     let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
-    let mut forecasts = Vec::new();
-    for (time, delay_ms, index) in requests {
-        simulation.run_until(time)?;
-        forecasts.extend(forecast_command(&simulation, &scenario, index).map(|forecast| (delay_ms, index, forecast)));
+    let (mut forecasts, mut execution_times) = (Vec::new(), BTreeMap::new());
+    for now in (0..scenario.duration.0).step_by(STEP_MS as usize).map(MissionTime) {
+        simulation.run_until(now)?;
+        for (index, command) in scenario.commands.iter().enumerate() {
+            let delay_ms = now.get_ms_since(command.submit_time) / STEP_MS * STEP_MS;
+            if DELAYS_MS.contains(&delay_ms) {
+                forecasts.extend(
+                    forecast_command(&simulation, &scenario, &extra_orders, index)
+                        .map(|forecast| (delay_ms, index, forecast)),
+                );
+            }
+            let Some(order) = extra_orders.get(&index).filter(|_| !execution_times.contains_key(&index)) else {
+                continue;
+            };
+            if order.not_before == now {
+                scenario.fleet.get_centers().for_each(|gateway| simulation.upload_blob(gateway, image.clone()));
+                let signed = simulation
+                    .get_keys()
+                    .sign_command(order.clone(), &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
+                simulation.submit_entry(command.center, Branch::First, Entry::Command(Box::new(signed)))?;
+            } else if delay_ms > 0 && simulation.get_observer().was_executed(order.compute_id()) {
+                execution_times.insert(index, now.to_fractional_seconds());
+            }
+        }
     }
-    let report = simulation.finish_run()?;
-
-    println!("| Forecast of | Hours after submission | Count | Error p50 | Error p99 | Within the late case |");
-    println!("| --- | --- | --- | --- | --- | --- |");
-    for delay_ms in DELAYS_MS {
-        let selected = forecasts.iter().filter(|forecast| forecast.0 == delay_ms);
-        let pairs = selected.map(|(_, index, forecast)| (&report.commands[*index], forecast));
-        print_row(
-            "root proof",
-            delay_ms,
-            pairs.clone().map(|(command, forecast)| (command, command.root_final_s, forecast.root_final)),
-        );
-        print_row(
-            "uplink",
-            delay_ms,
-            pairs.map(|(command, forecast)| (command, command.accepted_s, forecast.uplinked)),
-        );
+    let (report, mut rows) = (simulation.finish_run()?, BTreeMap::<_, Vec<_>>::new());
+    for (delay_ms, index, forecast) in forecasts {
+        let (command, executed_s) = (&report.commands[index], execution_times.get(&index).copied());
+        let results = match extra_orders.get(&index).map(|order| order.predecessor) {
+            None => vec![
+                ("root proof", command.root_final_s, forecast.root_final),
+                ("uplink", command.accepted_s, forecast.uplinked),
+            ],
+            Some(None) => vec![("software load", executed_s, forecast.executed)],
+            Some(Some(_)) => vec![("successor", executed_s, forecast.executed)],
+        };
+        for (label, actual_s, estimate) in results {
+            rows.entry((label, delay_ms))
+                .or_default()
+                .extend(actual_s.map(|actual_s| (command.submit_s, actual_s, estimate)));
+        }
     }
+    println!(
+        "| Forecast of | Hours after submission | Count | Bias p50 | Error p50 | Error p99 | Within the late case |"
+    );
+    println!("| --- | --- | --- | --- | --- | --- | --- |");
+    rows.iter().for_each(|((label, delay_ms), results)| print_row(label, *delay_ms, results));
     Ok(())
 }
 
-/// Returns `None` for a command that is not logged, or is root-final already.
-fn forecast_command(simulation: &Simulation, scenario: &Scenario, index: usize) -> Option<Forecast> {
-    let (command, now) = (scenario.commands[index], simulation.get_time());
-    let entry = simulation.get_observer().get_command_entry(index)?;
-    let progress =
-        orbital_gateway::read_vote_progress(simulation.get_relay(command.center)?, now, entry.log, entry.index);
-    let input = ForecastInput {
-        now,
-        plan: &scenario.plan,
-        registry: &simulation.get_client_head(command.center).state.registry,
-        center: command.center,
-        target: command.satellite,
-        logged_at: command.submit_time,
-        not_after: scenario.duration,
-        progress: &progress,
-        miss_probability: DEFAULT_MISS_PROBABILITY,
-    };
-    (!progress.is_final).then(|| compute_forecast(&input))
+/// Spreads the loads over the second and third sixths of the run.
+fn add_loads(scenario: &mut Scenario, image: &[u8]) -> ExtraOrders {
+    let (mut orders, centers) = (ExtraOrders::new(), Vec::from_iter(scenario.fleet.get_centers()));
+    let load = CommandAction::SoftwareLoad { image: BlobId::from_bytes(image).expect("the image is below 4 GiB") };
+    let burn = CommandAction::Packet { bytes: create_telecommand_packet(BURN_APID, &[0]).expect("the APID is valid") };
+    let (satellite_count, sixth_ms) = (scenario.fleet.satellite_count, scenario.duration.0 / 6);
+    for (satellite, &center) in (1..=satellite_count).zip(centers.iter().cycle()) {
+        let start_ms = sixth_ms + 2 * sixth_ms * u64::from(satellite) / u64::from(satellite_count);
+        let mut predecessor = None;
+        for (action, delay_ms) in [(load.clone(), 0), (burn.clone(), HOUR_MS)] {
+            let (not_before, index) = (MissionTime(start_ms / STEP_MS * STEP_MS + delay_ms), scenario.commands.len());
+            scenario.commands.push(ScenarioCommand::new(
+                not_before.add_ms(1),
+                center,
+                NodeId(satellite),
+                CommandKind::Routine,
+            ));
+            let order = CommandOrder { action, not_before, predecessor, ..scenario.create_order(index, 0).0 };
+            predecessor = Some(order.compute_id());
+            orders.insert(index, order);
+        }
+    }
+    orders
 }
 
-fn print_row<'a>(
-    label: &str,
-    delay_ms: u64,
-    results: impl Iterator<Item = (&'a CommandReport, Option<f64>, Estimate)>,
-) {
+/// Returns `None` for a command that is not logged, and for one of the scenario that is root-final already.
+fn forecast_command(
+    simulation: &Simulation,
+    scenario: &Scenario,
+    extra_orders: &ExtraOrders,
+    index: usize,
+) -> Option<Forecast> {
+    let (ScenarioCommand { center, satellite: target, .. }, now) = (scenario.commands[index], simulation.get_time());
+    let read_report = |center| Some((center, simulation.get_relay(center)?.get_link_report()));
+    let reports = Vec::from_iter(scenario.fleet.get_centers().filter_map(read_report));
+    let predecessor = extra_orders.get(&index).and_then(|order| order.predecessor);
+    let first_index = index - usize::from(predecessor.is_some_and(|id| !simulation.get_observer().was_executed(id)));
+    let read_progress = |index| {
+        let entry = simulation.get_observer().get_command_entry(index)?;
+        Some((index, orbital_gateway::read_vote_progress(simulation.get_relay(center)?, now, entry.log, entry.index)))
+    };
+    let votes: Vec<_> = (first_index..=index).map(read_progress).collect::<Option<_>>()?;
+    let inputs = votes.iter().map(|(index, progress)| {
+        let input = ForecastInput {
+            now,
+            plan: &scenario.plan,
+            registry: &simulation.get_client_head(center).state.registry,
+            center,
+            target,
+            logged_at: scenario.commands[*index].submit_time,
+            not_after: scenario.duration,
+            progress,
+            miss_probability: estimate_miss_probability(&scenario.plan, &reports, &progress.silent_nodes, now),
+        };
+        let prerequisites = extra_orders.get(index).map(|order| Prerequisites::from_order(order, &reports));
+        (input, Prerequisites { predecessor: (*index > first_index).then_some(0), ..prerequisites.unwrap_or_default() })
+    });
+    compute_forecasts(&Vec::from_iter(inputs))
+        .pop()
+        .filter(|_| extra_orders.contains_key(&index) || !votes[0].1.is_final)
+}
+
+/// Each result holds the time of submission, the actual time and the estimate.
+fn print_row(label: &str, delay_ms: u64, results: &[(f64, f64, Estimate)]) {
     let convert_time = |time: Option<MissionTime>| time.map_or(f64::INFINITY, MissionTime::to_fractional_seconds);
-    let (mut errors, mut covered_count) = (Vec::new(), 0);
-    for (command, actual_s, estimate) in results {
-        let Some(actual_s) = actual_s else { continue };
-        errors.push(100.0 * (convert_time(estimate.expected) - actual_s).abs() / (actual_s - command.submit_s));
-        covered_count += usize::from(actual_s <= convert_time(estimate.late));
-    }
-    let Distribution { p50, p99, sample_count, .. } = errors.into_iter().collect();
-    let (hours, covered_percent) = (delay_ms / 3_600_000, 100 * covered_count / sample_count.max(1));
-    println!("| {label} | {hours} | {sample_count} | {p50:.1}% | {p99:.0}% | {covered_percent}% |");
+    let errors = results.iter().map(|(submit_s, actual_s, estimate)| {
+        100.0 * (convert_time(estimate.expected) - actual_s) / (actual_s - submit_s)
+    });
+    let covered_count =
+        results.iter().filter(|(_, actual_s, estimate)| *actual_s <= convert_time(estimate.late)).count();
+    let Distribution { p50: bias, .. } = errors.clone().collect();
+    let Distribution { p50, p99, sample_count, .. } = errors.map(f64::abs).collect();
+    let (hours, covered_percent) = (delay_ms / HOUR_MS, 100 * covered_count / sample_count.max(1));
+    println!("| {label} | {hours} | {sample_count} | {bias:+.1}% | {p50:.1}% | {p99:.0}% | {covered_percent}% |");
 }

@@ -39,6 +39,9 @@ pub struct InitArguments {
     /// with --public-keys].
     #[arg(long, value_name = "APID", value_parser = clap::value_parser!(u16).range(..0x800))]
     routine_apid: Vec<u16>,
+    /// The XTCE files of the fleet's command dictionary.
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    dictionary: Vec<PathBuf>,
     /// The contact plan that the nodes are told [default: random passes every 1.5 to 6 hours].
     #[arg(long)]
     plan: Option<PathBuf>,
@@ -141,6 +144,10 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     }
     if let Some(text) = &arguments.fast_quorum {
         options.spec.fast_quorum = FastQuorum::parse_setting(text, satellite_count.into())?;
+    }
+    if !arguments.dictionary.is_empty() {
+        (options.spec.dictionary, options.dictionary) =
+            Some(crate::commands::input::read_dictionary(&arguments.dictionary)?).unzip();
     }
     options.spec.governance_key_count = arguments.governor_count;
     options.spec.governance_threshold = arguments.governance_threshold;

@@ -1,19 +1,22 @@
 //! `orbital command history`: a table or CSV file with one row per command, or a history proof.
 
+use super::CommandView;
 use crate::commands::history_file::{format_signers, format_variant, write_history};
 use crate::commands::{
-    client_session::ClientSession, input::parse_satellite, progress::start_spinner, time_argument::PeriodArguments,
+    client_session::ClientSession, input::parse_satellite, period_arguments::PeriodArguments, progress::start_spinner,
 };
 use anyhow::{Context, ensure};
 use orbital_client::{CommandReport, CommandStage, UnreadLog};
-use orbital_protocol::{CommandAction, CommandClass, DeliveryEvent, MissionTime, NodeId};
+use orbital_config::UtcScale;
+use orbital_contact_plan::table::escape_formula;
+use orbital_protocol::{CommandAction, CommandClass, DeliveryEvent, MissionTime, NodeId, escape_text};
 use orbital_storage::durable_file::replace_file;
 use std::io::Write;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-const COLUMNS: [&str; 19] = [
+const COLUMNS: [&str; 30] = [
     "id",
     "center",
     "epoch",
@@ -33,6 +36,17 @@ const COLUMNS: [&str; 19] = [
     "outcome_s",
     "is_authorized",
     "cancellation_s",
+    "decoded",
+    "author",
+    "reason",
+    "campaign",
+    "issued_utc",
+    "not_before_utc",
+    "not_after_utc",
+    "execute_at_utc",
+    "first_uplink_utc",
+    "outcome_utc",
+    "cancellation_utc",
 ];
 
 #[derive(clap::Args)]
@@ -80,13 +94,16 @@ pub async fn print_history(
     let clock = session.profile.read_clock()?;
     let spinner = start_spinner("reading and verifying the commands of all centers".to_owned());
     if let Some((path, satellite)) = arguments.proof.as_deref().zip(arguments.satellite) {
-        let (proof, unread_logs) =
-            session.client.prove_history(arguments.period.create_query(satellite, &clock)?).await?;
+        let (proof, unread_logs) = session
+            .client
+            .prove_history(arguments.period.create_query(satellite, session.utc, clock.get_time())?)
+            .await?;
         spinner.finish_and_clear();
         warn_of_unread_logs(&unread_logs);
-        return write_history(path, &proof, session.is_json);
+        let orders = proof.summary.commands.iter().filter_map(|command| Some(&command.record.as_ref()?.order));
+        return write_history(path, &proof, &session.create_text_context(orders).await, session.is_json);
     }
-    let period = arguments.period.resolve_period(&clock)?;
+    let period = arguments.period.resolve_period(session.utc, clock.get_time())?;
     let follower = session.client.follow_commands();
     let unread_logs = follower.read_logs(Duration::MAX).await;
     let (mut reports, now) = (follower.list_reports(center, &unread_logs).await, clock.get_time());
@@ -99,7 +116,12 @@ pub async fn print_history(
     if reports.iter().any(|report| !report.is_registry_history_complete) {
         eprintln!("warning: a governance operation was not found, so former keys and names may be missing");
     }
-    print_reports(session, &reports, &unread_logs, arguments.csv.as_deref())?;
+    print_reports(
+        session,
+        &CommandView::decode_reports(session, &reports).await,
+        &unread_logs,
+        arguments.csv.as_deref(),
+    )?;
     let is_partial = unread_logs
         .iter()
         .any(|unread| !unread.is_remainder_read && center.is_none_or(|center| center == unread.log.center));
@@ -115,29 +137,34 @@ fn warn_of_unread_logs(unread_logs: &[UnreadLog]) {
 
 fn print_reports(
     session: &ClientSession,
-    reports: &[CommandReport],
+    views: &[CommandView<'_>],
     unread_logs: &[UnreadLog],
     csv_path: Option<&Path>,
 ) -> anyhow::Result<()> {
+    let (utc, rows) = (session.utc, views.iter().filter_map(|view| Some((view, view.report?))));
     let Some(path) = csv_path else {
-        let format_line = |report: &CommandReport| {
+        let format_line = |(view, report): (&CommandView<'_>, &CommandReport)| {
             let (class, satellite) = (format_variant(report.class), report.command.order.satellite);
-            let (stage, signers) = (report.stage.to_string(), format_signers(&report.signers, report.logged_at));
+            let (stage, signers) = (report.stage.to_string(), format_signers(&report.signers, report.logged_at, utc));
             let note = if report.cancellations.is_empty() { "" } else { "  (cancellation requested)" };
+            let reason = crate::commands::order_text::format_reason(view.order);
             format!(
-                "{}  {}  satellite {satellite:<4} {class:<9}  {stage:<17}  {signers}{note}",
-                report.id, report.issued_at
+                "{}  {:<24}  satellite {satellite:<4} {class:<9}  {stage:<17}  {signers}  {}{reason}{note}",
+                report.id,
+                utc.format_time(report.issued_at),
+                view.format_action()
             )
         };
         let notices = unread_logs.iter().map(|unread| format!("INCOMPLETE: {} was not read to its end", unread.log));
-        let lines: Vec<_> = reports.iter().map(format_line).chain(notices).collect();
+        let lines: Vec<_> = rows.map(format_line).chain(notices).collect();
+        let values = Vec::from_iter(views.iter().filter(|_| session.is_json).map(CommandView::to_json));
         return session
-            .print_result(&reports, if lines.is_empty() { "no commands".to_owned() } else { lines.join("\n") });
+            .print_result(&values, if lines.is_empty() { "no commands".to_owned() } else { lines.join("\n") });
     };
     let mut writer = csv::Writer::from_writer(Vec::new());
     writer.write_record(COLUMNS)?;
-    for report in reports {
-        writer.write_record(format_row(report).map(escape_formula))?;
+    for (view, report) in rows {
+        writer.write_record(format_row(view, report, utc).map(escape_formula))?;
     }
     let bytes = writer.into_inner()?;
     if path == Path::new("-") {
@@ -147,7 +174,7 @@ fn print_reports(
 }
 
 /// Hexadecimal values start with `0x`, so that a spreadsheet does not read them as numbers.
-fn format_row(report: &CommandReport) -> [String; COLUMNS.len()] {
+fn format_row(view: &CommandView<'_>, report: &CommandReport, utc: UtcScale) -> [String; COLUMNS.len()] {
     let order = &report.command.order;
     let (action, content) = match &order.action {
         CommandAction::Packet { bytes } => ("packet", hex::encode(bytes)),
@@ -158,6 +185,10 @@ fn format_row(report: &CommandReport) -> [String; COLUMNS.len()] {
     let uplinks = report.deliveries.iter().filter(|delivery| matches!(delivery.event, DeliveryEvent::Uplinked { .. }));
     let format_time =
         |time: Option<MissionTime>| time.map_or(String::new(), |time| format!("{:.3}", time.to_fractional_seconds()));
+    let format_utc = |time: Option<MissionTime>| time.map_or(String::new(), |time| utc.format_time(time));
+    let uplink_time = uplinks.map(|delivery| delivery.time).min();
+    let outcome_time = report.outcomes.last().map(|outcome| outcome.time);
+    let cancellation_time = report.cancellations.first().map(|cancellation| cancellation.issued_at);
     [
         report.id.to_string(),
         report.location.log.center.to_string(),
@@ -168,22 +199,28 @@ fn format_row(report: &CommandReport) -> [String; COLUMNS.len()] {
         format_variant(report.class),
         action.to_owned(),
         format!("0x{content}"),
-        format_signers(&report.signers, report.logged_at),
+        format_signers(&report.signers, report.logged_at, utc),
         report.stage.to_string(),
         format_time(Some(report.issued_at)),
         format_time(Some(order.not_before)),
         format_time(Some(order.not_after)),
         format_time(order.execute_at),
-        format_time(uplinks.map(|delivery| delivery.time).min()),
-        format_time(report.outcomes.last().map(|outcome| outcome.time)),
+        format_time(uplink_time),
+        format_time(outcome_time),
         report.is_authorized.to_string(),
-        format_time(report.cancellations.first().map(|cancellation| cancellation.issued_at)),
+        format_time(cancellation_time),
+        view.format_action(),
+        report.find_author().map_or(String::new(), |author| escape_text(&author.name)),
+        order.extensions.reason.as_deref().map_or(String::new(), escape_text),
+        order.extensions.campaign.as_ref().map_or(String::new(), |link| escape_text(&link.name)),
+        utc.format_time(report.issued_at),
+        utc.format_time(order.not_before),
+        utc.format_time(order.not_after),
+        format_utc(order.execute_at),
+        format_utc(uplink_time),
+        format_utc(outcome_time),
+        format_utc(cancellation_time),
     ]
-}
-
-/// Keeps a spreadsheet from evaluating a field, such as a principal's name, as a formula.
-fn escape_formula(field: String) -> String {
-    if field.starts_with(['=', '+', '-', '@', '\t', '\r']) { format!("'{field}") } else { field }
 }
 
 #[cfg(test)]

@@ -1,11 +1,12 @@
 //! `orbital command issue` and `approve`.
 
+use super::{CommandView, OrderFormat, TrackArguments, status::report_command};
 use crate::commands::client_session::ClientSession;
-use crate::commands::input::{parse_hash, parse_hex_bytes, parse_satellite, read_input_file};
+use crate::commands::input::{parse_hash, parse_hex_bytes, parse_satellite, read_image, read_input_file};
 use crate::commands::progress::start_spinner;
-use crate::commands::time_argument::{TimeArgument, parse_time};
 use anyhow::{Context, bail, ensure};
-use orbital_client::{ClientError, CommandStage, OrderOptions};
+use orbital_client::{ClientError, CommandStage};
+use orbital_orders::{Schedule, TimeArgument, parse_time};
 use orbital_protocol::{CommandAction, CommandId, NodeId, Role, create_telecommand_packet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -15,6 +16,18 @@ use std::time::Duration;
 pub struct IssueArguments {
     #[arg(long, value_parser = parse_satellite)]
     satellite: NodeId,
+    /// A command of the fleet's dictionary; `orbital command dictionary` lists them.
+    #[arg(group = "content")]
+    name: Option<String>,
+    /// The command's arguments, in the dictionary's units. An aggregate or array is JSON.
+    #[arg(value_name = "ARGUMENT=VALUE", value_parser = parse_assignment)]
+    arguments: Vec<(String, String)>,
+    /// Why the command is issued. It is signed with the order, and shown to the approver.
+    #[arg(long, value_name = "TEXT")]
+    reason: Option<String>,
+    /// Show the order and its forecast, and neither log nor upload anything.
+    #[arg(long, conflicts_with = "wait")]
+    dry_run: bool,
     /// A whole CCSDS space packet.
     #[arg(long, group = "content", value_name = "HEX", value_parser = parse_hex_bytes)]
     packet: Option<Box<[u8]>>,
@@ -33,9 +46,12 @@ pub struct IssueArguments {
     /// The start of the validity window: mission seconds, RFC 3339, or a duration from now, as in +2h [default: now].
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     not_before: Option<TimeArgument>,
-    /// The length of the validity window, in mission time.
-    #[arg(long, default_value = "48h", value_name = "DURATION", value_parser = humantime::parse_duration)]
-    valid_for: Duration,
+    /// The length of the validity window, in mission time [default: 48h].
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    valid_for: Option<Duration>,
+    /// The end of the validity window, in the format of --not-before.
+    #[arg(long, conflicts_with = "valid_for", value_name = "TIME", value_parser = parse_time)]
+    not_after: Option<TimeArgument>,
     /// When to execute, in the format of --not-before [default: on arrival].
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     execute_at: Option<TimeArgument>,
@@ -47,7 +63,7 @@ pub struct IssueArguments {
     after: Option<CommandId>,
     /// Wait for the satellite's signed outcome, and exit nonzero unless the command was executed.
     #[arg(long)]
-    pub wait: bool,
+    wait: bool,
 }
 
 fn parse_apid(text: &str) -> Result<u16, String> {
@@ -55,39 +71,62 @@ fn parse_apid(text: &str) -> Result<u16, String> {
     apid.ok().filter(|apid| *apid < 0x800).ok_or_else(|| "expected a number from 0 to 2047 (0x7ff)".to_owned())
 }
 
-pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -> anyhow::Result<CommandId> {
-    session.require_role(Role::Operator)?;
-    let action = match (arguments.packet, arguments.packet_file, arguments.apid.zip(arguments.data), arguments.image) {
-        (Some(bytes), ..) => CommandAction::Packet { bytes: bytes.into() },
-        (_, Some(path), ..) => CommandAction::Packet { bytes: read_packet_file(&path)? },
-        (_, _, Some((apid, data)), _) => CommandAction::Packet {
-            bytes: create_telecommand_packet(apid, &data).context("--data must have 1 to 65,536 bytes")?,
-        },
-        (.., Some(path)) => {
-            let _spinner = start_spinner(format!("uploading {}", path.display()));
-            CommandAction::SoftwareLoad { image: session.client.upload_blob(read_input_file(&path)?).await?.0 }
+fn parse_assignment(text: &str) -> Result<(String, String), String> {
+    text.split_once('=')
+        .map(|(name, value)| (name.into(), value.into()))
+        .ok_or_else(|| "expected ARGUMENT=VALUE".into())
+}
+
+impl IssueArguments {
+    async fn create_packet(&self, session: &ClientSession) -> anyhow::Result<Vec<u8>> {
+        match (&self.name, &self.packet, &self.packet_file, self.apid.zip(self.data.as_ref())) {
+            (Some(name), ..) => {
+                let values: orbital_orders::Arguments =
+                    self.arguments.iter().map(|(name, value)| (name.clone(), value.as_str().into())).collect();
+                ensure!(values.len() == self.arguments.len(), "an argument is given twice");
+                let (dictionaries, head) =
+                    (session.load_dictionaries(&[]).await, session.client.get_session().get_head());
+                Ok(dictionaries.get_current(&head.state.registry)?.encode_packet(name, &values)?)
+            }
+            (_, Some(bytes), ..) => Ok(bytes.to_vec()),
+            (_, _, Some(path), _) => read_packet_file(path),
+            (.., Some((apid, data))) => {
+                create_telecommand_packet(apid, data).context("--data must have 1 to 65,536 bytes")
+            }
+            _ => bail!("pass a command's name, --packet, --packet-file, --apid or --image"),
         }
-        _ => bail!("pass --packet, --packet-file, --apid or --image"),
+    }
+}
+
+pub async fn upload_image(session: &ClientSession, bytes: Vec<u8>) -> anyhow::Result<()> {
+    let _spinner = start_spinner(format!("uploading an image of {} bytes", bytes.len()));
+    Ok(session.client.upload_blob(bytes).await.map(drop)?)
+}
+
+pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -> anyhow::Result<()> {
+    let IssueArguments { satellite, not_before, valid_for, not_after, execute_at, tolerance, wait, .. } = arguments;
+    let (image, image_bytes) = arguments.image.as_deref().map(read_image).transpose()?.unzip();
+    let action = match image {
+        Some(image) => CommandAction::SoftwareLoad { image },
+        None => CommandAction::Packet { bytes: arguments.create_packet(session).await? },
     };
-    let clock = session.profile.read_clock()?;
-    let now = clock.get_time();
-    let not_before = arguments.not_before.map_or(Ok(now), |time| time.resolve_time(&clock, now))?;
-    let not_after = not_before + arguments.valid_for;
-    ensure!(not_after > now, "the validity window ends at {not_after}, but the mission time is already {now}");
-    let execute_at = arguments.execute_at.map(|time| time.resolve_time(&clock, now)).transpose()?;
-    let options = OrderOptions { not_before, not_after, execute_at, predecessor: arguments.after };
-    let mut order = session.client.create_order(arguments.satellite, action, options);
-    order.extensions.issued_at = Some(now);
-    order.extensions.tolerance_ms =
-        arguments.tolerance.map(|tolerance| tolerance.as_millis().try_into().unwrap_or(u64::MAX));
-    let deadline = order.get_start_deadline();
-    ensure!(deadline >= now, "the command must start by {deadline}, but the mission time is already {now}");
+    let schedule = Schedule { not_before, valid_for, not_after, execute_at, tolerance };
+    let mut order = session.create_draft_context()?.draft_order(satellite, action, schedule, arguments.reason)?;
+    order.predecessor = arguments.after;
+    if arguments.dry_run {
+        let view = &CommandView::from_drafts(session, std::slice::from_ref(&order)).await?[0];
+        return session.print_result(&view.to_json(), OrderFormat::new(session)?.format_view(view)?);
+    }
+    session.require_role(Role::Operator)?;
+    if let Some(bytes) = image_bytes {
+        upload_image(session, bytes).await?;
+    }
     let (id, submitter) = (order.compute_id(), session.client.open_submitter(session.center));
     session
         .await_receipt(&submitter, submitter.issue_command(order))
         .await
         .with_context(|| format!("cannot issue command {id}"))?;
-    Ok(id)
+    report_command(session, TrackArguments { id, wait }).await
 }
 
 pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::Result<()> {
@@ -111,6 +150,10 @@ pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::
         !report.list_signers().contains(&session.client.get_principal()?),
         "you have already signed command {id}; a different operator must approve it (--as or --profile)"
     );
+    ensure!(
+        report.command.order.extensions.campaign.is_none(),
+        "command {id} belongs to a campaign, which is approved as a whole; use `orbital campaign approve`"
+    );
     let submitter = session.client.open_submitter(session.center);
     session.await_receipt(&submitter, submitter.approve_command(report.command)).await.map(drop)
 }
@@ -127,9 +170,7 @@ fn check_packet(bytes: &[u8]) -> anyhow::Result<()> {
         bytes.is_empty() || !is_hex_text,
         "it is hexadecimal text; pass that with --packet, or convert it to binary"
     );
-    let packet_size = orbital_protocol::ccsds::Packet::parse_first(bytes)?.get_bytes().len();
-    ensure!(packet_size == bytes.len(), "its length field gives {packet_size} bytes, but it has {}", bytes.len());
-    Ok(())
+    Ok(orbital_orders::check_packet(bytes)?)
 }
 
 #[cfg(test)]

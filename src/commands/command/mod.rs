@@ -1,11 +1,18 @@
 //! `orbital command`: issues, approves, cancels, confirms and tracks commands to satellites.
 
 mod clocks;
+mod dictionary;
 mod history;
 mod issue;
 mod report;
 mod request;
 mod status;
+mod view;
+
+pub use issue::upload_image;
+pub use report::OrderFormat;
+pub use status::{POLL_INTERVAL, is_finished};
+pub use view::CommandView;
 
 use super::client_session::ClientArguments;
 use super::input::parse_hash;
@@ -39,6 +46,11 @@ enum Action {
     Confirm(TrackArguments),
     /// Show how far each satellite's clock was ahead of each gateway's in their last two-way pass.
     Clocks,
+    /// List the commands of the fleet's dictionary, with their arguments, units and valid ranges.
+    Dictionary {
+        /// List only the commands whose names contain this text.
+        pattern: Option<String>,
+    },
     /// Show a command's order, signatures, deliveries and outcome.
     Status(TrackArguments),
     /// List the commands of all centers, or of --center; or prove which commands a satellite ran.
@@ -57,10 +69,7 @@ struct TrackArguments {
 
 pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()> {
     client.run_session(async |session| match action {
-        Action::Issue(arguments) => {
-            let wait = arguments.wait;
-            report_command(session, TrackArguments { id: issue_command(session, *arguments).await?, wait }).await
-        }
+        Action::Issue(arguments) => issue_command(session, *arguments).await,
         Action::Approve(arguments) => {
             approve_command(session, arguments.id).await?;
             report_command(session, arguments).await
@@ -68,6 +77,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
         Action::Cancel(arguments) => cancel_command(session, arguments).await,
         Action::Confirm(arguments) => confirm_command(session, arguments).await,
         Action::Clocks => clocks::print_clock_offsets(session).await,
+        Action::Dictionary { pattern } => dictionary::print_dictionary(session, &pattern.unwrap_or_default()).await,
         Action::Status(arguments) => report_command(session, arguments).await,
         Action::History(arguments) => history::print_history(session, client.get_selected_center(), arguments).await,
     })

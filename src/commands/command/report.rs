@@ -1,93 +1,183 @@
 //! The text form of a command's report and forecast.
 
+use super::CommandView;
 use crate::commands::client_session::ClientSession;
 use crate::commands::history_file::{format_signers, format_variant};
-use orbital_client::{CommandReport, CommandStage, Estimate, Forecast, WindowWarning};
+use orbital_client::{CommandProgress, CommandReport, CommandStage, Estimate, WindowWarning};
+use orbital_config::UtcScale;
 use orbital_history::CommandRequest;
-use orbital_protocol::{CommandClass, MissionTime, OutcomeKind};
+use orbital_orders::Decoding;
+use orbital_protocol::*;
 use std::fmt::Write;
 
-pub fn format_forecast(forecast: &Forecast, class: CommandClass, stage: CommandStage, now: MissionTime) -> String {
-    let format_delay = |time: MissionTime| match time.get_ms_since(now).div_ceil(60_000) {
-        0 => "now".to_owned(),
-        minutes => format!("in {} h {:02} min", minutes / 60, minutes % 60),
-    };
-    let format_estimate = |estimate: &Estimate| match (estimate.expected, estimate.late) {
-        (None, _) => "not within a week".to_owned(),
-        (Some(expected), late) => {
-            let late = late.map_or("not within a week".to_owned(), format_delay);
-            format!("{} ({expected}); with missed passes {late}", format_delay(expected))
-        }
-    };
-    let warning = match forecast.warning {
-        None => "",
-        Some(WindowWarning::MayMissWindow) => {
-            "\nWARNING: if passes are missed, the command arrives after its validity window or tolerance, and does not run."
-        }
-        Some(WindowWarning::ExpectedToMissWindow) => {
-            "\nWARNING: the command is expected to arrive after its validity window or tolerance, and then does not run."
-        }
-    };
-    if class == CommandClass::Routine {
-        return format!("  forecast   at the target {}{warning}", format_estimate(&forecast.uplinked));
-    }
-    let is_root_final = matches!(stage, CommandStage::AwaitingUplink | CommandStage::Uplinked);
-    format!(
-        "  forecast   root-final {}\n             at the target {}{warning}",
-        if is_root_final { "reached".to_owned() } else { format_estimate(&forecast.root_final) },
-        format_estimate(&forecast.uplinked)
-    )
+pub struct OrderFormat {
+    pub utc: UtcScale,
+    now: MissionTime,
 }
 
-pub fn format_report(
-    session: &ClientSession,
-    report: &CommandReport,
-    forecast: Option<Forecast>,
-) -> anyhow::Result<String> {
-    let (order, mut text) = (&report.command.order, report.stage.to_string());
-    write!(text, "\n  command    {} ({})", report.id, format_variant(report.class))?;
-    write!(text, "\n  target     satellite {}, incarnation {}", order.satellite, order.incarnation)?;
-    write!(text, "\n  action     {}", serde_json::to_string(&order.action)?)?;
-    write!(text, "\n  window     {} to {}", order.not_before, order.not_after)?;
-    if let Some(time) = order.execute_at {
-        write!(text, "\n  execute at {time}, at the latest {}", order.get_start_deadline())?;
+impl OrderFormat {
+    pub fn new(session: &ClientSession) -> anyhow::Result<Self> {
+        Ok(Self { utc: session.utc, now: session.get_time()? })
     }
-    if let Some(predecessor) = order.predecessor {
-        write!(text, "\n  after      {predecessor}")?;
+
+    fn format_time(&self, time: MissionTime) -> String {
+        self.utc.format_time_from(time, self.now)
     }
-    if let Some(owner) = order.extensions.owner.filter(|owner| !report.list_signers().contains(owner)) {
-        write!(text, "\n  owner      principal {owner}")?;
+
+    pub fn format_forecast_time(&self, time: Option<MissionTime>) -> String {
+        time.map_or("not within a week".into(), |time| self.format_time(self.utc.round_to_second(time)))
     }
-    write!(text, "\n  signed by  {}", format_signers(&report.signers, report.logged_at))?;
-    write!(text, "\n  entry      {}, index {}, {}", report.location.log, report.location.index, report.status)?;
-    if let Some(location) = report.claimed_location {
+
+    pub fn format_forecast(
+        &self,
+        progress: CommandProgress,
+        class: CommandClass,
+        stage: CommandStage,
+    ) -> Option<String> {
+        let format_estimate = |label, Estimate { expected, late }, is_reached| match expected {
+            _ if is_reached => format!("{label} reached"),
+            None => format!("{label} not within a week"),
+            Some(_) => format!(
+                "{label} {}; late case {}",
+                self.format_forecast_time(expected),
+                self.format_forecast_time(late)
+            ),
+        };
+        let (forecast, mut lines) = (progress.forecast.filter(|_| stage.is_under_way())?, Vec::new());
+        let is_root_final = !matches!(stage, CommandStage::AwaitingApproval | CommandStage::AwaitingRoot);
+        let is_accepted = matches!(stage, CommandStage::Reported(_));
+        if class == CommandClass::Hazardous {
+            lines.push(format_estimate("root-final", forecast.root_final, is_root_final));
+        }
+        lines.push(format_estimate("at the target", forecast.uplinked, is_accepted));
+        if forecast.executed != forecast.uplinked || is_accepted {
+            lines.push(format_estimate("runs", forecast.executed, false));
+        }
+        let approval = if stage == CommandStage::AwaitingApproval { "it has all signatures now, and " } else { "" };
+        lines.extend(
+            progress.miss_probability.map(|share| format!("if {approval}{:.0}% of passes are missed", 100.0 * share)),
+        );
+        let warning = match forecast.warning {
+            None => "",
+            Some(WindowWarning::MayMissWindow) => {
+                "\nWARNING: if passes are missed, the command, its image or its predecessor arrives after its validity window or tolerance, and it does not run."
+            }
+            Some(WindowWarning::ExpectedToMissWindow) => {
+                "\nWARNING: the command, its image or its predecessor is expected to arrive after its validity window or tolerance, and it then does not run."
+            }
+        };
+        Some(format!("  forecast   {}{warning}", lines.join("\n             ")))
+    }
+
+    /// Returns a line for each signed field, except the target and the links to other commands.
+    pub fn format_order(&self, view: &CommandView<'_>) -> String {
+        let (order, mut fields) = (view.order, vec![("action", view.format_action())]);
+        let OrderExtensions { owner, reason, needs_approver, .. } = &order.extensions;
+        if let Some(Decoding::Decoded(command)) = &view.decoded {
+            fields.extend(command.description.iter().map(|description| ("", escape_text(description))));
+        }
+        if let CommandAction::Packet { bytes } = &order.action {
+            fields.push(("packet", hex::encode(bytes)));
+        }
+        fields.push(("reason", reason.as_deref().map_or("none given".into(), quote_text)));
+        match (view.report.map(CommandReport::find_author), owner) {
+            (Some(Some(author)), _) => fields.push(("author", escape_text(&author.name))),
+            (Some(None), Some(owner)) => fields.push(("owner", format!("principal {owner}, WHO HAS NOT SIGNED"))),
+            _ => {}
+        }
+        fields.push((
+            "window",
+            format!("{} to {}", self.utc.format_time(order.not_before), self.format_time(order.not_after)),
+        ));
+        if let Some(time) = order.execute_at {
+            let deadline = self.utc.format_time(order.get_start_deadline());
+            fields.push(("execute at", format!("{}, at the latest {deadline}", self.format_time(time))));
+        }
+        if *needs_approver && view.class == CommandClass::Routine {
+            fields.push(("needs", "an operator and a different approver".into()));
+        }
+        fields.into_iter().map(|(label, value)| format!("\n  {label:<10} {value}")).collect()
+    }
+
+    pub fn format_view(&self, view: &CommandView<'_>) -> anyhow::Result<String> {
+        let (order, class) = (view.order, format_variant(view.class));
+        let mut text = view.report.map_or(format!("dry run: nothing was logged\n  class      {class}"), |report| {
+            format!("{}\n  command    {} ({class})", report.stage, report.id)
+        });
         write!(
             text,
-            "\n             the satellite's copy; the command was not found in {}, index {}",
-            location.log, location.index
+            "\n  target     satellite {}, incarnation {}{}",
+            order.satellite,
+            order.incarnation,
+            self.format_order(view)
         )?;
-    }
-    for (label, requests) in [("cancel", &report.cancellations), ("confirm", &report.confirmations)] {
-        for CommandRequest { id, stage, is_authorized, signers, issued_at } in requests {
-            let authority = if *is_authorized { "" } else { ", without the signatures that it needs" };
-            let signers = format_signers(signers, *issued_at);
-            write!(text, "\n  {label:<9}  requested by {signers} at {issued_at}{authority}: {stage} ({id})")?;
+        if let Some(predecessor) = order.predecessor {
+            write!(text, "\n  after      {predecessor}")?;
         }
+        if let Some(CampaignLink { name, index, command_count, .. }) = order.extensions.campaign.as_deref() {
+            write!(text, "\n  campaign   {}, command {} of {command_count}", quote_text(name), u32::from(*index) + 1)?;
+        }
+        view.report.map_or(Ok(()), |report| self.write_events(&mut text, report))?;
+        text.extend(view.format_image_progress().map(|progress| format!("\n  image      {progress}")));
+        let stage = view
+            .report
+            .filter(|report| report.is_authorized)
+            .map_or(CommandStage::AwaitingApproval, |report| report.stage);
+        text.extend(self.format_forecast(view.progress, view.class, stage).map(|forecast| format!("\n{forecast}")));
+        view.report.map_or(Ok(()), |report| write_instructions(&mut text, report))?;
+        Ok(text)
     }
-    for delivery in &report.deliveries {
-        write!(text, "\n  gateway    {} at {}", serde_json::to_string(&delivery.event)?, delivery.time)?;
+
+    fn write_events(&self, text: &mut String, report: &CommandReport) -> anyhow::Result<()> {
+        write!(text, "\n  signed by  {}", format_signers(&report.signers, report.logged_at, self.utc))?;
+        write!(text, "\n  entry      {}, index {}, {}", report.location.log, report.location.index, report.status)?;
+        if let Some(location) = report.claimed_location {
+            write!(
+                text,
+                "\n             the satellite's copy; the command was not found in {}, index {}",
+                location.log, location.index
+            )?;
+        }
+        for (label, requests) in [("cancel", &report.cancellations), ("confirm", &report.confirmations)] {
+            for CommandRequest { id, stage, is_authorized, signers, issued_at } in requests {
+                let authority = if *is_authorized { "" } else { ", without the signatures that it needs" };
+                let (signers, issued_at) =
+                    (format_signers(signers, *issued_at, self.utc), self.format_time(*issued_at));
+                write!(text, "\n  {label:<9}  requested by {signers} at {issued_at}{authority}: {stage} ({id})")?;
+            }
+        }
+        for delivery in &report.deliveries {
+            write!(
+                text,
+                "\n  gateway    {} at {}",
+                serde_json::to_string(&delivery.event)?,
+                self.format_time(delivery.time)
+            )?;
+        }
+        for outcome in &report.outcomes {
+            write!(
+                text,
+                "\n  satellite  {} at {}",
+                CommandStage::Reported(outcome.kind),
+                self.format_time(outcome.time)
+            )?;
+        }
+        for outcome in &report.replaced_key_outcomes {
+            let stage = CommandStage::Reported(outcome.kind);
+            write!(
+                text,
+                "\n  unproven   {stage} at {}, signed with a key that had been replaced",
+                self.format_time(outcome.time)
+            )?;
+        }
+        Ok(())
     }
-    for outcome in &report.outcomes {
-        write!(text, "\n  satellite  {} at {}", CommandStage::Reported(outcome.kind), outcome.time)?;
-    }
-    for outcome in &report.replaced_key_outcomes {
-        let stage = CommandStage::Reported(outcome.kind);
-        write!(text, "\n  unproven   {stage} at {}, signed with a key that had been replaced", outcome.time)?;
-    }
-    if let Some(forecast) = forecast {
-        write!(text, "\n{}", format_forecast(&forecast, report.class, report.stage, session.get_time()?))?;
-    }
-    if report.stage == CommandStage::AwaitingApproval {
+}
+
+fn write_instructions(text: &mut String, report: &CommandReport) -> anyhow::Result<()> {
+    if report.stage == CommandStage::AwaitingApproval && report.command.order.extensions.campaign.is_some() {
+        write!(text, "\nA second operator must approve its campaign; `orbital campaign list` shows the identifier.")?;
+    } else if report.stage == CommandStage::AwaitingApproval {
         write!(text, "\nA second operator must run: orbital command approve {}", report.id)?;
     } else if report.stage == CommandStage::WindowEnded && !report.is_authorized {
         write!(text, "\nThe validity window ended before approval; issue a new command.")?;
@@ -111,7 +201,7 @@ pub fn format_report(
     if !report.is_registry_history_complete {
         write!(text, "\nWARNING: a governance operation was not found, so former keys and names may be missing.")?;
     }
-    Ok(text)
+    Ok(())
 }
 
 #[cfg(test)]
@@ -121,9 +211,12 @@ mod tests {
     #[test]
     fn forecast_root_finality_only_until_it_is_reached() {
         let estimate = Estimate { expected: Some(MissionTime(120_000)), late: None };
-        let forecast = Forecast { root_final: estimate, uplinked: estimate, warning: None };
-        let format_stage = |stage| format_forecast(&forecast, CommandClass::Hazardous, stage, MissionTime(0));
-        assert!(format_stage(CommandStage::AwaitingRoot).contains("root-final in 0 h 02 min"));
+        let forecast =
+            orbital_client::Forecast { root_final: estimate, uplinked: estimate, executed: estimate, warning: None };
+        let progress = CommandProgress { forecast: Some(forecast), ..Default::default() };
+        let format = OrderFormat { utc: UtcScale::new(0), now: MissionTime(0) };
+        let format_stage = |stage| format.format_forecast(progress, CommandClass::Hazardous, stage).unwrap();
+        assert!(format_stage(CommandStage::AwaitingRoot).contains("root-final 1970-01-01T00:02:00Z (in 2 min)"));
         assert!(format_stage(CommandStage::Uplinked).contains("root-final reached"));
     }
 }

@@ -51,6 +51,11 @@ pub enum ActionArguments {
         #[command(flatten)]
         name_options: NameOptions,
     },
+    /// Upload XTCE files to the gateways, and make them the fleet's command dictionary.
+    SetDictionary {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
     /// Replace the governance keys.
     SetGovernanceKeys {
         #[arg(long)]
@@ -125,6 +130,11 @@ impl ActionArguments {
                 let mut loader =
                     name_options.create_fleet_loader(session.profile.read_clock()?.get_origin_unix_ms())?;
                 upload_plan(session, registry, &loader.read_plan(file)?).await?
+            }
+            Self::SetDictionary { ref files } => {
+                let (dictionary, text) = crate::commands::input::read_dictionary(files)?;
+                session.client.upload_blob(text.into()).await.context("cannot upload the dictionary")?;
+                GovernanceAction::SetDictionary { dictionary }
             }
             Self::SetGovernanceKeys { threshold, ref keys } => {
                 let keys = read_validators(keys)?.members.iter().map(|keys| keys.ed25519).collect();

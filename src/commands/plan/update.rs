@@ -3,9 +3,9 @@
 use super::loader::NameOptions;
 use super::status::describe_plan_end;
 use crate::commands::client_session::{ClientArguments, ClientSession};
-use crate::commands::time_argument::{TimeArgument, parse_time};
 use anyhow::{bail, ensure};
 use orbital_contact_plan::{Contact, ContactPlan, UtcScale};
+use orbital_orders::{TimeArgument, parse_time};
 use orbital_protocol::{MissionTime, Role};
 use std::path::PathBuf;
 
@@ -99,7 +99,7 @@ fn read_target(
             plan.get_contacts().iter().find(|contact| contact.end > now).map(|contact| contact.start.max(now))
         };
         if let Some(from) = arguments.from {
-            let from = from.resolve_time(&clock, now)?;
+            let from = from.resolve_time(session.utc, now).map_err(anyhow::Error::msg)?;
             target = previous
                 .filter_contacts(|contact| contact.start < from)
                 .merge_plan(&target.filter_contacts(|contact| contact.start >= from));

@@ -11,6 +11,8 @@ pub enum ClientError {
     #[error("overloaded: {submission_count} submissions of {byte_count} bytes are waiting for a receipt; retry later")]
     Overloaded { submission_count: usize, byte_count: usize },
     #[error(transparent)]
+    Campaign(#[from] orbital_protocol::CampaignError),
+    #[error(transparent)]
     InvalidSubmission(#[from] SubmissionError),
     #[error(transparent)]
     InvalidCommand(#[from] CommandError),

@@ -1,14 +1,12 @@
 //! Requests to gateways.
 
-use crate::{Client, ClientError, CommandReport, CommandStage};
+use crate::{Client, ClientError};
 use futures::StreamExt;
 use futures::channel::oneshot;
 use futures::stream::FuturesUnordered;
-use orbital_contact_plan::ContactPlan;
-use orbital_forecast::{DEFAULT_MISS_PROBABILITY, Forecast, ForecastInput, compute_forecast};
 use orbital_protocol::gateway::{GatewayAddress, GatewayRequest, GatewayResponse, GatewayStatus, MAX_BLOB_BYTES};
 use orbital_protocol::ledger::Refusal;
-use orbital_protocol::{BlobId, CommandClass, Ed25519PublicKey, EntryLocation, MissionTime, NodeId, VoteProgress};
+use orbital_protocol::{BlobId, Ed25519PublicKey, EntryLocation, NodeId, VoteProgress};
 use std::sync::Arc;
 
 /// One request on a connection of its own.
@@ -69,39 +67,13 @@ impl Client {
         }
     }
 
-    /// Predicts when a hazardous command becomes root-final and reaches its target, from `plan` and the votes that the
-    /// gateway of its center has seen. For a command that awaits approval it assumes approval at `now`. Returns `None`
-    /// for an untimed routine command, and for one that the target has answered or that can no longer be sent.
-    pub async fn forecast_command(
-        &self,
-        report: &CommandReport,
-        plan: &ContactPlan,
-        now: MissionTime,
-    ) -> Result<Option<Forecast>, ClientError> {
-        use CommandStage::{AwaitingApproval, AwaitingRoot, AwaitingUplink, Uplinked};
-        let is_in_progress = matches!(report.stage, AwaitingApproval | AwaitingRoot | AwaitingUplink | Uplinked);
-        let is_routine = report.class == CommandClass::Routine;
-        if (is_routine && report.command.order.execute_at.is_none()) || !is_in_progress {
-            return Ok(None);
-        }
-        // The approved copy does not exist yet, so no block covers its index.
-        let (index, logged_at) =
-            if report.stage == AwaitingApproval { (u64::MAX, now) } else { (report.location.index, report.logged_at) };
-        let (log, order) = (report.location.log, &report.command.order);
-        let mut progress = self.get_vote_progress(log.center, EntryLocation { log, index }).await?;
-        // A routine command does not wait for the root.
-        progress.is_final |= is_routine;
-        Ok(Some(compute_forecast(&ForecastInput {
-            now,
-            plan,
-            registry: &self.get_session().get_head().state.registry,
-            center: log.center,
-            target: order.satellite,
-            logged_at,
-            not_after: order.get_start_deadline(),
-            progress: &progress,
-            miss_probability: DEFAULT_MISS_PROBABILITY,
-        })))
+    /// Returns a command dictionary that the registry names, from the first gateway that has it.
+    pub async fn get_dictionary(&self, id: BlobId) -> Result<Vec<u8>, ClientError> {
+        let check_digest = |response| match response {
+            GatewayResponse::Dictionary(bytes) if BlobId::from_bytes(&bytes) == Some(id) => Some(bytes),
+            _ => None,
+        };
+        Ok(self.query_gateways(GatewayRequest::GetDictionary(id), 1, check_digest).await?.swap_remove(0).1)
     }
 
     /// Returns the unproven account that the gateway of `center` gives of the root's votes on the entry at `location`.

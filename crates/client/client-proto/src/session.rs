@@ -111,6 +111,10 @@ impl Session {
         }))
     }
 
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.0.trust.genesis
+    }
+
     pub fn get_context(&self) -> &CryptoContext {
         self.0.trust.get_context()
     }

@@ -13,7 +13,7 @@ pub(crate) fn create_proof_error(error: impl ToString) -> PyErr {
 
 #[pyclass(frozen)]
 pub struct Genesis {
-    genesis: orbital_protocol::Genesis,
+    pub(crate) genesis: orbital_protocol::Genesis,
     pub(crate) context: CryptoContext,
 }
 
@@ -30,13 +30,17 @@ impl Genesis {
         &self.context.genesis_hash.0
     }
 
+    fn get_start_unix_ms(&self) -> u64 {
+        self.genesis.mission_start_unix_ms
+    }
+
     fn format_registry(&self) -> String {
         format_json(&self.genesis.registry)
     }
 }
 
 #[pyclass(frozen)]
-pub struct Verifier(RootVerifier);
+pub struct Verifier(pub(crate) RootVerifier);
 
 #[pymethods]
 impl Verifier {

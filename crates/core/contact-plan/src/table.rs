@@ -112,10 +112,13 @@ impl Row {
     }
 
     /// Parses a number that may reach 1000.
-    ///
-    /// With a semicolon or tab as the delimiter, the locale is unknown: `1.500` and `1,500` are each 1.5 or 1500.
     pub fn parse_number(&self, column: Column) -> Result<f64, String> {
-        let field = self.get_field(column);
+        self.check_unambiguous(column.name, self.get_field(column))?;
+        self.parse_small_number(column)
+    }
+
+    /// With a semicolon or tab as the delimiter, the locale is unknown: `1.500` and `1,500` are each 1.5 or 1500.
+    pub fn check_unambiguous(&self, name: &str, field: &str) -> Result<(), String> {
         let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
         if let Some((left, right)) = field.split_once(['.', ',']).filter(|_| self.has_decimal_comma)
             && (1..=3).contains(&left.len())
@@ -124,10 +127,9 @@ impl Row {
             && is_digits(left)
             && is_digits(right)
         {
-            let name = column.name;
             return Err(format!("{name} `{field}` is ambiguous; write {left}{right}, or {field}0 for a fraction"));
         }
-        self.parse_small_number(column)
+        Ok(())
     }
 
     /// Parses a number whose range excludes digit grouping, such as an angle.

@@ -8,6 +8,7 @@ use serde_json::Value;
 const TIME_FIELDS: [&str; 9] = ["time", "not_before", "not_after", "from", "to", "start", "end", "expected", "late"];
 /// Those of [`TIME_FIELDS`] from this index on can also name a log index or a node, so they need the suffix.
 const FIRST_SUFFIXED_FIELD_INDEX: usize = 3;
+const SIGNED_FIELDS: [&str; 5] = ["leaf", "order", "proof", "operation", "decoded"];
 
 /// UTC is the mission's start plus the mission time. On an accelerated test clock it runs ahead of the wall clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,18 +54,34 @@ impl UtcScale {
         format!("{} ({distance})", self.format_time(time))
     }
 
+    /// Rounds up to a whole second of UTC, for an estimate.
+    pub fn round_to_second(self, time: MissionTime) -> MissionTime {
+        time.add_ms((2000 - self.mission_start_unix_ms % 1000 - time.0 % 1000) % 1000)
+    }
+
+    /// Serializes `value`, and applies [`Self::add_utc_fields`].
+    pub fn to_json(self, value: &impl serde::Serialize) -> serde_json::Result<Value> {
+        let mut value = serde_json::to_value(value)?;
+        self.add_utc_fields(&mut value);
+        Ok(value)
+    }
+
     /// Adds `NAME_utc` beside each field `NAME` or `NAME_ms` that holds a mission time, at any depth of `value`.
+    ///
+    /// Clients compare and parse signed structures, so those stay unchanged and their times are added beside them.
     pub fn add_utc_fields(self, value: &mut Value) {
         match value {
             Value::Array(items) => items.iter_mut().for_each(|item| self.add_utc_fields(item)),
             Value::Object(fields) => {
-                fields.values_mut().for_each(|field| self.add_utc_fields(field));
+                let unsigned = fields.iter_mut().filter(|(name, _)| !SIGNED_FIELDS.contains(&name.as_str()));
+                unsigned.for_each(|(_, field)| self.add_utc_fields(field));
                 let convert_field = |(name, field): (&String, &Value)| {
                     let (time, stem) = (MissionTime(field.as_u64()?), find_time_stem(name)?);
                     let text = self.to_timestamp(time).map(|_| self.format_time(time));
                     Some((format!("{stem}_utc"), Value::from(text)))
                 };
-                let utc_fields: Vec<_> = fields.iter().filter_map(convert_field).collect();
+                let signed = SIGNED_FIELDS.iter().filter_map(|name| fields.get(*name)?.as_object()).flatten();
+                let utc_fields: Vec<_> = signed.chain(&*fields).filter_map(convert_field).collect();
                 fields.extend(utc_fields);
             }
             _ => {}
@@ -127,5 +144,7 @@ mod tests {
         expected["time_utc"] = "2030-01-01T00:00:00Z".into();
         UTC.add_utc_fields(&mut value);
         assert_eq!(value, expected);
+        let expected = json!({"leaf": {"time_ms": 0}, "time_utc": "2030-01-01T00:00:00Z"});
+        assert_eq!(UTC.to_json(&json!({"leaf": {"time_ms": 0}})).unwrap(), expected);
     }
 }

@@ -5,7 +5,13 @@
 //! a late case. Votes that the gateway should have heard by now and has not mark past passes as missed. The result is
 //! advice from unproven data; no rule of the protocol depends on it.
 
-use orbital_contact_plan::{Contact, ContactPlan, Topology};
+mod execution;
+mod miss_rate;
+
+pub use execution::{Prerequisites, compute_forecasts};
+pub use miss_rate::estimate_miss_probability;
+
+use orbital_contact_plan::{Contact, ContactPlan, NodeTimes, Topology};
 use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -56,7 +62,7 @@ pub struct Estimate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum WindowWarning {
-    /// The late case reaches the target after the validity window.
+    /// The late case is ready to run only after the validity window or tolerance.
     MayMissWindow,
     /// The expected case does.
     ExpectedToMissWindow,
@@ -68,25 +74,22 @@ pub struct Forecast {
     pub root_final: Estimate,
     /// When the target holds the command with its proof.
     pub uplinked: Estimate,
+    /// When it runs: after its image, its predecessor and its execution time.
+    pub executed: Estimate,
     pub warning: Option<WindowWarning>,
 }
 
 /// Equal inputs give equal forecasts.
 pub fn compute_forecast(input: &ForecastInput<'_>) -> Forecast {
-    let contacts = input.list_possible_contacts();
-    let trials: Vec<_> = (0..TRIAL_COUNT as u64).map(|trial| input.run_trial(&contacts, trial)).collect();
-    let uplinked = Estimate::from_trials(trials.iter().map(|trial| trial.and_then(|times| times.1)));
-    let is_too_late = |time: Option<MissionTime>| time.is_none_or(|time| time > input.not_after);
-    let warning = match (is_too_late(uplinked.expected), is_too_late(uplinked.late)) {
-        (true, _) => Some(WindowWarning::ExpectedToMissWindow),
-        (false, true) => Some(WindowWarning::MayMissWindow),
-        (false, false) => None,
-    };
-    Forecast {
-        root_final: Estimate::from_trials(trials.iter().map(|trial| trial.map(|times| times.0))),
-        uplinked,
-        warning,
-    }
+    compute_forecasts(&[(*input, Prerequisites::default())])[0]
+}
+
+/// One draw of missed passes.
+struct Trial {
+    contacts: Vec<Contact>,
+    root_final: Option<MissionTime>,
+    /// When each node can hold the command with its proof.
+    arrivals: NodeTimes,
 }
 
 impl Estimate {
@@ -159,8 +162,14 @@ impl ForecastInput<'_> {
         contacts
     }
 
-    /// Returns when the command is root-final and when it is uplinked, if random passes are missed.
-    fn run_trial(&self, contacts: &[Contact], trial: u64) -> Option<(MissionTime, Option<MissionTime>)> {
+    fn has_same_trials(&self, other: &Self) -> bool {
+        let get_key = |input: &Self| (input.now, input.center, input.logged_at, input.progress, input.miss_probability);
+        std::ptr::eq(self.plan, other.plan)
+            && std::ptr::eq(self.registry, other.registry)
+            && get_key(self) == get_key(other)
+    }
+
+    fn run_trial(&self, contacts: &[Contact], trial: u64) -> Trial {
         // Both directions of a pass share one draw, and the draw does not change as time passes.
         let is_missed = |contact: &Contact| {
             let (low, high) = (contact.sender.min(contact.receiver), contact.sender.max(contact.receiver));
@@ -168,16 +177,19 @@ impl ForecastInput<'_> {
             random.set_stream(trial << 32 | u64::from(low.0) << 16 | u64::from(high.0));
             contact.end > self.now && random.random::<f64>() < self.miss_probability
         };
-        let topology = self.create_topology(contacts.iter().filter(|contact| !is_missed(contact)).copied());
-        if self.progress.is_final {
-            return Some((self.now, topology.compute_arrival(self.center, self.target, self.now)));
-        }
-        let proposal_time = self.compute_proposal_time(&topology)?;
+        let contacts: Vec<_> = contacts.iter().filter(|contact| !is_missed(contact)).copied().collect();
+        let topology = self.create_topology(contacts.iter().copied());
+        let root_final = if self.progress.is_final { Some(self.now) } else { self.compute_root_final(&topology) };
+        let arrivals = root_final.map(|time| topology.compute_arrivals(self.center, time)).unwrap_or_default();
+        Trial { contacts, root_final, arrivals }
+    }
+
+    fn compute_root_final(&self, topology: &Topology) -> Option<MissionTime> {
+        let proposal_time = self.compute_proposal_time(topology)?;
         // A replay can end in the past if crosslinks were missed, which no gateway can tell.
-        let two_phase_end = (self.compute_phase_end(&topology, self.get_proposer(), proposal_time, 2))
-            .and_then(|end| if end > self.now { Some(end) } else { self.compute_overdue_end(&topology) });
-        let root_final = two_phase_end.into_iter().chain(self.compute_fast_end(&topology, proposal_time)).min()?;
-        Some((root_final, topology.compute_arrival(self.center, self.target, root_final)))
+        let two_phase_end = (self.compute_phase_end(topology, self.get_proposer(), proposal_time, 2))
+            .and_then(|end| if end > self.now { Some(end) } else { self.compute_overdue_end(topology) });
+        two_phase_end.into_iter().chain(self.compute_fast_end(topology, proposal_time)).min()
     }
 
     /// Returns when the missing votes can be here, if no vote is under way.

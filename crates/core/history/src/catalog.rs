@@ -87,6 +87,13 @@ impl CommandCatalog {
         self.locations_by_command.get(command).into_iter().flatten().map(|location| &self.entries[location])
     }
 
+    /// Returns the order of `command` and the first entry that holds it.
+    pub fn find_order(&self, command: CommandId) -> Option<(EntryLocation, &CommandOrder)> {
+        let mut entries = self.locations_by_command.get(&command)?.iter().map(|location| &self.entries[location]);
+        let entry = entries.find(|entry| holds_order(&entry.leaf.entry, command))?;
+        Some((entry.location, get_order(&entry.leaf.entry)?))
+    }
+
     /// Returns where the command was first logged, or first logged at `center`. If only the target's copy is known, that
     /// is the location that the copy claims.
     pub fn find_first_location(&self, report: &CommandReport, center: Option<NodeId>) -> Option<EntryLocation> {

@@ -5,6 +5,7 @@
 //! `docs/command-history.md` specifies both.
 
 mod authorization;
+mod campaigns;
 mod catalog;
 mod proof;
 mod report;
@@ -13,6 +14,7 @@ mod stage;
 mod statement;
 
 pub use authorization::CommandSigner;
+pub use campaigns::{CampaignSummary, StageCounts};
 pub use catalog::CommandCatalog;
 pub use proof::*;
 pub use report::{CommandReport, CommandRequest};

@@ -110,6 +110,21 @@ impl CommandReport {
         }
     }
 
+    /// Returns whether the command is under way and waits for more than the next pass.
+    pub fn expects_forecast(&self) -> bool {
+        let order = &self.command.order;
+        let has_condition =
+            order.execute_at.is_some() || order.predecessor.is_some() || order.extensions.campaign.is_some();
+        self.stage.is_under_way() && (self.class == CommandClass::Hazardous || has_condition)
+    }
+
+    /// Returns the order's owner if the owner has signed it. For an order without one, returns the first signer.
+    pub fn find_author(&self) -> Option<&CommandSigner> {
+        self.signers
+            .iter()
+            .find(|signer| self.command.order.extensions.owner.is_none_or(|owner| owner == signer.principal))
+    }
+
     /// Lists the principals whose signatures verify.
     pub fn list_signers(&self) -> Vec<PrincipalId> {
         self.signers.iter().map(|signer| signer.principal).collect()

@@ -28,6 +28,14 @@ pub enum CommandStage {
     Reported(OutcomeKind),
 }
 
+impl CommandStage {
+    /// Returns whether the command can still run with no other intervention than its approval.
+    pub fn is_under_way(self) -> bool {
+        use CommandStage::*;
+        matches!(self, AwaitingApproval | AwaitingRoot | AwaitingUplink | Uplinked | Reported(OutcomeKind::Accepted))
+    }
+}
+
 impl std::fmt::Display for CommandStage {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.serialize(formatter)

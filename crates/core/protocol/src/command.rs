@@ -140,7 +140,8 @@ impl SignedCommand {
         })
     }
 
-    fn check_limits(&self, registry: &Registry) -> Result<(), CommandError> {
+    /// Checks everything that [`Self::authorize`] does, except who has signed.
+    pub fn check_limits(&self, registry: &Registry) -> Result<(), CommandError> {
         let CommandOrder { satellite, not_before, not_after, execute_at, ref action, .. } = self.order;
         let max_validity_ms = registry.parameters.max_command_validity_ms;
         // A retired satellite may hold commands until it learns of its retirement.

@@ -56,6 +56,16 @@ impl Entry {
         !matches!(self, Self::Telemetry { .. } | Self::CommandRecord { .. } | Self::OperatorAction { .. })
     }
 
+    pub fn get_order(&self) -> Option<&CommandOrder> {
+        if let Self::Command(command) = self { Some(&command.order) } else { None }
+    }
+
+    /// Returns the content of an operator action that is valid UTF-8.
+    pub fn get_text(&self) -> Option<&str> {
+        let Self::OperatorAction { bytes } = self else { return None };
+        str::from_utf8(bytes).ok()
+    }
+
     /// Returns the roles of which the entry's submitter needs one.
     pub fn get_permitted_roles(&self) -> &'static [Role] {
         match self {

@@ -66,6 +66,11 @@ define_extensions! {
 pub const MAX_DICTIONARY_COUNT: usize = 16;
 
 impl RegistryExtensions {
+    /// Returns what a new order with `action` names as its dictionary.
+    pub fn find_dictionary_digest(&self, action: &CommandAction) -> Option<Hash> {
+        self.dictionaries.first().filter(|_| matches!(action, CommandAction::Packet { .. })).map(|id| id.digest)
+    }
+
     pub fn set_dictionary(&mut self, dictionary: BlobId) {
         self.dictionaries.retain(|former| *former != dictionary);
         self.dictionaries.insert(0, dictionary);

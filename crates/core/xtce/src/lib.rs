@@ -51,7 +51,7 @@ pub struct Dictionary {
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize)]
-#[serde(tag = "result", rename_all = "kebab-case")]
+#[serde(remote = "Self", tag = "result", rename_all = "kebab-case")]
 pub enum Decoding {
     Decoded(DecodedCommand),
     /// The packet is, or may be, each of `candidates`.
@@ -158,7 +158,8 @@ impl Dictionary {
         match self.commands.iter().filter(is_named).at_most_one() {
             Ok(Some(command)) => Ok(command),
             Ok(None) => {
-                let get_stem = |name: &str| name.rsplit('/').next().unwrap_or_default().to_lowercase();
+                let get_stem =
+                    |name: &str| format!("{:.100}", name.rsplit('/').next().unwrap_or_default()).to_lowercase();
                 let names = self.commands.iter().map(|command| &command.name);
                 let closest = names.min_by_key(|known| strsim::levenshtein(&get_stem(known), &get_stem(name)));
                 Err(XtceError::UnknownCommand { name: name.into(), closest: closest.cloned().unwrap_or_default() })
@@ -168,6 +169,22 @@ impl Dictionary {
                 candidates: commands.map(|command| command.name.clone()).collect(),
             }),
         }
+    }
+}
+
+/// Adds the field `text`, which is the [`fmt::Display`] form.
+impl Serialize for Decoding {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut value = Self::serialize(self, serde_json::value::Serializer).map_err(serde::ser::Error::custom)?;
+        value["text"] = self.to_string().into();
+        value.serialize(serializer)
+    }
+}
+
+impl Decoding {
+    /// Returns whether the packet is exactly one command, without a warning.
+    pub fn is_plain(&self) -> bool {
+        matches!(self, Self::Decoded(command) if command.warnings.is_empty())
     }
 }
 

@@ -60,6 +60,7 @@ impl From<ClientError> for ApiError {
         let create_conflict = |code| Self::new(StatusCode::CONFLICT, code, &error);
         match &error {
             ClientError::InvalidSubmission(_)
+            | ClientError::Campaign(_)
             | ClientError::InvalidCommand(_)
             | ClientError::InvalidHistoryQuery(_)
             | ClientError::InvalidBlobSize { .. }

@@ -1,7 +1,6 @@
 //! Shares a command's forecast between requests. Computing one takes a request to a gateway and 21 simulated trials.
 
 use orbital_client::{CommandStage, EntryLocation};
-use orbital_forecast::Forecast;
 use orbital_protocol::{CommandId, Hash};
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc, time::Duration};
@@ -16,15 +15,15 @@ pub(crate) struct ForecastKey {
     pub plan: Hash,
 }
 
-type ForecastCell = Arc<OnceCell<Forecast>>;
+type ForecastCell<Forecast> = Arc<OnceCell<Forecast>>;
 
-pub(crate) struct ForecastCache {
+pub(crate) struct ForecastCache<Forecast> {
     max_age: Duration,
     /// The forecasts since that instant. All are discarded together, which also bounds their number.
-    forecasts: Mutex<(Instant, HashMap<ForecastKey, ForecastCell>)>,
+    forecasts: Mutex<(Instant, HashMap<ForecastKey, ForecastCell<Forecast>>)>,
 }
 
-impl ForecastCache {
+impl<Forecast: Copy> ForecastCache<Forecast> {
     pub fn new(max_age: Duration) -> Self {
         Self { max_age, forecasts: Mutex::new((Instant::now(), HashMap::new())) }
     }
@@ -50,18 +49,18 @@ impl ForecastCache {
 mod tests {
     use super::*;
     use orbital_fixtures::TestFleet;
-    use orbital_forecast::Estimate;
+    use orbital_forecast::{Estimate, Forecast};
     use orbital_protocol::MissionTime;
 
     fn create_forecast(time_ms: u64) -> Option<Forecast> {
         let estimate = Estimate { expected: Some(MissionTime(time_ms)), late: None };
-        Some(Forecast { root_final: estimate, uplinked: estimate, warning: None })
+        Some(Forecast { root_final: estimate, uplinked: estimate, executed: estimate, warning: None })
     }
 
     #[tokio::test]
     async fn reuse_forecast_until_stage_changes_or_it_expires() {
         let [cache, expiring_cache] = &[Duration::MAX, Duration::ZERO].map(ForecastCache::new);
-        let get_forecast = async |cache: &ForecastCache, stage, forecast| {
+        let get_forecast = async |cache: &ForecastCache<Forecast>, stage, forecast| {
             let location = EntryLocation { log: TestFleet::LOG, index: 0 };
             let plan = Hash::compute(b"plan");
             cache

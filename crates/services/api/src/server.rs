@@ -79,6 +79,8 @@ impl Server {
         let heads = HeadTracker::new(client.clone(), &centers, profile.data_directory.clone());
         let state = ServerState {
             commands: client.follow_commands_with_limit(MAX_COMMAND_SHARE_BYTES),
+            utc: orbital_config::UtcScale::from_genesis(client.get_session().get_genesis()),
+            dictionaries: Default::default(),
             client,
             clock,
             forecasts: ForecastCache::new(clock.convert_to_wall_duration(MAX_FORECAST_AGE).max(MIN_FORECAST_INTERVAL)),

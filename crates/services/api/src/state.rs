@@ -7,10 +7,11 @@ use crate::{
     indexer::Indexer,
     overview::{FleetReport, Overview},
 };
-use orbital_client::{Client, CommandFollower};
-use orbital_config::MissionClock;
+use orbital_client::{Client, CommandFollower, CommandProgress};
+use orbital_config::{MissionClock, UtcScale};
 use orbital_contact_plan::ContactPlan;
-use orbital_protocol::{Hash, LogId, NodeId, codec::hash_value};
+use orbital_orders::Dictionaries;
+use orbital_protocol::{CommandOrder, Hash, Hashed, LogId, NodeId, Registry, codec::hash_value};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::{
@@ -23,6 +24,8 @@ use tokio::sync::{Semaphore, watch};
 pub(crate) struct ServerState {
     pub client: Client,
     pub clock: MissionClock,
+    pub utc: UtcScale,
+    pub dictionaries: Mutex<Dictionaries>,
     /// The center whose health is the server's.
     pub home_center: NodeId,
     /// The centers for which the profile has addresses.
@@ -34,7 +37,7 @@ pub(crate) struct ServerState {
     pub plan: Mutex<Option<(Hash, Arc<ContactPlan>)>>,
     pub commands: CommandFollower,
     pub history_permits: Semaphore,
-    pub forecasts: ForecastCache,
+    pub forecasts: ForecastCache<CommandProgress>,
     pub request_permits: Semaphore,
     pub subscription_permits: Arc<Semaphore>,
 }
@@ -63,6 +66,17 @@ impl ServerState {
         let report = receiver.wait_for(|report| report.as_ref().is_some_and(|report| report.start_time >= resume_time));
         let report = report.await.ok().and_then(|report| report.clone());
         Overview::new(self, report.expect("the state owns the sender"))
+    }
+
+    /// Returns the current dictionary and those that `orders` name, with the registry that they were selected by.
+    pub async fn load_dictionaries(&self, orders: &[&CommandOrder]) -> (Dictionaries, Hashed<Registry>) {
+        let registry = self.client.get_session().get_head().state.registry.clone();
+        let mut dictionaries = self.dictionaries.lock().clone();
+        if !dictionaries.list_missing(&registry, orders).is_empty() {
+            dictionaries.load_missing(&registry, orders, |id| self.client.get_dictionary(id)).await;
+            self.dictionaries.lock().clone_from(&dictionaries);
+        }
+        (dictionaries, registry)
     }
 
     /// Returns a value that changes with the registry, and with the plan changes that the gateways last reported.

@@ -34,7 +34,7 @@ fn predict_passes_of_root_proof_and_uplink() {
     assert!(forecast_at_hour(&mut simulation, &scenario, 4.0).0.is_final);
 
     let command = simulation.finish_without_violation().commands.remove(0);
-    for Forecast { root_final, uplinked, warning } in [at_submission, under_way] {
+    for Forecast { root_final, uplinked, warning, .. } in [at_submission, under_way] {
         for (estimate, actual_s) in [(root_final, command.root_final_s), (uplinked, command.accepted_s)] {
             let actual = MissionTime::from_fractional_seconds(actual_s.unwrap());
             assert!(

@@ -19,7 +19,9 @@ impl Client {
     /// A caller with a clock should also set [`OrderExtensions::issued_at`].
     pub fn create_order(&self, satellite: NodeId, action: CommandAction, options: OrderOptions) -> CommandOrder {
         let OrderOptions { not_before, not_after, execute_at, predecessor } = options;
-        let incarnation = self.get_session().get_head().state.get_incarnation(satellite);
+        let state = &self.get_session().get_head().state;
+        let (incarnation, dictionary) =
+            (state.get_incarnation(satellite), state.registry.extensions.find_dictionary_digest(&action));
         CommandOrder {
             nonce: self.get_session().draw_random(),
             satellite,
@@ -29,7 +31,7 @@ impl Client {
             execute_at,
             predecessor,
             action,
-            extensions: OrderExtensions { owner: self.get_principal().ok(), ..Default::default() },
+            extensions: OrderExtensions { owner: self.get_principal().ok(), dictionary, ..Default::default() },
         }
     }
 }
@@ -37,13 +39,7 @@ impl Client {
 impl Submitter {
     /// Signs `order` as its operator and logs it. A hazardous command then needs [`Self::approve_command`].
     pub async fn issue_command(&self, order: CommandOrder) -> Result<Acknowledgement, ClientError> {
-        let command = self.sign_command(SignedCommand::create_unsigned(order))?;
-        match self.authorize_command(&command) {
-            Ok(_) | Err(CommandError::MissingApprover) => {
-                self.submit_entries(vec![Entry::Command(Box::new(command))]).await
-            }
-            Err(error) => Err(error.into()),
-        }
+        self.submit_entries(vec![Entry::Command(Box::new(self.sign_new_order(order)?))]).await
     }
 
     /// Adds this client's signature to a command that another operator has signed, and logs it again with both.
@@ -66,6 +62,10 @@ impl Submitter {
         report: &CommandReport,
         now: MissionTime,
     ) -> Result<(CommandId, Acknowledgement), ClientError> {
+        self.sign_request(self.draft_cancellation(report, now)?, &report.cancellations).await
+    }
+
+    fn draft_cancellation(&self, report: &CommandReport, now: MissionTime) -> Result<CommandOrder, ClientError> {
         let target = &report.command.order;
         if let Some(kind) = report.get_terminal_outcome() {
             return Err(ClientError::CommandFinished { command: report.id, kind });
@@ -78,7 +78,7 @@ impl Submitter {
             (self.get_client().get_session(), self.sign_command(SignedCommand::create_unsigned(order.clone()))?);
         order.extensions.needs_approver = self.authorize_command(&signed).is_err()
             || !signed.may_cancel(&report.command, session.get_context(), &session.get_head().state.registry);
-        self.sign_request(order, &report.cancellations).await
+        Ok(order)
     }
 
     /// Logs a confirmation of the held command in `report` and returns the confirmation's own identifier. That of a
@@ -102,6 +102,57 @@ impl Submitter {
             &report.confirmations,
         )
         .await
+    }
+
+    /// Signs and logs the orders of a campaign. If one is invalid, none is logged.
+    pub async fn issue_campaign(&self, orders: Vec<CommandOrder>) -> Result<(), ClientError> {
+        let commands = orders.into_iter().map(|order| self.sign_new_order(order)).collect::<Result<_, _>>()?;
+        self.submit_commands(commands).await.map(drop)
+    }
+
+    /// Signs each command of [`Client::get_campaign_reports`] that awaits approval, and returns their number. If one of
+    /// them can no longer be approved, it signs none. Repeating the call completes an interrupted approval.
+    pub async fn approve_campaign(&self, reports: &[CommandReport], now: MissionTime) -> Result<usize, ClientError> {
+        let mut commands = Vec::new();
+        for report in reports {
+            report.check_campaign_approval(now)?;
+            if report.stage == CommandStage::AwaitingApproval {
+                let command = self.sign_command(report.command.clone())?;
+                self.authorize_command(&command)?;
+                commands.push(command);
+            }
+        }
+        self.submit_commands(commands).await
+    }
+
+    /// Logs a cancellation of each command that has not ended and has none yet, and returns their number. Unless this
+    /// client may cancel all of them alone, it logs none.
+    pub async fn cancel_campaign(&self, reports: &[CommandReport], now: MissionTime) -> Result<usize, ClientError> {
+        let mut commands = Vec::new();
+        for report in reports.iter().filter(|report| report.find_authorized_cancellation().is_none()) {
+            match self.draft_cancellation(report, now) {
+                Err(ClientError::CommandFinished { .. } | ClientError::CommandExpired(_)) => {}
+                Ok(order) if order.extensions.needs_approver => return Err(CampaignError::NotASigner(report.id).into()),
+                result => commands.push(self.sign_new_order(result?)?),
+            }
+        }
+        self.submit_commands(commands).await
+    }
+
+    async fn submit_commands(&self, commands: Vec<SignedCommand>) -> Result<usize, ClientError> {
+        let command_count = commands.len();
+        for entries in split_submissions(commands.into_iter().map(Box::new).map(Entry::Command)) {
+            self.submit_entries(entries).await?;
+        }
+        Ok(command_count)
+    }
+
+    fn sign_new_order(&self, order: CommandOrder) -> Result<SignedCommand, ClientError> {
+        let command = self.sign_command(SignedCommand::create_unsigned(order))?;
+        match self.authorize_command(&command) {
+            Ok(_) | Err(CommandError::MissingApprover) => Ok(command),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Approves another person's request among `earlier_requests` that equals `order` but for its nonce, or else issues `order`.

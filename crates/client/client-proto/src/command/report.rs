@@ -12,27 +12,57 @@ const OTHER_CENTER_TIMEOUT_FACTOR: u32 = 60;
 /// The same, for one request timeout after that center has failed to answer.
 const FAILED_CENTER_TIMEOUT_FACTOR: u32 = 5;
 
+/// How many commands a lookup requests from a validator at a time.
+const CONCURRENT_LOOKUP_COUNT: usize = 16;
+
 impl Client {
     /// Collects the entries about a command from a quorum of the validators of every center, and verifies each.
     ///
     /// `center` gets the whole request timeout and the others less; [`CommandReport::unread_centers`] lists those that
     /// did not answer. The call fails only if no center that answers has the order.
     pub async fn get_command_report(&self, center: NodeId, id: CommandId) -> Result<CommandReport, ClientError> {
-        self.get_session().get_current_log(center)?;
-        let centers = self.list_centers();
-        let mut lookup = Lookup { client: self, home: center, centers, catalog: Default::default(), home_error: None };
+        let mut lookup = Lookup::new(self, center)?;
         lookup.add_commands(&[id]).await?;
-        lookup.add_commands(&Vec::from_iter(lookup.catalog.list_requests(&id))).await?;
-        let registries = self.fetch_registry_history(&self.list_centers()).await;
-        let keys = FleetKeys { verifier: &self.get_trust().verifier, registries: &registries };
-        let Some(mut report) = lookup.catalog.create_report(keys, id) else {
-            return Err(lookup.home_error.unwrap_or(ClientError::CommandNotFound { center, command: id }));
-        };
-        report.unread_centers = self.list_centers();
-        let mirrored_logs = self.get_session().list_mirrored_logs();
-        let is_mirrored = |center: &NodeId| mirrored_logs.iter().any(|log| log.center == *center);
-        report.unread_centers.retain(|center| !lookup.centers.contains(center) || is_mirrored(center));
-        Ok(report)
+        lookup.derive_reports(&[id]).await?;
+        lookup.get_report(id)
+    }
+
+    /// Does what [`Self::get_command_report`] does for every command of campaign `id`, and returns them in order.
+    pub async fn get_campaign_reports(&self, center: NodeId, id: CommandId) -> Result<Vec<CommandReport>, ClientError> {
+        let (mut lookup, mut ids, mut next) = (Lookup::new(self, center)?, Vec::new(), Some(id));
+        while let Some(command) = next.filter(|_| ids.len() < MAX_CAMPAIGN_COMMAND_COUNT) {
+            if lookup.find_order(command).is_err() {
+                lookup.add_commands(&[command]).await?;
+                let (location, order) = lookup.find_order(command)?;
+                let candidates = self.list_campaign_neighbors(location, order).await;
+                lookup.add_commands(&candidates).await?;
+            }
+            next = lookup.find_order(command)?.1.extensions.campaign.as_ref().and_then(|link| link.previous);
+            ids.push(command);
+        }
+        lookup.derive_reports(&ids).await?;
+        lookup.catalog.get_campaign(id)?.iter().map(|report| lookup.get_report(report.id)).collect()
+    }
+
+    /// Lists the earlier commands of the campaign of `order` that directly precede it at `location`. They can then be
+    /// looked up concurrently, instead of link by link.
+    async fn list_campaign_neighbors(&self, location: EntryLocation, order: &CommandOrder) -> Vec<CommandId> {
+        let Some(link) = &order.extensions.campaign else { return Vec::new() };
+        let mut start = EntryLocation { index: location.index.saturating_sub(link.index.into()), ..location };
+        let mut previous_ids = std::collections::BTreeMap::new();
+        while start.index < location.index
+            && let Ok(batch) = self.read_entries(start, (location.index - start.index) as u32).await
+        {
+            start.index += batch.leaves.len().max(1) as u64;
+            for leaf in batch.leaves {
+                let Entry::Command(command) = leaf.entry else { continue };
+                previous_ids.insert(
+                    command.order.compute_id(),
+                    command.order.extensions.campaign.and_then(|link| link.previous),
+                );
+            }
+        }
+        std::iter::successors(link.previous, |id| *previous_ids.get(id)?).take(MAX_CAMPAIGN_COMMAND_COUNT).collect()
     }
 
     /// Fails if a cancellation with authority over the command has been logged at any center that answers.
@@ -47,7 +77,7 @@ impl Client {
         }
     }
 
-    pub(super) fn list_centers(&self) -> Vec<NodeId> {
+    pub(crate) fn list_centers(&self) -> Vec<NodeId> {
         self.get_session().get_head().state.registry.centers.keys().copied().collect()
     }
 
@@ -142,8 +172,46 @@ struct Lookup<'a> {
     home_error: Option<ClientError>,
 }
 
-impl Lookup<'_> {
+impl<'a> Lookup<'a> {
+    fn new(client: &'a Client, home: NodeId) -> Result<Self, ClientError> {
+        client.get_session().get_current_log(home)?;
+        Ok(Self { client, home, centers: client.list_centers(), catalog: Default::default(), home_error: None })
+    }
+
+    fn explain_absence(&self, command: CommandId) -> ClientError {
+        self.home_error.clone().unwrap_or(ClientError::CommandNotFound { center: self.home, command })
+    }
+
+    fn find_order(&self, id: CommandId) -> Result<(EntryLocation, &CommandOrder), ClientError> {
+        self.catalog.find_order(id).ok_or_else(|| self.explain_absence(id))
+    }
+
+    /// Adds the cancellations and confirmations of `ids`, and then derives all reports.
+    async fn derive_reports(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
+        let requests = Vec::from_iter(ids.iter().flat_map(|id| self.catalog.list_requests(id)));
+        self.add_commands(&requests).await?;
+        let registries = self.client.fetch_registry_history(&self.client.list_centers()).await;
+        self.catalog.update_reports(FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries });
+        Ok(())
+    }
+
+    fn get_report(&self, id: CommandId) -> Result<CommandReport, ClientError> {
+        let mut report = self.catalog.get_report(id).ok_or_else(|| self.explain_absence(id))?.clone();
+        let mirrored_logs = self.client.get_session().list_mirrored_logs();
+        let is_mirrored = |center: &NodeId| mirrored_logs.iter().any(|log| log.center == *center);
+        report.unread_centers = self.client.list_centers();
+        report.unread_centers.retain(|center| !self.centers.contains(center) || is_mirrored(center));
+        Ok(report)
+    }
+
     async fn add_commands(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
+        for batch in ids.chunks(CONCURRENT_LOOKUP_COUNT) {
+            self.add_batch(batch).await?;
+        }
+        Ok(())
+    }
+
+    async fn add_batch(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
         let (client, home) = (self.client, self.home);
         let query_center = |center: NodeId| async move {
             let entries = try_join_all(ids.iter().map(|id| client.find_command_entries(center, *id)));

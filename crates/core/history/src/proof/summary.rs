@@ -118,6 +118,16 @@ pub enum HistoryGap {
 
 impl fmt::Display for HistoryGap {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_text(formatter, |time| time.to_string())
+    }
+}
+
+impl HistoryGap {
+    pub fn write_text(
+        &self,
+        formatter: &mut fmt::Formatter<'_>,
+        format_time: impl Fn(MissionTime) -> String,
+    ) -> fmt::Result {
         match self {
             Self::UnprovenPeriod { from_ms, to_ms, cause } => {
                 let cause = match cause {
@@ -128,7 +138,12 @@ impl fmt::Display for HistoryGap {
                     UnprovenCause::NewIncarnation => "the satellite lost its disk",
                     UnprovenCause::AfterLastPoint => "the file has no later root-final statement of the satellite",
                 };
-                write!(formatter, "commands may have run from {from_ms} to {to_ms}: {cause}")
+                write!(
+                    formatter,
+                    "commands may have run from {} to {}: {cause}",
+                    format_time(*from_ms),
+                    format_time(*to_ms)
+                )
             }
             Self::MissingLinks(ChainGap { incarnation, first_sequence, last_sequence }) => {
                 write!(formatter, "links {first_sequence} to {last_sequence} of incarnation {incarnation} are missing")

@@ -1,4 +1,5 @@
 import type { VNode } from "preact";
+import { CampaignList } from "./commands/Campaigns";
 import { CommandDialog } from "./commands/CommandDialog";
 import { CommandList } from "./commands/CommandList";
 import { PassChart } from "./fleet/PassChart";
@@ -33,6 +34,7 @@ export function Dashboard(): VNode {
             ))}
           </Panel>
         )}
+        <CampaignList />
         <CommandList />
         <Lookup />
         <Panel id="centers" title="Centers" {...source}>
@@ -64,7 +66,7 @@ function Summary(): VNode {
           "Root head": `#${head.height} · ${head.hash.slice(0, 12)}`,
           Proposer: head.height === 0 ? "no block yet" : `${proposer}, term ${head.view.term}`,
           Quorum: `${quorum_size} of ${satellites.length} satellites`,
-          "Accelerated clock": clock_speed !== 1 && `${clock_speed}×; durations are mission time`,
+          "Accelerated clock": clock_speed !== 1 && `${clock_speed}×; UTC runs ahead of the wall clock`,
         }}
       />
       {planEndMs - time_ms < PLAN_END_WARNING_MS && (

@@ -14,19 +14,29 @@ export function useFragmentListener(handleFragment: () => void): void {
   }, []);
 }
 
-/** Sets `#command=ID`. Unlike a link's default action, it does not move the keyboard focus. */
-export function selectCommand(id: string): void {
-  history.pushState(null, "", `#command=${id}`);
+export interface Selection {
+  kind: "command" | "campaign";
+  id: string;
+}
+
+/** Sets `#command=ID` or `#campaign=ID`. Unlike a link's default action, it does not move the keyboard focus. */
+export function setSelection({ kind, id }: Selection): void {
+  history.pushState(null, "", `#${kind}=${id}`);
   dispatchEvent(new HashChangeEvent("hashchange"));
 }
 
-/** Returns the identifier in `#command=ID`, and a function that removes it. */
-export function useSelectedCommand(): [string | null, () => void] {
-  const [id, setId] = useState<string | null>(null);
-  useFragmentListener(() => setId(readFragmentParameter("command")?.toLowerCase() ?? null));
+function readSelection(kind: Selection["kind"]): Selection | null {
+  const id = readFragmentParameter(kind)?.toLowerCase();
+  return id ? { kind, id } : null;
+}
+
+/** Returns the selection in the fragment, and a function that removes it. */
+export function useSelection(): [Selection | null, () => void] {
+  const [selection, setState] = useState<Selection | null>(null);
+  useFragmentListener(() => setState(readSelection("command") ?? readSelection("campaign")));
   function clearSelection(): void {
     history.replaceState(null, "", location.pathname);
-    setId(null);
+    setState(null);
   }
-  return [id, clearSelection];
+  return [selection, clearSelection];
 }

@@ -9,7 +9,7 @@ export interface Principal {
 export interface Identity extends Principal {
   principal: number;
   genesis_hash: string;
-  clock_origin_unix_ms: number;
+  mission_start_unix_ms: number;
   clock_speed: number;
 }
 
@@ -102,7 +102,7 @@ export interface Command extends CommandRequest {
       not_after: number;
       execute_at: number | null;
       tolerance_ms?: number;
-      action: { kind: string };
+      action: { kind: string; bytes?: string; image?: { size: number } };
     };
     signatures: [number, string][];
   };
@@ -112,7 +112,22 @@ export interface Command extends CommandRequest {
   outcomes: { time: number; kind: string }[];
   held_boot: string | null;
   unread_centers: number[];
-  forecast: { root_final: Estimate; uplinked: Estimate; warning: string | null } | null;
+  forecast: { root_final: Estimate; uplinked: Estimate; executed: Estimate; warning: string | null } | null;
+  decoded: { result: "decoded" | "ambiguous" | "undecodable"; text: string; warnings?: string[] } | null;
+  image_sent_bytes: number | null;
+}
+
+export interface CampaignSummary {
+  id: string;
+  name: string;
+  stage_counts: Record<string, number>;
+  signers: CommandSigner[];
+  issued_at_ms: number;
+}
+
+export interface Campaign {
+  stage_counts: Record<string, number>;
+  commands: (Command & { order_hex: string })[];
 }
 
 export interface CommandDetail extends Command {

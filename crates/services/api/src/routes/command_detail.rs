@@ -3,7 +3,7 @@
 use super::{
     Path, SharedState,
     command_lists::READ_TIMEOUT,
-    commands::{CommandBody, GATEWAY_TIMEOUT, add_forecast},
+    commands::{CommandBody, GATEWAY_TIMEOUT, describe_command},
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -79,7 +79,7 @@ pub(super) async fn get_command_detail(
         });
     };
     report.apply_time(state.clock.get_time());
-    let (votes, body) = tokio::join!(fetch_votes(&state, &report), add_forecast(&state, report.clone()));
+    let (votes, body) = tokio::join!(fetch_votes(&state, &report), describe_command(&state, report.clone()));
     Ok(Json(CommandDetail { body, order_hex: codec::encode(&report.command.order), votes }))
 }
 

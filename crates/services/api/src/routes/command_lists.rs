@@ -2,8 +2,7 @@
 
 use super::{
     Path, Query, SharedState,
-    commands::{CommandBody, add_forecast},
-    entries::CONCURRENT_READ_COUNT,
+    commands::{CommandBody, describe_commands},
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -11,7 +10,6 @@ use crate::{
     state::ServerState,
 };
 use axum::{Json, extract::State};
-use futures::{StreamExt, stream};
 use orbital_client::{CommandReport, CommandStage, UnreadLog};
 use orbital_history::{CommandCatalog, HistoryProof, HistoryQuery};
 use orbital_protocol::*;
@@ -198,9 +196,8 @@ async fn read_page(state: &ServerState, parameters: ListParameters) -> ApiResult
         report.apply_time(now);
         report.unread_centers = UnreadLog::list_centers(&unread_logs);
     }
-    let bodies = stream::iter(reports).map(|report| add_forecast(state, report));
     Ok(CommandPage {
-        items: bodies.buffered(CONCURRENT_READ_COUNT).collect().await,
+        items: describe_commands(state, reports).await,
         next_cursor: next_key.map(|key| key.format_cursor(request.center)),
         total_count,
         is_complete: unread_logs.is_empty(),

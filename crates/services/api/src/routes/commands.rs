@@ -2,7 +2,7 @@
 
 use super::{
     Caller, JsonBody, Path, SharedState,
-    entries::ProvenEntryBody,
+    entries::{CONCURRENT_READ_COUNT, ProvenEntryBody},
     submissions::{SubmissionBody, relay_submission},
 };
 use crate::{
@@ -11,12 +11,13 @@ use crate::{
     state::ServerState,
 };
 use axum::{Extension, Json, extract::State, http::StatusCode};
-use orbital_client::{ClientError, CommandReport};
-use orbital_forecast::Forecast;
+use futures::{FutureExt, StreamExt, stream};
+use orbital_client::{ClientError, CommandProgress, CommandReport};
+use orbital_orders::Decoding;
 use orbital_protocol::*;
 use serde::Serialize;
-use std::time::Duration;
-use tokio::time::timeout;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout_at};
 
 /// A dead gateway must not delay the status.
 pub(super) const GATEWAY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,23 +26,58 @@ pub(super) const GATEWAY_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct CommandBody {
     #[serde(flatten)]
     report: CommandReport,
-    /// `None` unless the command is hazardous and under way, and its center's gateway answers.
-    forecast: Option<Forecast>,
+    author: Option<String>,
+    decoded: Option<Decoding>,
+    /// Empty unless the command is under way, and its center's gateway answers.
+    #[serde(flatten)]
+    progress: CommandProgress,
 }
 
-pub(super) async fn add_forecast(state: &ServerState, report: CommandReport) -> CommandBody {
-    if report.class != CommandClass::Hazardous || report.is_terminal {
-        return CommandBody { report, forecast: None };
+pub(super) async fn describe_command(state: &ServerState, report: CommandReport) -> CommandBody {
+    describe_commands(state, vec![report]).await.swap_remove(0)
+}
+
+/// Adds the decoded packet and the forecast to each report.
+pub(super) async fn describe_commands(state: &ServerState, reports: Vec<CommandReport>) -> Vec<CommandBody> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for report in reports.iter().filter(|report| report.expects_forecast()) {
+        let extensions = &report.command.order.extensions;
+        groups.entry((report.location.log, extensions.issued_at.unwrap_or(report.issued_at))).or_default().push(report);
     }
-    let plan = state.compute_plan_version();
-    let key = ForecastKey { command: report.id, location: report.location, stage: report.stage, plan };
-    let forecast = state.forecasts.get_forecast(key, compute_forecast(state, &report));
-    let forecast = timeout(GATEWAY_TIMEOUT, forecast).await.ok().flatten();
-    CommandBody { report, forecast }
+    let forecasts = Vec::from_iter(groups.values().map(|group| forecast_group(state, group)));
+    let orders = Vec::from_iter(reports.iter().map(|report| &report.command.order));
+    let (results, (dictionaries, registry)) = tokio::join!(
+        stream::iter(forecasts).buffered(CONCURRENT_READ_COUNT).concat(),
+        state.load_dictionaries(&orders)
+    );
+    let create_body = |report: CommandReport| CommandBody {
+        author: report.find_author().map(|author| author.name.clone()),
+        decoded: dictionaries.decode_order(&registry, &report.command.order),
+        progress: results.get(&report.id).copied().unwrap_or_default(),
+        report,
+    };
+    reports.into_iter().map(create_body).collect()
 }
 
-async fn compute_forecast(state: &ServerState, report: &CommandReport) -> Option<Forecast> {
-    state.client.forecast_command(report, &*state.get_contact_plan().await.ok()?, state.clock.get_time()).await.ok()?
+/// Forecasts commands that were issued together in one computation, unless all of them are in the cache.
+async fn forecast_group(state: &ServerState, reports: &[&CommandReport]) -> BTreeMap<CommandId, CommandProgress> {
+    let compute_group = async {
+        state
+            .client
+            .forecast_commands(reports, &*state.get_contact_plan().await.ok()?, state.clock.get_time())
+            .await
+            .ok()
+            .map(Arc::new)
+    };
+    let (group, deadline, mut results) =
+        (compute_group.boxed().shared(), Instant::now() + GATEWAY_TIMEOUT, BTreeMap::new());
+    let plan = state.compute_plan_version();
+    for (index, report) in reports.iter().enumerate() {
+        let key = ForecastKey { command: report.id, location: report.location, stage: report.stage, plan };
+        let forecast = state.forecasts.get_forecast(key, async { Some(group.clone().await?[index]) });
+        results.extend(timeout_at(deadline, forecast).await.ok().flatten().map(|progress| (report.id, progress)));
+    }
+    results
 }
 
 pub(super) async fn get_command(
@@ -50,7 +86,7 @@ pub(super) async fn get_command(
 ) -> ApiResult<Json<CommandBody>> {
     let mut report = state.client.get_command_report(center, id).await?;
     report.apply_time(state.clock.get_time());
-    Ok(Json(add_forecast(&state, report).await))
+    Ok(Json(describe_command(&state, report).await))
 }
 
 pub(super) async fn issue_command(
@@ -60,10 +96,16 @@ pub(super) async fn issue_command(
     JsonBody(body): JsonBody<SubmissionBody>,
 ) -> ApiResult<Json<ProvenEntryBody>> {
     let signed = body.verify_submission(&state, caller, center)?;
-    match authorize_command(&state, get_only_command(&signed)?) {
-        Ok(_) | Err(CommandError::MissingApprover) => relay_submission(&state, &signed).await,
-        Err(error) => Err(ApiError::from_invalid_request(error)),
+    for entry in &signed.submission.entries {
+        let Entry::Command(command) = entry else {
+            return Err(ApiError::from_invalid_request("the submission must hold only commands"));
+        };
+        match authorize_command(&state, command) {
+            Ok(_) | Err(CommandError::MissingApprover) => {}
+            Err(error) => return Err(ApiError::from_invalid_request(error)),
+        }
     }
+    relay_submission(&state, &signed).await
 }
 
 pub(super) async fn approve_command(
@@ -76,6 +118,11 @@ pub(super) async fn approve_command(
     let command = get_only_command(&signed)?;
     if command.order.compute_id() != id {
         return Err(ApiError::from_invalid_request(format!("the submission does not hold command {id}")));
+    }
+    if command.order.extensions.campaign.is_some() {
+        return Err(ApiError::from_invalid_request(format!(
+            "command {id} belongs to a campaign, which is approved as a whole"
+        )));
     }
     authorize_command(&state, command).map_err(ApiError::from_forbidden)?;
     state.client.check_not_cancelled(center, id).await?;
@@ -111,7 +158,7 @@ fn get_only_command(signed: &SignedSubmission) -> ApiResult<&SignedCommand> {
     }
 }
 
-fn authorize_command(state: &ServerState, command: &SignedCommand) -> Result<CommandClass, CommandError> {
+pub(super) fn authorize_command(state: &ServerState, command: &SignedCommand) -> Result<CommandClass, CommandError> {
     let session = state.client.get_session();
     command.authorize(session.get_context(), &session.get_head().state.registry)
 }

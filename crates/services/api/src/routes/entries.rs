@@ -24,11 +24,21 @@ pub(super) struct EntryBody {
     /// The command that an order, a delivery or an outcome names.
     #[serde(skip_serializing_if = "Option::is_none")]
     command_id: Option<CommandId>,
+    /// The content of an operator action in UTF-8.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    text: Option<String>,
 }
 
 impl EntryBody {
     fn new(center: NodeId, position: Position, status: EntryStatus, leaf: Leaf) -> Self {
-        Self { center, position, status, command_id: CommandCatalog::get_command_id(&leaf.entry), leaf }
+        Self {
+            center,
+            position,
+            status,
+            command_id: CommandCatalog::get_command_id(&leaf.entry),
+            text: leaf.entry.get_text().map(str::to_owned),
+            leaf,
+        }
     }
 
     /// `proof` is one that this process has built from verified leaves.

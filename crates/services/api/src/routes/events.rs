@@ -109,6 +109,7 @@ impl EventSource {
                 let leaves = batch.leaves.into_iter().zip(start.index..);
                 let convert_leaf = |(leaf, index)| {
                     let entry = EntryBody::from_batch(EntryLocation { index, ..start }, leaf, batch.root_final_size);
+                    let entry = self.state.utc.to_json(&entry).expect("all map keys are numbers or strings");
                     create_event("entry", entry).id(format_id(index))
                 };
                 leaves.filter(|(leaf, _)| self.filter.matches_leaf(leaf)).map(convert_leaf).collect()

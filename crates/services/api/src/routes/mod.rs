@@ -1,14 +1,17 @@
 //! The routes, and authentication for all of them except the health check and the static files.
 
+mod campaigns;
 mod command_detail;
 mod command_lists;
 mod commands;
+mod drafts;
 mod entries;
 mod events;
 mod fleet;
 mod search;
 mod session;
 mod submissions;
+mod utc;
 
 use crate::{
     connections::ConnectionHandle,
@@ -28,13 +31,17 @@ use axum::{
 };
 use events::EventFormat;
 use orbital_config::get_unix_time;
-use orbital_protocol::{AccessToken, MAX_BLOB_BYTES, MAX_SUBMISSION_BYTES, PrincipalId, TokenError};
+use orbital_protocol::{
+    AccessToken, MAX_BLOB_BYTES, MAX_CAMPAIGN_COMMAND_COUNT, MAX_COMMAND_PACKET_BYTES, MAX_SUBMISSION_BYTES,
+    PrincipalId, TokenError,
+};
 use std::sync::Arc;
 
 /// The console loads only its own files, and talks only to this server.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'none'; base-uri 'none'";
 /// A largest submission in hex, and its envelope.
 const MAX_JSON_BYTES: usize = 2 * MAX_SUBMISSION_BYTES + 4096;
+const MAX_ORDERS_JSON_BYTES: usize = MAX_CAMPAIGN_COMMAND_COUNT * (2 * MAX_COMMAND_PACKET_BYTES + 4096);
 
 type SharedState = State<Arc<ServerState>>;
 
@@ -58,30 +65,46 @@ struct JsonBody<T>(T);
 pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
     let require_token = |head_policy| middleware::from_fn_with_state((Arc::clone(&state), head_policy), admit_request);
     let serve_events = |format| get(events::subscribe_entries).layer(Extension(format));
+    let add_utc_fields = middleware::map_response_with_state(Arc::clone(&state), utc::add_utc_fields);
     let monitoring_routes = Router::new()
         .route("/metrics", get(fleet::get_metrics))
         .route("/v1/overview", get(fleet::get_overview))
         .route("/v1/session", get(session::get_session))
+        .route_layer(add_utc_fields.clone())
         .route_layer(require_token(HeadPolicy::LastConfirmed));
     Router::new()
-        .route("/v1/registry", get(fleet::get_registry))
         .route("/v1/passes", get(fleet::list_passes))
         .route("/v1/commands", get(command_lists::list_fleet_commands))
         .route("/v1/commands/{id}", get(command_detail::get_command_detail))
-        .route("/v1/satellites/{satellite}/history", get(command_lists::prove_history))
         .route("/v1/blobs", post(submissions::upload_blob).layer(DefaultBodyLimit::max(MAX_BLOB_BYTES as usize)))
         .route("/v1/centers/{center}/checkpoint", get(entries::get_checkpoint))
         .route("/v1/centers/{center}/sequence", get(submissions::get_next_sequence))
         .route("/v1/centers/{center}/entries", get(search::search_entries).post(submissions::submit_entries))
         .route("/v1/centers/{center}/entries/{position}", get(entries::get_entry))
         .route("/v1/centers/{center}/events", serve_events(EventFormat::Entries))
-        .route("/v1/centers/{center}/batches", get(search::search_batches))
-        .route("/v1/centers/{center}/batches/{position}", get(search::read_range))
         .route("/v1/centers/{center}/batch-events", serve_events(EventFormat::Batches))
         .route("/v1/centers/{center}/commands", get(command_lists::list_center_commands).post(commands::issue_command))
         .route("/v1/centers/{center}/commands/{id}", get(commands::get_command))
         .route("/v1/centers/{center}/commands/{id}/approvals", post(commands::approve_command))
         .route("/v1/centers/{center}/commands/{id}/cancellations", post(commands::cancel_command))
+        .route("/v1/campaigns", get(campaigns::list_campaigns))
+        .route("/v1/campaigns/{id}", get(campaigns::get_campaign))
+        .route("/v1/centers/{center}/campaigns/{id}/approvals", post(campaigns::approve_campaign))
+        .route(
+            "/v1/centers/{center}/forecasts",
+            post(drafts::forecast_orders).layer(DefaultBodyLimit::max(MAX_ORDERS_JSON_BYTES)),
+        )
+        .route("/v1/head", get(drafts::get_head))
+        .route_layer(add_utc_fields)
+        // These responses have no times, or are verified as they are.
+        .route("/v1/registry", get(fleet::get_registry))
+        .route("/v1/satellites/{satellite}/history", get(command_lists::prove_history))
+        .route("/v1/centers/{center}/batches", get(search::search_batches))
+        .route("/v1/centers/{center}/batches/{position}", get(search::read_range))
+        .route("/v1/dictionary", get(drafts::list_dictionary_commands))
+        .route("/v1/dictionaries/{digest}", get(drafts::get_dictionary))
+        .route("/v1/packets", post(drafts::encode_packet))
+        .route_layer(middleware::from_fn_with_state(Arc::clone(&state), utc::convert_utc_parameters))
         .route_layer(require_token(HeadPolicy::Current))
         .merge(monitoring_routes)
         .route("/health", get(fleet::get_health))

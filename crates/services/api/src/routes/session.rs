@@ -12,7 +12,9 @@ pub(super) struct SessionBody {
     #[serde(flatten)]
     registration: Principal,
     genesis_hash: Hash,
-    /// Mission time `t` is Unix time `clock_origin_unix_ms + t / clock_speed`.
+    /// Mission time `t` is shown as the UTC of Unix time `mission_start_unix_ms + t`.
+    mission_start_unix_ms: u64,
+    /// The clock reaches mission time `t` at the wall time `clock_origin_unix_ms + t / clock_speed`.
     clock_origin_unix_ms: u64,
     clock_speed: f64,
 }
@@ -27,6 +29,7 @@ pub(super) async fn get_session(
         principal,
         registration: registration.ok_or_else(|| convert_token_error(TokenError::InvalidSignature(principal)))?,
         genesis_hash: session.get_context().genesis_hash,
+        mission_start_unix_ms: session.get_genesis().mission_start_unix_ms,
         clock_origin_unix_ms: state.clock.get_origin_unix_ms(),
         clock_speed: state.clock.get_speed(),
     }))

@@ -2,7 +2,7 @@
 
 import type { VNode } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
-import { useSelectedCommand } from "../fragment";
+import { useSelection } from "../fragment";
 import { ProofButton } from "../lookup/ProofButton";
 import { useOverview, usePolledQuery } from "../session";
 import { Actions } from "../signing/Actions";
@@ -11,20 +11,31 @@ import { Alert, Fields, Table } from "../ui/elements";
 import { Panel } from "../ui/Panel";
 import { Status } from "../ui/Status";
 import { Time } from "../ui/Time";
-import { CommandLink, expectsForecast, Forecast, formatSigners, Stage, STAGES, UnreadCentersAlert } from "./labels";
+import { CampaignPanel } from "./Campaigns";
+import {
+  CommandLink,
+  expectsForecast,
+  Forecast,
+  formatImageProgress,
+  formatSigners,
+  Stage,
+  STAGES,
+  UnreadCentersAlert,
+} from "./labels";
 import { OrderView, useVerifiedOrder } from "./OrderView";
 
 /** A modal dialog, which returns the keyboard focus to the link that opened it. */
 export function CommandDialog(): VNode {
-  const [id, clearSelection] = useSelectedCommand();
+  const [selection, clearSelection] = useSelection();
   const dialog = useRef<HTMLDialogElement>(null);
-  useLayoutEffect(() => (id ? dialog.current?.showModal() : dialog.current?.close()), [id]);
+  useLayoutEffect(() => (selection ? dialog.current?.showModal() : dialog.current?.close()), [selection]);
   return (
-    <dialog ref={dialog} aria-label="Command" onClose={clearSelection}>
+    <dialog ref={dialog} aria-label={selection?.kind === "campaign" ? "Campaign" : "Command"} onClose={clearSelection}>
       <button class="close" onClick={clearSelection}>
         Close
       </button>
-      {id && <CommandPanel key={id} id={id} />}
+      {selection?.kind === "command" && <CommandPanel key={selection.id} id={selection.id} />}
+      {selection?.kind === "campaign" && <CampaignPanel key={selection.id} id={selection.id} />}
     </dialog>
   );
 }
@@ -51,7 +62,7 @@ function CommandPanel({ id }: { id: string }): VNode {
           {error && <Alert>{error.message} It cannot be signed here; check it with `orbital command status`.</Alert>}
           {order && (
             <>
-              <OrderView order={order} />
+              <OrderView order={order} command={command} />
               <Actions command={command} order={order} />
             </>
           )}
@@ -109,6 +120,8 @@ function Progress({ command }: { command: Command }): VNode {
           ),
           "Forecast: root-final": expectsForecast(command) && <Forecast command={command} event="root_final" />,
           "Forecast: uplink": expectsForecast(command) && <Forecast command={command} event="uplinked" />,
+          "Forecast: execution": expectsForecast(command) && <Forecast command={command} event="executed" />,
+          Image: formatImageProgress(command),
         }}
       />
       <Table

@@ -11,7 +11,7 @@ import { formatCount } from "../ui/format";
 import { PageButtons } from "../ui/PageButtons";
 import { Panel, useDataAge } from "../ui/Panel";
 import { Time } from "../ui/Time";
-import { CommandLink, Forecast, formatSigners, Stage, STAGES, UnreadCentersAlert } from "./labels";
+import { CommandLink, DecodedPacket, Forecast, formatSigners, Stage, STAGES, UnreadCentersAlert } from "./labels";
 
 const PAGE_SIZE = 25;
 const COUNT_INTERVAL_MS = 4000;
@@ -117,10 +117,19 @@ const CommandTable = ({ commands }: { commands: Command[] }): VNode => (
       Stage: (row) => <Stage command={row} />,
       Satellite: (row) => row.command.order.satellite,
       Center: (row) => (row.claimed_location ?? row.location).log.center,
-      Action: (row) => `${row.class} ${row.command.order.action.kind}`,
+      Action: (row) => (
+        <>
+          {row.class}{" "}
+          {row.decoded?.result === "decoded" ? (
+            <DecodedPacket decoded={row.decoded} />
+          ) : (
+            [row.command.order.action.kind, row.decoded?.result].filter(Boolean).join(", ")
+          )}
+        </>
+      ),
       Signers: (row) => formatSigners(row.signers),
       "Forecast: root-final": (row) => <Forecast command={row} event="root_final" />,
-      "Forecast: uplink": (row) => <Forecast command={row} event="uplinked" />,
+      "Forecast: execution": (row) => <Forecast command={row} event="executed" />,
       "Must start by": ({ command: { order } }) => (
         <Time
           timeMs={getStartDeadline({

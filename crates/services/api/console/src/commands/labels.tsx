@@ -1,9 +1,10 @@
 // Stages, identifiers and signers, as every view shows them.
 
 import type { VNode } from "preact";
-import { selectCommand } from "../fragment";
+import { setSelection, type Selection } from "../fragment";
 import type { Command, CommandRequest, CommandSigner } from "../types";
 import { Alert } from "../ui/elements";
+import { formatCount } from "../ui/format";
 import { Status, type Severity } from "../ui/Status";
 import { Time } from "../ui/Time";
 
@@ -39,17 +40,22 @@ export function Stage({ command: { stage, is_authorized } }: { command: CommandR
   return <Status severity={STAGES[stage]?.[0] ?? "bad"} text={text} />;
 }
 
-export function CommandLink({ id }: { id: string }): VNode {
+export function CommandLink({ id, kind = "command" }: { id: string; kind?: Selection["kind"] }): VNode {
   function handleClick(event: MouseEvent): void {
     if (event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
-    selectCommand(id);
+    setSelection({ kind, id });
   }
   return (
-    <a href={`#command=${id}`} title={id} onClick={handleClick}>
+    <a href={`#${kind}=${id}`} title={id} onClick={handleClick}>
       <code>{id.slice(0, 12)}</code>
     </a>
   );
+}
+
+export function DecodedPacket({ decoded }: { decoded: Command["decoded"] }): VNode {
+  const isPlain = decoded?.result === "decoded" && decoded.warnings?.length === 0;
+  return <strong class={isPlain ? "decoded" : "decoded bad"}>{decoded?.text ?? "NOT DECODED"}</strong>;
 }
 
 export const formatSigners = (signers: CommandSigner[]): string =>
@@ -67,20 +73,34 @@ export function UnreadCentersAlert({ centers }: { centers: number[] }): VNode | 
   );
 }
 
-const FORECAST_STAGES = ["awaiting-approval", "awaiting-root", "awaiting-uplink", "uplinked"];
+const FORECAST_STAGES = ["awaiting-approval", "awaiting-root", "awaiting-uplink", "uplinked", "accepted"];
 
 export const expectsForecast = (command: Command): boolean =>
-  command.class === "hazardous" && FORECAST_STAGES.includes(command.stage);
+  (command.class === "hazardous" || command.forecast !== null) && FORECAST_STAGES.includes(command.stage);
 
-export function Forecast({ command, event }: { command: Command; event: "root_final" | "uplinked" }): VNode | null {
+export function Forecast({
+  command,
+  event,
+}: {
+  command: Command;
+  event: "root_final" | "uplinked" | "executed";
+}): VNode | null {
   if (!expectsForecast(command)) return null;
   if (event === "root_final" && command.is_authorized && command.status === "root-final") return <>reached</>;
+  if (event === "root_final" && command.class === "routine") return <>not needed</>;
+  if (event === "uplinked" && command.stage === "accepted") return <>reached</>;
   if (!command.forecast) return <>unknown</>;
   const [timeMs, warning] = [command.forecast[event].expected_ms, command.forecast.warning];
   return (
     <>
       {timeMs === null ? "not in plan" : <Time timeMs={timeMs} />}{" "}
-      {event === "uplinked" && warning && <Status severity="bad" text={warning} />}
+      {event === "executed" && warning && <Status severity="bad" text={warning} />}
     </>
   );
+}
+
+export function formatImageProgress({ command, image_sent_bytes: sentBytes }: Command): string | null {
+  const size = command.order.action.image?.size;
+  if (!size || sentBytes === null) return null;
+  return `${formatCount(sentBytes)} of ${formatCount(size)} bytes sent (${Math.floor((100 * sentBytes) / size)}%)`;
 }

@@ -6,7 +6,7 @@ import { useRef, useState } from "preact/hooks";
 import { CommandLink, Stage } from "../commands/labels";
 import { OrderView, useVerifiedOrder } from "../commands/OrderView";
 import { useOverview, usePolledQuery, useSession } from "../session";
-import type { CommandDetail, LoggedEntry } from "../types";
+import type { Command, CommandDetail, LoggedEntry } from "../types";
 import { Alert } from "../ui/elements";
 import { Panel } from "../ui/Panel";
 import { listOperations, type Operation } from "./operations";
@@ -20,7 +20,9 @@ interface ActionsProps {
 
 /** A cancellation or confirmation can be approved only below the verified order of the command that it names. */
 export function Actions({ command, order }: ActionsProps): VNode {
-  const buttons = <OperationButtons command={command} order={order} />;
+  const operations = listOperations(useSession(), command, order, useOverview().time_ms);
+  const hint = order.campaign ? "It is approved with its whole campaign, in the panel Campaigns." : undefined;
+  const buttons = <OperationButtons command={command} operations={operations} approvalHint={hint} />;
   return order.targetId === null ? (
     buttons
   ) : (
@@ -52,7 +54,7 @@ function Target({
       {error && <Alert>{error.message}</Alert>}
       {order && (
         <>
-          <OrderView order={order} />
+          <OrderView order={order} command={query.data} />
           {children}
         </>
       )}
@@ -60,8 +62,18 @@ function Target({
   );
 }
 
-function OperationButtons({ command, order }: ActionsProps): VNode {
-  const operations = listOperations(useSession(), command, order, useOverview().time_ms);
+interface OperationButtonsProps {
+  command: Command;
+  operations: Operation[];
+  /** Shown if the command awaits an approval that is not among `operations`. */
+  approvalHint?: string;
+}
+
+export function OperationButtons({
+  command,
+  operations,
+  approvalHint = "Send this page's address to an approver who has not signed.",
+}: OperationButtonsProps): VNode {
   const {
     data: draft,
     variables: selected,
@@ -111,7 +123,7 @@ function OperationButtons({ command, order }: ActionsProps): VNode {
               {operation.label}…
             </button>
           ))}
-          {needsOtherApprover && <p class="hint">Send this page's address to an approver who has not signed.</p>}
+          {needsOtherApprover && <p class="hint">{approvalHint}</p>}
         </div>
       )}
     </div>

@@ -30,6 +30,10 @@ export class ByteReader {
     return encodeHex(this.readBytes(size));
   }
 
+  readString(): string {
+    return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(this.readBytes(this.readInteger(4)));
+  }
+
   readInteger(size: IntegerSize): number {
     const value = this.readBytes(size).reduceRight((sum, byte) => sum * 256 + byte, 0);
     if (!Number.isSafeInteger(value)) throw new Error(`The integer before offset ${this.offset} is 2^53 or more.`);

@@ -1,6 +1,6 @@
 // What the signed-in principal can do with a command. The server and the satellite check each rule again.
 
-import type { CommandDetail, CommandRequest, Identity } from "../types";
+import type { Command, CommandDetail, CommandRequest, Identity } from "../types";
 import { createCancellation, createConfirmation, getStartDeadline, type Order } from "./order";
 import type { Draft } from "./submission";
 
@@ -17,19 +17,60 @@ export interface Operation {
 
 const SECOND_SIGNER_NOTE = " Your signature has no effect until a second person approves.";
 
+const listSignerIds = (command: Command): number[] =>
+  command.signers.filter((signer) => signer.key_removed_at_ms === null).map((signer) => signer.principal);
+
+const listValidSignatures = (command: Command): [number, string][] =>
+  command.command.signatures.filter(([id]) => listSignerIds(command).includes(id));
+
+const canApprove = (identity: Identity, command: Command): boolean =>
+  command.stage === "awaiting-approval" &&
+  identity.roles.includes("approver") &&
+  !listSignerIds(command).includes(identity.principal);
+
+export interface CampaignRow {
+  command: Command;
+  order: Order;
+}
+
+/** Offers the approval only if it can cover every command that lacks one. */
+export function listCampaignOperations(
+  identity: Identity,
+  id: string,
+  rows: CampaignRow[],
+  nowMs: number,
+): Operation[] {
+  const unapproved = rows.filter(({ command }) => !command.is_authorized);
+  const earlier = unapproved.map(({ command, order }) => ({ order, signatures: listValidSignatures(command) }));
+  const last = earlier.pop();
+  if (
+    !last ||
+    !unapproved.every(({ command, order }) => canApprove(identity, command) && nowMs <= getStartDeadline(order))
+  )
+    return [];
+  return [
+    {
+      key: `approve:${id}`,
+      label: "Approve campaign",
+      noun: "approval",
+      consequence: `Your signature releases ${unapproved.length} of the ${rows.length} orders above.`,
+      openRequests: [],
+      createDraft: () => Promise.resolve({ ...last, earlier, path: `campaigns/${id}/approvals` }),
+    },
+  ];
+}
+
 export function listOperations(identity: Identity, command: CommandDetail, order: Order, nowMs: number): Operation[] {
   if (command.is_terminal || nowMs > order.notAfterMs) return [];
-  const signerIds = command.signers
-    .filter((signer) => signer.key_removed_at_ms === null)
-    .map((signer) => signer.principal);
+  const signerIds = listSignerIds(command);
   const hasSigned = signerIds.includes(identity.principal);
   const needsTwoSigners = command.class === "hazardous" || order.needsApprover;
   const listOpenRequests = (requests: CommandRequest[]): CommandRequest[] =>
     requests.filter((request) => request.stage === "awaiting-approval");
   const operations: Operation[] = [];
 
-  if (command.stage === "awaiting-approval" && identity.roles.includes("approver") && !hasSigned) {
-    const signatures = command.command.signatures.filter(([id]) => signerIds.includes(id));
+  if (canApprove(identity, command) && !order.campaign) {
+    const signatures = listValidSignatures(command);
     operations.push({
       key: `approve:${signerIds.join()}`,
       label: "Approve",

@@ -5,7 +5,15 @@ import { ByteReader, encodeInteger, hashValue, joinBytes } from "./codec";
 
 export const ORDER_DOMAIN = "orbital/1/command";
 const ACTION_TAGS = { packet: 0, softwareLoad: 1, cancel: 2, confirm: 3 };
-const EXTENSION_TAGS = { issuedAt: 128, tolerance: 129, needsApprover: 130, owner: 131 };
+const EXTENSION_TAGS = {
+  issuedAt: 128,
+  tolerance: 129,
+  needsApprover: 130,
+  owner: 131,
+  reason: 132,
+  dictionary: 133,
+  campaign: 134,
+};
 export const DEFAULT_TOLERANCE_MS = 60_000;
 
 export type Action =
@@ -13,6 +21,13 @@ export type Action =
   | { kind: "software-load"; digest: string; size: number }
   | { kind: "cancel"; orderHash: string }
   | { kind: "confirm"; orderHash: string; boot: string };
+
+interface CampaignLink {
+  name: string;
+  index: number;
+  commandCount: number;
+  previous: string | null;
+}
 
 interface OrderFields {
   nonce: string;
@@ -26,6 +41,9 @@ interface OrderFields {
   toleranceMs: number | null;
   needsApprover: boolean;
   owner: number | null;
+  reason: string | null;
+  dictionary: string | null;
+  campaign: CampaignLink | null;
   action: Action;
 }
 
@@ -53,6 +71,9 @@ export async function decodeOrder(bytes: Bytes): Promise<Order> {
     toleranceMs: reader.consumeTag(EXTENSION_TAGS.tolerance) ? reader.readInteger(8) : null,
     needsApprover: reader.consumeTag(EXTENSION_TAGS.needsApprover),
     owner: reader.consumeTag(EXTENSION_TAGS.owner) ? reader.readInteger(4) : null,
+    reason: reader.consumeTag(EXTENSION_TAGS.reason) ? reader.readString() : null,
+    dictionary: reader.consumeTag(EXTENSION_TAGS.dictionary) ? reader.readHex(32) : null,
+    campaign: reader.consumeTag(EXTENSION_TAGS.campaign) ? readCampaignLink(reader) : null,
     action: readAction(reader),
   };
   reader.checkEnd();
@@ -66,6 +87,20 @@ export async function verifyOrder(orderHex: string, expectedId: string): Promise
   const order = await decodeOrder(decodeHex(orderHex));
   if (order.id !== expectedId) throw new Error(`The server sent the bytes of another command, ${order.id}.`);
   return order;
+}
+
+/** Decodes `orderHexes`, and checks that they are exactly the orders of campaign `expectedId`. */
+export async function verifyCampaign(orderHexes: string[], expectedId: string): Promise<Order[]> {
+  const orders = await Promise.all(orderHexes.map((hex) => decodeOrder(decodeHex(hex))));
+  const last = orders.at(-1);
+  const isLinked = ({ campaign }: Order, index: number): boolean =>
+    campaign?.index === index &&
+    campaign.commandCount === orders.length &&
+    campaign.name === last?.campaign?.name &&
+    campaign.previous === (orders[index - 1]?.id ?? null);
+  if (last?.id !== expectedId || !orders.every(isLinked))
+    throw new Error("The server sent orders that are not those of this campaign.");
+  return orders;
 }
 
 export function getStartDeadline(order: Pick<Order, "notAfterMs" | "executeAtMs" | "toleranceMs">): number {
@@ -98,6 +133,13 @@ function createControlOrder(target: Order, needsApprover: boolean, action: Bytes
     ),
   );
 }
+
+const readCampaignLink = (reader: ByteReader): CampaignLink => ({
+  name: reader.readString(),
+  index: reader.readInteger(2),
+  commandCount: reader.readInteger(2),
+  previous: reader.readOption(() => reader.readHex(32)),
+});
 
 function readAction(reader: ByteReader): Action {
   const tag = reader.readInteger(1);

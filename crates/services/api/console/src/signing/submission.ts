@@ -9,12 +9,18 @@ import { signStatement } from "./key";
 import { ORDER_DOMAIN, type Order } from "./order";
 
 const COMMAND_ENTRY_TAG = 3;
+const MAX_SUBMISSION_BYTES = 256 * 1024;
 const MAX_ATTEMPT_COUNT = 5;
 
-export interface Draft {
+interface SignedOrder {
   order: Order;
   /** The signatures of other principals. */
   signatures: [number, string][];
+}
+
+export interface Draft extends SignedOrder {
+  /** In a campaign, the commands that are signed and logged before `order`. */
+  earlier?: SignedOrder[];
   /** The endpoint, relative to a center. */
   path: string;
 }
@@ -26,7 +32,26 @@ export async function submitDraft(
   center: number,
   draft: Draft,
 ): Promise<LoggedEntry> {
-  const entry = await signEntry(session, key, draft);
+  const entries = await Promise.all([...(draft.earlier ?? []), draft].map((item) => signEntry(session, key, item)));
+  let [batch, batchBytes] = [[] as Bytes[], 0];
+  for (const entry of entries) {
+    if (batchBytes + entry.length > MAX_SUBMISSION_BYTES) {
+      await submitEntries(session, key, center, draft.path, batch);
+      [batch, batchBytes] = [[], 0];
+    }
+    batch.push(entry);
+    batchBytes += entry.length;
+  }
+  return submitEntries(session, key, center, draft.path, batch);
+}
+
+async function submitEntries(
+  session: Session,
+  key: CryptoKey,
+  center: number,
+  path: string,
+  entries: Bytes[],
+): Promise<LoggedEntry> {
   for (let attemptCount = 1; ; attemptCount += 1) {
     const { epoch, sequence } = await fetchJson<{ epoch: number; sequence: number }>(
       session.token,
@@ -37,12 +62,12 @@ export async function submitDraft(
       encodeInteger(epoch, 4),
       encodeInteger(session.principal, 4),
       encodeInteger(sequence, 8),
-      encodeVector([entry]),
+      encodeVector(entries),
     );
     const signature = await signStatement(key, session, "orbital/1/submission", submission);
     const body = { submission_hex: encodeHex(joinBytes(submission, signature)) };
     try {
-      return await fetchJson<LoggedEntry>(session.token, `centers/${center}/${draft.path}`, { body });
+      return await fetchJson<LoggedEntry>(session.token, `centers/${center}/${path}`, { body });
     } catch (error) {
       const isOutdated = hasErrorCode(error, "sequence-conflict", "sequence-gap", "epoch-closed");
       if (!isOutdated || attemptCount === MAX_ATTEMPT_COUNT) throw error;
@@ -50,7 +75,7 @@ export async function submitDraft(
   }
 }
 
-async function signEntry(session: Session, key: CryptoKey, { order, signatures }: Draft): Promise<Bytes> {
+async function signEntry(session: Session, key: CryptoKey, { order, signatures }: SignedOrder): Promise<Bytes> {
   const pairs = signatures.map(([id, hex]) => joinBytes(encodeInteger(id, 4), decodeFixedHex(hex, 64)));
   pairs.push(
     joinBytes(encodeInteger(session.principal, 4), await signStatement(key, session, ORDER_DOMAIN, order.bytes)),

@@ -5,8 +5,7 @@ import type { Identity } from "../types";
 import { formatDuration, formatUtc } from "./format";
 import { StaleContext } from "./Panel";
 
-export const convertToUnixMs = (clock: Identity, timeMs: number): number =>
-  clock.clock_origin_unix_ms + timeMs / clock.clock_speed;
+export const convertToUnixMs = (clock: Identity, timeMs: number): number => clock.mission_start_unix_ms + timeMs;
 
 interface TimeProps {
   timeMs: number;

@@ -18,3 +18,9 @@ export function formatUtc(unixMs: number, hasMilliseconds = false): string {
   const text = new Date(unixMs).toISOString();
   return hasMilliseconds ? text : `${text.slice(0, 19)}Z`;
 }
+
+/** Escapes backslashes and the characters that are invisible or reorder text. */
+export const escapeText = (text: string): string =>
+  text.replace(/[\p{Other}\p{Zl}\p{Zp}\\]/gu, (character) =>
+    character === "\\" ? "\\\\" : `\\u{${character.codePointAt(0)?.toString(16)}}`,
+  );

@@ -1,10 +1,7 @@
-//! Times on the command line: mission seconds, RFC 3339, or a duration before or after now.
+//! Times that operators write: mission seconds, RFC 3339, or a duration before or after now.
 
-use anyhow::{Context, ensure};
-use orbital_config::MissionClock;
-use orbital_history::HistoryQuery;
-use orbital_protocol::{MissionTime, NodeId};
-use std::ops::RangeInclusive;
+use orbital_contact_plan::UtcScale;
+use orbital_protocol::MissionTime;
 use std::time::Duration;
 
 /// Mission seconds further ahead of the clock than this are taken for a mistake, such as a Unix time.
@@ -20,50 +17,19 @@ pub enum TimeArgument {
 
 impl TimeArgument {
     /// Converts to mission time. A time before the mission's start becomes 0.
-    pub fn resolve_time(self, clock: &MissionClock, now: MissionTime) -> anyhow::Result<MissionTime> {
+    pub fn resolve_time(self, utc: UtcScale, now: MissionTime) -> Result<MissionTime, String> {
         Ok(match self {
-            Self::Mission(time) => {
-                ensure!(
-                    time.get_ms_since(now) <= MAX_LEAD_MS,
+            Self::Mission(time) if time.get_ms_since(now) > MAX_LEAD_MS => {
+                return Err(format!(
                     "{time} is more than 10 years after the mission time {now}; a number counts seconds from the \
                      mission's start, so write a Unix time as RFC 3339, as in 2031-05-04T12:00:00Z"
-                );
-                time
+                ));
             }
-            Self::Utc(timestamp) => {
-                let unix_time = timestamp.as_duration().try_into().ok();
-                let unix_time = unix_time.with_context(|| format!("{timestamp} is before 1970"))?;
-                clock.convert_unix_time(unix_time).unwrap_or(MissionTime::ZERO)
-            }
+            Self::Mission(time) => time,
+            Self::Utc(timestamp) => utc.convert_timestamp(timestamp).unwrap_or(MissionTime::ZERO),
             Self::FromNow(delay) => now + delay,
             Self::Ago(age) => MissionTime(now.get_ms_since(MissionTime::ZERO + age)),
         })
-    }
-}
-
-#[derive(clap::Args)]
-pub struct PeriodArguments {
-    /// The start of the period: RFC 3339, a duration ago as in -7d, or mission seconds [default: the mission's start;
-    /// for a proof, the first link of the satellite's outcome chain].
-    #[arg(long, value_name = "TIME", value_parser = parse_time, allow_hyphen_values = true)]
-    from: Option<TimeArgument>,
-    /// The end of the period, inclusive [default: none; for a proof, the satellite's newest root-final statement].
-    #[arg(long, value_name = "TIME", value_parser = parse_time, allow_hyphen_values = true)]
-    to: Option<TimeArgument>,
-}
-
-impl PeriodArguments {
-    pub fn resolve_period(&self, clock: &MissionClock) -> anyhow::Result<RangeInclusive<MissionTime>> {
-        let now = clock.get_time();
-        let from = self.from.map_or(Ok(MissionTime::ZERO), |time| time.resolve_time(clock, now))?;
-        let to = self.to.map_or(Ok(MissionTime::MAX), |time| time.resolve_time(clock, now))?;
-        ensure!(from <= to, "--from is {from}, which is after --to, {to}");
-        Ok(from..=to)
-    }
-
-    pub fn create_query(&self, satellite: NodeId, clock: &MissionClock) -> anyhow::Result<HistoryQuery> {
-        let (from, to) = self.resolve_period(clock)?.into_inner();
-        Ok(HistoryQuery { satellite, from: self.from.map(|_| from), to: self.to.map(|_| to) })
     }
 }
 
@@ -91,13 +57,11 @@ pub fn parse_time(text: &str) -> Result<TimeArgument, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use orbital_config::{ClockConfig, FormatVersion};
 
     /// The mission starts at 2030-01-01T00:00:00Z, and its time is 10 days.
-    fn resolve_seconds(text: &str) -> anyhow::Result<u64> {
-        let config = ClockConfig { version: FormatVersion, origin_unix_ms: 1_893_456_000_000, speed: 1.0 };
-        let argument = parse_time(text).map_err(anyhow::Error::msg)?;
-        Ok(argument.resolve_time(&MissionClock::new(config, 0), MissionTime::from_seconds(864_000))?.0 / 1000)
+    fn resolve_seconds(text: &str) -> Result<u64, String> {
+        Ok(parse_time(text)?.resolve_time(UtcScale::new(1_893_456_000_000), MissionTime::from_seconds(864_000))?.0
+            / 1000)
     }
 
     #[test]

@@ -1,0 +1,198 @@
+//! Collects the inputs of forecasts from gateways and ledgers.
+
+use crate::{Client, ClientError, CommandReport, CommandStage};
+use futures::future::join_all;
+use orbital_contact_plan::ContactPlan;
+use orbital_forecast::{Forecast, ForecastInput, Prerequisites, compute_forecasts, estimate_miss_probability};
+use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
+use orbital_protocol::*;
+use serde::Serialize;
+use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::time::Duration;
+
+/// The forecast does without the report of a slower gateway.
+const LINK_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A gate keeps no more commands waiting, so a longer chain cannot be on board at once.
+const MAX_PREDECESSOR_COUNT: usize = 256;
+
+/// Unproven advice about a command that has not run yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct CommandProgress {
+    pub forecast: Option<Forecast>,
+    /// The share of missed passes that the forecast assumes.
+    pub miss_probability: Option<f64>,
+    /// Of a software load, the bytes that gateways have sent to the target.
+    pub image_sent_bytes: Option<u32>,
+}
+
+struct ForecastSubject {
+    id: CommandId,
+    order: CommandOrder,
+    stage: CommandStage,
+    location: EntryLocation,
+    logged_at: MissionTime,
+}
+
+impl ForecastSubject {
+    /// The approved copy does not exist yet, so no block covers its index.
+    fn from_unapproved_order(order: &CommandOrder, log: LogId, now: MissionTime) -> Self {
+        let location = EntryLocation { log, index: u64::MAX };
+        Self {
+            id: order.compute_id(),
+            order: order.clone(),
+            stage: CommandStage::AwaitingApproval,
+            location,
+            logged_at: now,
+        }
+    }
+
+    fn from_report(report: &CommandReport, now: MissionTime) -> Self {
+        let CommandReport { id, stage, location, logged_at, ref command, .. } = *report;
+        match stage {
+            CommandStage::AwaitingApproval => Self::from_unapproved_order(&command.order, location.log, now),
+            _ => Self { id, order: command.order.clone(), stage, location, logged_at },
+        }
+    }
+
+    /// Commands with equal keys become root-final together. A routine one does not wait for the root.
+    fn get_vote_key(&self, registry: &Registry) -> (LogId, MissionTime, bool) {
+        (
+            self.location.log,
+            self.logged_at,
+            registry.hazard_table.classify_action(&self.order.action) == CommandClass::Routine,
+        )
+    }
+}
+
+impl Client {
+    /// Does what [`Self::forecast_commands`] does for one command. Returns `None` unless [`CommandReport::expects_forecast`].
+    pub async fn forecast_command(
+        &self,
+        report: &CommandReport,
+        plan: &ContactPlan,
+        now: MissionTime,
+    ) -> Result<Option<Forecast>, ClientError> {
+        if !report.expects_forecast() {
+            return Ok(None);
+        }
+        Ok(self.forecast_commands(&[report], plan, now).await?[0].forecast)
+    }
+
+    /// Predicts when each command becomes root-final, reaches its target and runs, from `plan` and what gateways have
+    /// seen. For a command that awaits approval it assumes approval at `now`.
+    pub async fn forecast_commands(
+        &self,
+        reports: &[&CommandReport],
+        plan: &ContactPlan,
+        now: MissionTime,
+    ) -> Result<Vec<CommandProgress>, ClientError> {
+        self.forecast_subjects(
+            reports.iter().map(|report| ForecastSubject::from_report(report, now)).collect(),
+            plan,
+            now,
+        )
+        .await
+    }
+
+    /// Does the same for orders that are not logged, as if they were issued and approved at `center` at `now`.
+    pub async fn forecast_orders(
+        &self,
+        center: NodeId,
+        orders: &[&CommandOrder],
+        plan: &ContactPlan,
+        now: MissionTime,
+    ) -> Result<Vec<CommandProgress>, ClientError> {
+        let log = self.get_session().get_current_log(center)?;
+        let subjects = orders.iter().map(|order| ForecastSubject::from_unapproved_order(order, log, now)).collect();
+        self.forecast_subjects(subjects, plan, now).await
+    }
+
+    async fn forecast_subjects(
+        &self,
+        requested: Vec<ForecastSubject>,
+        plan: &ContactPlan,
+        now: MissionTime,
+    ) -> Result<Vec<CommandProgress>, ClientError> {
+        let (ids, head) = (Vec::from_iter(requested.iter().map(|subject| subject.id)), self.get_session().get_head());
+        let registry = &head.state.registry;
+        let (subjects, link_reports) =
+            futures::join!(self.sort_with_predecessors(requested, now), self.fetch_link_reports());
+        let (pending, finished): (Vec<_>, Vec<_>) =
+            subjects?.into_iter().partition(|subject| subject.stage.is_under_way());
+        let mut votes = BTreeMap::new();
+        for subject in &pending {
+            if let btree_map::Entry::Vacant(entry) = votes.entry(subject.get_vote_key(registry)) {
+                let (log, _, is_routine) = *entry.key();
+                let mut progress = self.get_vote_progress(log.center, subject.location).await?;
+                progress.is_final |= is_routine || subject.stage == CommandStage::Reported(OutcomeKind::Accepted);
+                let miss_probability = estimate_miss_probability(plan, &link_reports, &progress.silent_nodes, now);
+                entry.insert((progress, miss_probability));
+            }
+        }
+        let indexes: BTreeMap<_, _> = pending.iter().map(|subject| subject.id).zip(0..).collect();
+        let has_run = |id| {
+            finished
+                .iter()
+                .any(|other| other.id == id && matches!(other.stage, CommandStage::Reported(kind) if kind.is_success()))
+        };
+        let mut inputs = Vec::new();
+        for subject @ &ForecastSubject { ref order, stage, location, logged_at, .. } in &pending {
+            let (ref progress, miss_probability) = votes[&subject.get_vote_key(registry)];
+            let (center, target, not_after) = (location.log.center, order.satellite, order.get_start_deadline());
+            let input =
+                ForecastInput { now, plan, registry, center, target, logged_at, not_after, progress, miss_probability };
+            let prerequisites = Prerequisites {
+                predecessor: order.predecessor.and_then(|id| indexes.get(&id).copied()),
+                is_blocked: order.predecessor.is_some_and(|id| !indexes.contains_key(&id) && !has_run(id)),
+                is_accepted: stage == CommandStage::Reported(OutcomeKind::Accepted),
+                ..Prerequisites::from_order(order, &link_reports)
+            };
+            inputs.push((input, prerequisites));
+        }
+        let forecasts = compute_forecasts(&inputs);
+        let create_progress = |&index: &usize| CommandProgress {
+            forecast: Some(forecasts[index]),
+            miss_probability: Some(inputs[index].0.miss_probability),
+            image_sent_bytes: inputs[index].1.image.map(|(image, unsent_bytes)| image.size - unsent_bytes),
+        };
+        Ok(ids.iter().map(|id| indexes.get(id).map(create_progress).unwrap_or_default()).collect())
+    }
+
+    /// Adds the predecessors of the commands that are under way, and puts each before its successors.
+    async fn sort_with_predecessors(
+        &self,
+        requested: Vec<ForecastSubject>,
+        now: MissionTime,
+    ) -> Result<Vec<ForecastSubject>, ClientError> {
+        let (mut remaining, mut sorted) = (VecDeque::from(requested), Vec::<ForecastSubject>::new());
+        while let Some(subject) = remaining.pop_front() {
+            let (center, mut chain) = (subject.location.log.center, vec![subject]);
+            while let Some(id) =
+                chain.last().filter(|last| last.stage.is_under_way()).and_then(|last| last.order.predecessor)
+                && chain.len() <= MAX_PREDECESSOR_COUNT
+                && sorted.iter().all(|known| known.id != id)
+            {
+                match remaining.iter().position(|other| other.id == id) {
+                    Some(index) => chain.extend(remaining.remove(index)),
+                    None => match self.get_command_report(center, id).await {
+                        Err(ClientError::CommandNotFound { .. }) => break,
+                        result => chain.push(ForecastSubject::from_report(&result?, now)),
+                    },
+                }
+            }
+            sorted.extend(chain.into_iter().rev());
+        }
+        Ok(sorted)
+    }
+
+    async fn fetch_link_reports(&self) -> Vec<(NodeId, LinkReport)> {
+        let fetch_report = |center| async move {
+            let response = self.query_gateway(center, &GatewayRequest::GetLinkReport);
+            match self.limit_request(center, LINK_REPORT_TIMEOUT, response).await {
+                Ok(GatewayResponse::LinkReport(report)) => Some((center, report)),
+                _ => None,
+            }
+        };
+        join_all(self.list_centers().into_iter().map(fetch_report)).await.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,149 @@
+//! Continues each trial from the uplink to the execution: image transfers, predecessors and execution times.
+
+use crate::{Estimate, Forecast, ForecastInput, TRIAL_COUNT, Trial, WindowWarning};
+use orbital_contact_plan::Contact;
+use orbital_protocol::{BlobId, CommandAction, CommandOrder, LinkReport, MissionTime, NodeId};
+use std::collections::BTreeMap;
+
+/// The share of a pass's planned capacity that carries chunks, after framing, repeats and root traffic.
+const IMAGE_EFFICIENCY: f64 = 0.85;
+
+/// What a command waits for on board.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Prerequisites {
+    /// Its `execute_at`, or else its `not_before`.
+    pub earliest_time: MissionTime,
+    /// The index of an earlier command of the same call.
+    pub predecessor: Option<usize>,
+    /// Its image, and the bytes of it that have not been sent.
+    pub image: Option<(BlobId, u32)>,
+    /// Whether the target holds the command already.
+    pub is_accepted: bool,
+    /// Whether it has a predecessor that has neither run nor is under way.
+    pub is_blocked: bool,
+}
+
+impl Prerequisites {
+    /// Returns the time and the image of `order`.
+    pub fn from_order(order: &CommandOrder, reports: &[(NodeId, LinkReport)]) -> Self {
+        let image = if let CommandAction::SoftwareLoad { image } = order.action { Some(image) } else { None };
+        let transfers = reports.iter().flat_map(|(_, report)| &report.unsent_image_bytes);
+        let unsent = transfers.filter(|(target, blob, _)| (*target, Some(*blob)) == (order.satellite, image));
+        Self {
+            earliest_time: order.execute_at.unwrap_or(order.not_before),
+            image: image.map(|image| (image, unsent.map(|(.., bytes)| *bytes).fold(image.size, u32::min))),
+            ..Self::default()
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Times {
+    root_final: Option<MissionTime>,
+    uplinked: Option<MissionTime>,
+    executed: Option<MissionTime>,
+    /// Whether the command or a predecessor would start after its deadline.
+    is_too_late: bool,
+}
+
+/// Forecasts commands together. Images for one target share its passes in the given order. Consecutive commands that
+/// differ only in `target` and `not_after` share their trials, so a campaign costs about as much as one command.
+pub fn compute_forecasts(commands: &[(ForecastInput<'_>, Prerequisites)]) -> Vec<Forecast> {
+    let mut runs: Vec<Run> = (0..TRIAL_COUNT).map(|_| Run::default()).collect();
+    for group in commands.chunk_by(|left, right| left.0.has_same_trials(&right.0)) {
+        let contacts = group[0].0.list_possible_contacts();
+        for (run, seed) in runs.iter_mut().zip(0..) {
+            let trial = group[0].0.run_trial(&contacts, seed);
+            group.iter().for_each(|(input, prerequisites)| run.add_command(&trial, input, prerequisites));
+        }
+    }
+    (0..commands.len()).map(|index| summarize_runs(&runs, index, commands[index].0.not_after)).collect()
+}
+
+fn summarize_runs(runs: &[Run], index: usize, not_after: MissionTime) -> Forecast {
+    let times = runs.iter().map(|run| run.times[index]);
+    let uplinked = Estimate::from_trials(times.clone().map(|times| times.uplinked));
+    let late_count = times.clone().filter(|times| times.is_too_late).count();
+    let warning = if late_count > TRIAL_COUNT / 2 {
+        Some(WindowWarning::ExpectedToMissWindow)
+    } else {
+        let may_miss =
+            late_count >= TRIAL_COUNT - crate::LATE_TRIAL_INDEX || uplinked.late.is_none_or(|time| time > not_after);
+        may_miss.then_some(WindowWarning::MayMissWindow)
+    };
+    Forecast {
+        root_final: Estimate::from_trials(times.clone().map(|times| times.root_final)),
+        uplinked,
+        executed: Estimate::from_trials(times.map(|times| times.executed)),
+        warning,
+    }
+}
+
+/// All commands under one draw of missed passes.
+#[derive(Default)]
+struct Run {
+    times: Vec<Times>,
+    /// Per target, each image so far and the time at which it is complete.
+    transfers: BTreeMap<NodeId, Vec<(BlobId, Option<MissionTime>)>>,
+}
+
+impl Run {
+    fn add_command(&mut self, trial: &Trial, input: &ForecastInput<'_>, prerequisites: &Prerequisites) {
+        let uplinked =
+            if prerequisites.is_accepted { Some(input.now) } else { trial.arrivals.get(&input.target).copied() };
+        let loaded = prerequisites.image.map_or(uplinked, |image| self.transfer_image(trial, input, image, uplinked));
+        let predecessor = prerequisites.predecessor.map(|index| self.times[index]);
+        let conditions = [uplinked, loaded, predecessor.map_or(uplinked, |times| times.executed)];
+        let executed =
+            conditions.into_iter().try_fold(prerequisites.earliest_time, |latest, time| Some(latest.max(time?)));
+        let executed = executed.filter(|_| !prerequisites.is_blocked);
+        let is_too_late =
+            executed.is_none_or(|time| time > input.not_after) || predecessor.is_some_and(|times| times.is_too_late);
+        self.times.push(Times { root_final: trial.root_final, uplinked, executed, is_too_late });
+    }
+
+    fn transfer_image(
+        &mut self,
+        trial: &Trial,
+        input: &ForecastInput<'_>,
+        (image, unsent_bytes): (BlobId, u32),
+        uplinked: Option<MissionTime>,
+    ) -> Option<MissionTime> {
+        let transfers = self.transfers.entry(input.target).or_default();
+        if let Some((_, end)) = transfers.iter().find(|(known, _)| *known == image) {
+            return *end;
+        }
+        let start = uplinked?.max(transfers.last().map_or(uplinked, |(_, end)| *end)?);
+        let is_uplink = |contact: &&Contact| {
+            contact.receiver == input.target
+                && contact.sender.is_center()
+                && !input.progress.silent_nodes.contains(&contact.sender)
+        };
+        let end = compute_transfer_end(trial.contacts.iter().filter(is_uplink), start, unsent_bytes);
+        transfers.push((image, end));
+        end
+    }
+}
+
+/// Chunks are accepted only in order, so passes that overlap do not add up.
+fn compute_transfer_end<'a>(
+    uplinks: impl Iterator<Item = &'a Contact>,
+    mut time: MissionTime,
+    size: u32,
+) -> Option<MissionTime> {
+    let mut remaining_bytes = f64::from(size);
+    if size == 0 {
+        return Some(time);
+    }
+    for contact in uplinks {
+        let (start, bytes_per_ms) =
+            (time.max(contact.start), IMAGE_EFFICIENCY * f64::from(contact.bytes_per_s) / 1000.0);
+        let capacity_bytes = contact.end.get_ms_since(start) as f64 * bytes_per_ms;
+        if capacity_bytes >= remaining_bytes {
+            return Some(start.add_ms((remaining_bytes / bytes_per_ms) as u64));
+        }
+        remaining_bytes -= capacity_bytes;
+        time = time.max(contact.end);
+    }
+    None
+}

@@ -1,0 +1,293 @@
+//! The TOML or CSV file of a campaign.
+
+use crate::{Dictionaries, DraftContext, OrderError, Schedule, check_packet, parse_time};
+use itertools::Itertools;
+use orbital_contact_plan::table::{Row, Table, normalize_name};
+use orbital_protocol::*;
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use toml::Value;
+
+/// One operator's share of the commands that a gate keeps waiting.
+const MAX_COMMANDS_PER_SATELLITE: usize = 128;
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CampaignFile {
+    name: String,
+    // These are the defaults of the steps.
+    reason: Option<String>,
+    satellites: Option<Value>,
+    not_before: Option<Value>,
+    not_after: Option<Value>,
+    valid_for: Option<String>,
+    #[serde(rename = "step", default)]
+    steps: Vec<Step>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Step {
+    command: Option<String>,
+    arguments: Option<toml::Table>,
+    packet: Option<String>,
+    image: Option<String>,
+    reason: Option<String>,
+    satellites: Option<Value>,
+    not_before: Option<Value>,
+    not_after: Option<Value>,
+    valid_for: Option<String>,
+    execute_at: Option<Value>,
+    tolerance: Option<String>,
+    /// Whether the step runs even if the satellite's previous step has not been executed.
+    #[serde(default)]
+    independent: bool,
+}
+
+impl CampaignFile {
+    fn parse_toml(text: &str) -> Result<Self, OrderError> {
+        toml::from_str(text).map_err(|error| error.to_string().trim_end().to_owned().into())
+    }
+
+    /// Parses a `file_name` that ends in `.csv` as a table with one step in each row, and any other as TOML.
+    pub fn parse_named(file_name: &str, text: &str) -> Result<Self, OrderError> {
+        let Some((name, _)) = file_name.rsplit_once('.').filter(|(_, extension)| extension.eq_ignore_ascii_case("csv"))
+        else {
+            return Self::parse_toml(text);
+        };
+        let table = Table::parse(text, &["satellite", "satellites"]);
+        let table = table.ok_or_else(|| "expected a header with the columns satellite and command".to_owned())?;
+        let steps = table.parse_rows(|row| Step::from_row(&table, row))?;
+        Ok(Self { name: name.into(), steps, ..Self::default() })
+    }
+
+    /// Lists the images that the steps load. The paths are relative to the file's directory.
+    pub fn list_image_paths(&self) -> impl Iterator<Item = &str> {
+        self.steps.iter().filter_map(|step| step.image.as_deref()).unique()
+    }
+
+    /// Returns the campaign's orders, by step and then by satellite. `images` maps [`Self::list_image_paths`].
+    pub fn draft_orders(
+        &self,
+        context: &DraftContext,
+        dictionaries: &Dictionaries,
+        images: &BTreeMap<String, BlobId>,
+    ) -> Result<Vec<CommandOrder>, OrderError> {
+        if !(1..=MAX_NAME_BYTES).contains(&self.name.len()) || self.steps.is_empty() {
+            return Err(
+                format!("a campaign needs a name of 1 to {MAX_NAME_BYTES} bytes, and at least one [[step]]").into()
+            );
+        }
+        let (mut orders, mut follows_previous, mut sequences) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for (step, number) in self.steps.iter().zip(1..) {
+            let add_number = |error| OrderError::InvalidInput(format!("step {number}: {error}"));
+            let action = step.create_action(&context.state.registry, dictionaries, images).map_err(add_number)?;
+            for order in self.draft_step(step, context, action).map_err(add_number)? {
+                let sequence: &mut Sequence = sequences.entry(order.satellite).or_default();
+                sequence.append_order(&order, step.independent, context).map_err(add_number)?;
+                orders.push(order);
+                follows_previous.push(!step.independent);
+            }
+            if orders.len() > MAX_CAMPAIGN_COMMAND_COUNT {
+                return Err(add_number(format!("the campaign exceeds {MAX_CAMPAIGN_COMMAND_COUNT} commands").into()));
+            }
+        }
+        link_orders(&self.name, &mut orders, &follows_previous, &context.state.registry);
+        Ok(orders)
+    }
+
+    fn draft_step(
+        &self,
+        step: &Step,
+        context: &DraftContext,
+        action: CommandAction,
+    ) -> Result<Vec<CommandOrder>, OrderError> {
+        let (not_after, valid_for) = match (&step.not_after, &step.valid_for) {
+            (None, None) => (&self.not_after, &self.valid_for),
+            own => own,
+        };
+        if not_after.is_some() && valid_for.is_some() {
+            return Err("give not_after or valid_for, not both".to_owned().into());
+        }
+        let parse_time_field = |name, value: Option<&Value>| {
+            let parse_text = |text: String| parse_time(&text).map_err(|error| format!("{name} is {text:?}: {error}"));
+            value.map(format_plain).map(parse_text).transpose()
+        };
+        let parse_duration_field = |name, text: &Option<String>| {
+            text.as_deref().map(humantime::parse_duration).transpose().map_err(|error| format!("{name}: {error}"))
+        };
+        let schedule = Schedule {
+            not_before: parse_time_field("not_before", step.not_before.as_ref().or(self.not_before.as_ref()))?,
+            not_after: parse_time_field("not_after", not_after.as_ref())?,
+            valid_for: parse_duration_field("valid_for", valid_for)?,
+            execute_at: parse_time_field("execute_at", step.execute_at.as_ref())?,
+            tolerance: parse_duration_field("tolerance", &step.tolerance)?,
+        };
+        let satellites = step.satellites.as_ref().or(self.satellites.as_ref());
+        let satellites = parse_satellites(&satellites.map(format_plain).unwrap_or_default(), &context.state.registry)?;
+        let reason = step.reason.as_ref().or(self.reason.as_ref());
+        satellites
+            .into_iter()
+            .map(|satellite| context.draft_order(satellite, action.clone(), schedule, reason.cloned()))
+            .collect()
+    }
+}
+
+impl Step {
+    /// A column that is not a field of a step is an argument. So is any column with the prefix `arguments.`.
+    fn from_row(table: &Table, row: &Row) -> Result<Self, String> {
+        const FIELDS: [&str; 11] = [
+            "satellites",
+            "command",
+            "packet",
+            "image",
+            "reason",
+            "not_before",
+            "not_after",
+            "valid_for",
+            "execute_at",
+            "tolerance",
+            "independent",
+        ];
+        let (mut fields, mut arguments) = (toml::Table::new(), toml::Table::new());
+        for (column, text) in table.list_fields(row).filter(|(_, text)| !text.is_empty()) {
+            let key = Some(normalize_name(column)).filter(|key| key != "satellite").unwrap_or(FIELDS[0].into());
+            let earlier = match FIELDS.into_iter().find(|field| normalize_name(field) == key) {
+                Some(field @ "independent") => {
+                    let flag = text.to_lowercase().parse().map_err(|error| format!("{field}: {error}"))?;
+                    fields.insert(field.into(), Value::Boolean(flag))
+                }
+                Some(field) => fields.insert(field.into(), text.into()),
+                None => {
+                    row.check_unambiguous(column, text)?;
+                    arguments.insert(column.trim_start_matches("arguments.").into(), text.into())
+                }
+            };
+            if earlier.is_some() {
+                return Err(format!("the header has the column {column:?} twice"));
+            }
+        }
+        fields.extend((!arguments.is_empty()).then(|| ("arguments".into(), Value::Table(arguments))));
+        fields.try_into().map_err(|error| error.to_string())
+    }
+
+    fn create_action(
+        &self,
+        registry: &Registry,
+        dictionaries: &Dictionaries,
+        images: &BTreeMap<String, BlobId>,
+    ) -> Result<CommandAction, OrderError> {
+        match (&self.command, &self.arguments, &self.packet, &self.image) {
+            (Some(name), arguments, None, None) => {
+                let arguments = arguments.as_ref().map(convert_table).unwrap_or_default();
+                Ok(CommandAction::Packet {
+                    bytes: dictionaries.get_current(registry)?.encode_packet(name, &arguments)?,
+                })
+            }
+            (None, None, Some(digits), None) => {
+                let bytes = parse_hex_bytes(digits)?.into_vec();
+                check_packet(&bytes)?;
+                Ok(CommandAction::Packet { bytes })
+            }
+            (None, None, None, Some(path)) => Ok(CommandAction::SoftwareLoad {
+                image: *images.get(path).ok_or_else(|| format!("image {path:?} was not read"))?,
+            }),
+            _ => Err("give exactly one of command (with its arguments), packet and image".to_owned().into()),
+        }
+    }
+}
+
+/// If one order needs an approver then all do, so that no part of a sequence runs before its review.
+fn link_orders(name: &str, orders: &mut [CommandOrder], follows_previous: &[bool], registry: &Registry) {
+    let needs_approver = orders.iter().any(|order| order.needs_two_signers(registry));
+    let command_count = u16::try_from(orders.len()).expect("the caller has checked MAX_CAMPAIGN_COMMAND_COUNT");
+    let (mut previous, mut last_by_satellite) = (None, BTreeMap::new());
+    for ((order, follows_previous), index) in orders.iter_mut().zip(follows_previous).zip(0..) {
+        order.predecessor = last_by_satellite.get(&order.satellite).copied().filter(|_| *follows_previous);
+        order.extensions.needs_approver = needs_approver;
+        order.extensions.campaign = Some(Box::new(CampaignLink { name: name.into(), index, command_count, previous }));
+        previous = Some(order.compute_id());
+        last_by_satellite.extend(previous.map(|id| (order.satellite, id)));
+    }
+}
+
+/// The steps of one satellite so far.
+#[derive(Default)]
+struct Sequence {
+    command_count: usize,
+    /// The earliest time at which the last step can run.
+    earliest_time: MissionTime,
+}
+
+impl Sequence {
+    fn append_order(
+        &mut self,
+        order: &CommandOrder,
+        is_independent: bool,
+        context: &DraftContext,
+    ) -> Result<(), OrderError> {
+        let (satellite, ready_time) =
+            (order.satellite, if is_independent { MissionTime::ZERO } else { self.earliest_time });
+        self.earliest_time = ready_time.max(order.execute_at.unwrap_or(order.not_before));
+        self.command_count += 1;
+        if self.command_count > MAX_COMMANDS_PER_SATELLITE {
+            return Err(format!("satellite {satellite} gets more than {MAX_COMMANDS_PER_SATELLITE} commands").into());
+        }
+        if order.get_start_deadline() < ready_time {
+            let [deadline, ready_time] =
+                [order.get_start_deadline(), ready_time].map(|time| context.utc.format_time(time));
+            return Err(format!(
+                "it must start by {deadline}, but follows a step of satellite {satellite} at {ready_time}"
+            )
+            .into());
+        }
+        Ok(())
+    }
+}
+
+/// Returns a value as it would be typed on the command line.
+fn format_plain(value: &Value) -> String {
+    match value {
+        Value::String(text) => text.clone(),
+        Value::Datetime(time) => time.to_string(),
+        Value::Array(items) => items.iter().map(format_plain).join(","),
+        _ => value.to_string(),
+    }
+}
+
+fn convert_table(table: &toml::Table) -> crate::Arguments {
+    table.iter().map(|(name, value)| (name.clone(), convert_value(value))).collect()
+}
+
+/// A number stays one, so that a string or binary argument refuses it: `0x10` must not become the text `16`.
+fn convert_value(value: &Value) -> serde_json::Value {
+    match value {
+        Value::Integer(integer) => (*integer).into(),
+        Value::Float(float) => (*float).into(),
+        Value::Array(items) => items.iter().map(convert_value).collect(),
+        Value::Table(table) => convert_table(table).into(),
+        _ => format_plain(value).into(),
+    }
+}
+
+/// Parses `all`, or numbers and ranges as in `1-20, 25`.
+fn parse_satellites(text: &str, registry: &Registry) -> Result<Vec<NodeId>, String> {
+    if text.trim().eq_ignore_ascii_case("all") {
+        return Ok(registry.committee.members.iter().map(|member| member.id).collect());
+    }
+    let parse_number = |text: &str| text.trim().parse().ok().filter(|id: &NodeId| id.is_satellite());
+    let mut satellites = std::collections::BTreeSet::new();
+    for part in text.split(',') {
+        let (first, last) = part.split_once('-').unwrap_or((part, part));
+        let range = parse_number(first).zip(parse_number(last)).filter(|(first, last)| first <= last);
+        let (first, last) =
+            range.ok_or_else(|| format!("satellites is {text:?}; expected \"all\", [1, 2] or \"1-20, 25\""))?;
+        for satellite in (first.0..=last.0).map(NodeId) {
+            let is_new = satellites.insert(satellite);
+            if !is_new {
+                return Err(format!("satellites lists {satellite} twice"));
+            }
+        }
+    }
+    Ok(Vec::from_iter(satellites))
+}

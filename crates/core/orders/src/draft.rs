@@ -1,0 +1,102 @@
+//! Turns an action and its schedule into an order.
+
+use crate::{OrderError, TimeArgument};
+use orbital_contact_plan::{UtcScale, format_duration};
+use orbital_protocol::*;
+use std::time::Duration;
+
+const DEFAULT_VALIDITY: Duration = Duration::from_secs(48 * 3600);
+
+pub struct DraftContext {
+    pub state: RootState,
+    pub owner: PrincipalId,
+    pub utc: UtcScale,
+    pub now: MissionTime,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Schedule {
+    /// The default is now.
+    pub not_before: Option<TimeArgument>,
+    /// The default is 48 hours.
+    pub valid_for: Option<Duration>,
+    /// Overrides `valid_for`.
+    pub not_after: Option<TimeArgument>,
+    pub execute_at: Option<TimeArgument>,
+    pub tolerance: Option<Duration>,
+}
+
+impl DraftContext {
+    /// Returns an order with a fresh nonce that is within the registry's limits and can still start.
+    pub fn draft_order(
+        &self,
+        satellite: NodeId,
+        action: CommandAction,
+        schedule: Schedule,
+        reason: Option<String>,
+    ) -> Result<CommandOrder, OrderError> {
+        let resolve_time =
+            |time: Option<TimeArgument>| time.map(|time| time.resolve_time(self.utc, self.now)).transpose();
+        let not_before = resolve_time(schedule.not_before)?.unwrap_or(self.now);
+        let extensions = OrderExtensions {
+            issued_at: Some(self.now),
+            tolerance_ms: schedule.tolerance.map(|tolerance| tolerance.as_millis().try_into().unwrap_or(u64::MAX)),
+            owner: Some(self.owner),
+            reason,
+            dictionary: self.state.registry.extensions.find_dictionary_digest(&action),
+            ..OrderExtensions::default()
+        };
+        let order = CommandOrder {
+            nonce: rand::random(),
+            satellite,
+            incarnation: self.state.get_incarnation(satellite),
+            not_before,
+            not_after: resolve_time(schedule.not_after)?
+                .unwrap_or(not_before + schedule.valid_for.unwrap_or(DEFAULT_VALIDITY)),
+            execute_at: resolve_time(schedule.execute_at)?,
+            predecessor: None,
+            extensions,
+            action,
+        };
+        self.check_order(&order)?;
+        Ok(order)
+    }
+
+    /// Restates the protocol's errors about times in UTC.
+    fn check_order(&self, order: &CommandOrder) -> Result<(), OrderError> {
+        let [start, end, deadline, now] = [order.not_before, order.not_after, order.get_start_deadline(), self.now]
+            .map(|time| self.utc.format_time(time));
+        Err(OrderError::InvalidInput(
+            match SignedCommand::create_unsigned(order.clone()).check_limits(&self.state.registry) {
+                _ if order.not_after <= self.now => {
+                    format!("the validity window ends at {end}, but the mission time is already {now}")
+                }
+                Err(CommandError::InvalidWindow { max_validity_ms, .. }) => {
+                    format!(
+                        "the validity window from {start} to {end} is empty or longer than {}",
+                        format_duration(max_validity_ms)
+                    )
+                }
+                Err(CommandError::ExecutionOutsideWindow(time)) => {
+                    format!(
+                        "execute_at {} is outside the validity window, {start} to {end}",
+                        self.utc.format_time(time)
+                    )
+                }
+                Ok(()) if order.get_start_deadline() < self.now => {
+                    format!("the command must start by {deadline}, but the mission time is already {now}")
+                }
+                result => return Ok(result?),
+            },
+        ))
+    }
+}
+
+/// Fails unless `bytes` are exactly one CCSDS packet.
+pub fn check_packet(bytes: &[u8]) -> Result<(), OrderError> {
+    let packet_size = ccsds::Packet::parse_first(bytes).map_err(|error| error.to_string())?.get_bytes().len();
+    if packet_size != bytes.len() {
+        return Err(format!("the packet's length field gives {packet_size} bytes, but it has {}", bytes.len()).into());
+    }
+    Ok(())
+}

@@ -1,0 +1,147 @@
+//! Campaign files, their links, and the choice of a dictionary.
+
+use orbital_fixtures::TestFleet;
+use orbital_orders::*;
+use orbital_protocol::*;
+
+const DICTIONARY: &str = include_str!("../../../../docs/example-dictionary.xml");
+const CAMPAIGN: &str = r#"
+name = "raise"
+reason = "drag"
+satellites = "1-2, 4"
+[[step]]
+command = "set_heater"
+arguments = { state = "ON" }
+[[step]]
+command = "burn"
+arguments = { delta_v = 0.5, direction = "PROGRADE" }
+execute_at = 2030-01-01T12:00:00+02:00
+[[step]]
+packet = "1010c00000010100"
+satellites = [4]
+independent = true
+"#;
+
+struct Fixture {
+    state: RootState,
+    dictionaries: Dictionaries,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let state = TestFleet::create_stand_in(&FleetSpec::new(4, 1)).genesis.create_snapshot().state;
+        let mut fixture = Self { state, dictionaries: Dictionaries::default() };
+        fixture.set_dictionary(DICTIONARY);
+        fixture
+    }
+
+    fn set_dictionary(&mut self, text: &str) {
+        let (id, mut registry) = (BlobId::from_bytes(text.as_bytes()).unwrap(), Registry::clone(&self.state.registry));
+        registry.extensions.set_dictionary(id);
+        self.state.registry = Hashed::new(registry);
+        self.dictionaries.insert_download(id, Ok(text.into()));
+    }
+
+    fn draft_orders(&self, text: &str) -> Result<Vec<CommandOrder>, OrderError> {
+        self.draft_file("raise.toml", text)
+    }
+
+    /// The mission starts at 2030-01-01T00:00:00Z.
+    fn draft_file(&self, file_name: &str, text: &str) -> Result<Vec<CommandOrder>, OrderError> {
+        let (owner, utc) = (FleetSpec::FIRST_OPERATOR, UtcScale::new(1_893_456_000_000));
+        let context = DraftContext { state: self.state.clone(), owner, utc, now: MissionTime(1000) };
+        CampaignFile::parse_named(file_name, text)?.draft_orders(&context, &self.dictionaries, &Default::default())
+    }
+
+    fn decode_order(&self, order: &CommandOrder) -> String {
+        self.dictionaries.decode_order(&self.state.registry, order).unwrap().to_string()
+    }
+}
+
+#[test]
+fn chain_steps_per_satellite_and_hold_routine_steps_for_approval() {
+    let orders = Fixture::new().draft_orders(CAMPAIGN).unwrap();
+    let find_index = |id| orders.iter().position(|order| order.compute_id() == id);
+    let links = Vec::from_iter(orders.iter().map(|order| (order.satellite.0, order.predecessor.and_then(find_index))));
+    assert_eq!(links, [(1, None), (2, None), (4, None), (1, Some(0)), (2, Some(1)), (4, Some(2)), (4, None)]);
+    assert_eq!(orders[3].execute_at, Some(MissionTime::from_seconds(36_000)));
+    assert!(
+        orders.iter().all(|order| order.extensions.needs_approver && order.extensions.reason == Some("drag".into()))
+    );
+}
+
+#[test]
+fn reject_any_changed_omitted_repeated_or_moved_order() {
+    let orders = Fixture::new().draft_orders(CAMPAIGN).unwrap();
+    let verify_orders = |changed: &[CommandOrder]| verify_campaign(orders[6].compute_id(), &Vec::from_iter(changed));
+    assert_eq!(verify_orders(&orders), Ok(()));
+    let changes: [fn(&mut Vec<CommandOrder>, usize); 4] = [
+        |orders, index| orders[index].extensions.reason = None,
+        |orders, index| drop(orders.remove(index)),
+        |orders, index| orders.insert(index, orders[index].clone()),
+        |orders, index| orders.swap(index, (index + 1) % 7),
+    ];
+    for (change_orders, index) in itertools::iproduct!(changes, 0..orders.len()) {
+        let mut changed = orders.clone();
+        change_orders(&mut changed, index);
+        assert!(verify_orders(&changed).is_err(), "index {index}");
+    }
+    assert!(verify_campaign(orders[5].compute_id(), &Vec::from_iter(&orders[..6])).is_err());
+}
+
+#[test]
+fn name_the_step_and_cause_of_each_mistake() {
+    let long_tail = "[[step]]\npacket = \"1010c00000010100\"\n".repeat(126);
+    let cases = [
+        ("0.5", "50", "step 2: cannot encode /fleet/burn: delta_v: 50 is outside the valid range"),
+        ("+02:00", "", "step 2: execute_at is \"2030-01-01T12:00:00\": expected"),
+        ("01-01T12", "01-09T12", "step 2: execute_at 2030-01-09T10:00:00Z is outside the validity window"),
+        ("1-2, 4", "1-5", "step 1: satellite 5 is not in the fleet"),
+        ("1-2, 4", "1-2, 2", "lists 2 twice"),
+        ("1-2, 4", "2-1", "satellites is \"2-1\""),
+        ("[4]", "[]", "step 3: satellites is"),
+        ("execute_at", "exec_at", "unknown field `exec_at`"),
+        ("0100\"", "010000\"", "step 3: the packet's length field"),
+        ("independent = true", "command = \"burn\"", "exactly one of"),
+        ("independent = true", "execute_at = \"+1h\"", "follows a step of satellite 4 at 2030-01-01T10:00:00Z"),
+        ("independent = true", &long_tail, "step 129: satellite 4 gets more than 128"),
+        ("drag", &"r".repeat(257), "reason has 257 bytes"),
+    ];
+    for (old, new, expected) in cases {
+        let message = Fixture::new().draft_orders(&CAMPAIGN.replace(old, new)).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn decode_under_the_signed_dictionary_only_if_the_registry_names_it() {
+    let mut fixture = Fixture::new();
+    let (first_state, old_burn) = (fixture.state.clone(), fixture.draft_orders(CAMPAIGN).unwrap().remove(3));
+    fixture.set_dictionary(&DICTIONARY.replace("m/s", "km/s"));
+    let text = fixture.decode_order(&old_burn);
+    assert!(text.starts_with("/fleet/burn(delta_v = 0.5 m/s") && text.contains("gives /fleet/burn(delta_v = 0.5 km/s"));
+    let new_burn = fixture.draft_orders(CAMPAIGN).unwrap().remove(3);
+    assert_eq!(fixture.decode_order(&new_burn), "/fleet/burn(delta_v = 0.5 km/s, direction = PROGRADE)");
+    fixture.state = first_state;
+    assert!(fixture.decode_order(&new_burn).ends_with("the registry does not name it"));
+    fixture.dictionaries.insert_download(fixture.state.registry.extensions.dictionaries[0], Ok(b"<a/>".into()));
+    assert!(fixture.decode_order(&old_burn).ends_with("the bytes have another digest"));
+}
+
+#[test]
+fn read_one_step_from_each_row_of_a_table() {
+    let fixture = Fixture::new();
+    let table = "Satellite;Command;Execute at;delta_v;direction;state\r\n1;set_heater;;;;ON\r\n;;;;;\r\n1;burn;+2h;0.5;PROGRADE;\r\n";
+    let orders = fixture.draft_file("raise.csv", table).unwrap();
+    assert_eq!(fixture.decode_order(&orders[1]), "/fleet/burn(delta_v = 0.5 m/s, direction = PROGRADE)");
+    assert_eq!(
+        (orders[1].predecessor, orders[1].execute_at),
+        (Some(orders[0].compute_id()), Some(MissionTime(7_201_000)))
+    );
+    for (old, new, expected) in
+        [("0.5", "1.500", "line 4: delta_v `1.500` is ambiguous"), ("Execute at", "When", "\"When\" is not one of")]
+    {
+        let message = fixture.draft_file("raise.csv", &table.replace(old, new)).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}

@@ -1,0 +1,109 @@
+//! Campaigns: list, review, and log their commands together.
+
+use super::{
+    Caller, JsonBody, Path, SharedState,
+    command_lists::READ_TIMEOUT,
+    commands::{CommandBody, authorize_command, describe_commands},
+    entries::ProvenEntryBody,
+    submissions::{SubmissionBody, relay_submission},
+};
+use crate::{
+    error::{ApiError, ApiResult},
+    state::ServerState,
+};
+use axum::{Extension, Json, extract::State};
+use orbital_client::{CommandReport, UnreadLog};
+use orbital_history::{CampaignSummary, StageCounts};
+use orbital_protocol::*;
+use serde::Serialize;
+
+const MAX_LISTED_CAMPAIGN_COUNT: usize = 1000;
+
+#[derive(Serialize)]
+pub(super) struct CampaignList {
+    /// Newest first.
+    items: Vec<CampaignSummary>,
+    total_count: usize,
+    is_complete: bool,
+    unread_logs: Vec<UnreadLog>,
+}
+
+#[derive(Serialize)]
+pub(super) struct CampaignBody {
+    id: CommandId,
+    name: Option<String>,
+    stage_counts: StageCounts,
+    commands: Vec<CampaignCommand>,
+}
+
+#[derive(Serialize)]
+struct CampaignCommand {
+    #[serde(flatten)]
+    body: CommandBody,
+    order_hex: String,
+}
+
+pub(super) async fn list_campaigns(State(state): SharedState) -> Json<CampaignList> {
+    let unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
+    let catalog = state.commands.lock_catalog().await;
+    let campaigns = tokio::task::block_in_place(|| catalog.list_campaigns(state.clock.get_time()));
+    Json(CampaignList {
+        total_count: campaigns.len(),
+        items: campaigns.into_iter().rev().take(MAX_LISTED_CAMPAIGN_COUNT).collect(),
+        is_complete: unread_logs.is_empty() && catalog.get_evicted_principals().is_empty(),
+        unread_logs,
+    })
+}
+
+pub(super) async fn get_campaign(
+    State(state): SharedState,
+    Path(id): Path<CommandId>,
+) -> ApiResult<Json<CampaignBody>> {
+    let reports = read_reports(&state, id).await?;
+    let name = reports[0].command.order.extensions.campaign.as_ref().map(|link| link.name.clone());
+    let stage_counts = reports.iter().map(|report| report.stage).collect();
+    let encodings = Vec::from_iter(reports.iter().map(|report| hex::encode(codec::encode(&report.command.order))));
+    let bodies = describe_commands(&state, reports).await.into_iter().zip(encodings);
+    let commands = bodies.map(|(body, order_hex)| CampaignCommand { body, order_hex }).collect();
+    Ok(Json(CampaignBody { id, name, stage_counts, commands }))
+}
+
+/// If the server's catalog may lack entries of the campaign, the validators are asked instead.
+async fn read_reports(state: &ServerState, id: CommandId) -> ApiResult<Vec<CommandReport>> {
+    let unread_centers = UnreadLog::list_centers(&state.commands.read_logs(READ_TIMEOUT).await);
+    let catalog = state.commands.lock_catalog().await;
+    let known = catalog.get_campaign(id).ok().filter(|_| catalog.get_evicted_principals().is_empty());
+    let mut reports = Vec::from_iter(known.into_iter().flatten().cloned());
+    drop(catalog);
+    reports.iter_mut().for_each(|report| report.unread_centers.clone_from(&unread_centers));
+    if reports.is_empty() {
+        reports = state.client.get_campaign_reports(state.home_center, id).await?;
+    }
+    reports.iter_mut().for_each(|report| report.apply_time(state.clock.get_time()));
+    Ok(reports)
+}
+
+pub(super) async fn approve_campaign(
+    State(state): SharedState,
+    Extension(caller): Extension<Caller>,
+    Path((center, id)): Path<(NodeId, CommandId)>,
+    JsonBody(body): JsonBody<SubmissionBody>,
+) -> ApiResult<Json<ProvenEntryBody>> {
+    let (signed, reports) = (body.verify_submission(&state, caller, center)?, read_reports(&state, id).await?);
+    for report in &reports {
+        report.check_campaign_approval(state.clock.get_time()).map_err(ApiError::from_invalid_request)?;
+    }
+    for (position, entry) in signed.submission.entries.iter().enumerate() {
+        match entry {
+            Entry::Command(command) if reports.iter().any(|report| report.command.order == command.order) => {
+                authorize_command(&state, command).map_err(ApiError::from_forbidden)?
+            }
+            _ => {
+                return Err(ApiError::from_invalid_request(format!(
+                    "entry {position} is not a command of campaign {id}"
+                )));
+            }
+        };
+    }
+    relay_submission(&state, &signed).await
+}

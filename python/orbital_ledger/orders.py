@@ -1,0 +1,80 @@
+"""Packets by name, decoded orders and campaigns. The dictionary is verified from genesis, and is applied locally."""
+
+import json
+import os
+from dataclasses import dataclass, field
+from datetime import datetime
+from pathlib import Path
+
+from . import _native
+from .errors import ApiError
+from .transport import Json, Transport
+
+
+@dataclass(frozen=True)
+class OrderReview:
+    # The signed fields, such as "satellite", "reason" and "owner".
+    order: Json
+    # The packet's "result", "name", "arguments" and "text". None for an action that is not a packet.
+    decoded: Json | None
+    # The server's unproven account: "class" and "forecast", and once the order is logged, "stage" and "signers".
+    report: Json
+
+
+@dataclass(frozen=True)
+class Campaign:
+    # A hash over all orders.
+    id: str
+    name: str
+    commands: list[OrderReview] = field(repr=False)
+
+
+class OrderCodec:
+    def __init__(self, transport: Transport, genesis: _native.Genesis, verifier: _native.Verifier) -> None:
+        self._transport = transport
+        self._verifier = verifier
+        self._native = _native.OrderCodec(genesis)
+
+    def refresh_head(self) -> int:
+        """Return the server's mission time."""
+        head = self._transport.send_request("GET", "v1/head")
+        self._native.update_head(self._verifier, bytes.fromhex(head["snapshot_hex"]))
+        return int(head["time_ms"])
+
+    def get_dictionary_digest(self) -> str | None:
+        return self._native.get_dictionary_digest()
+
+    def encode_packet(self, name: str, arguments: Json) -> bytes:
+        self._native.load_dictionaries("[]", self._download_dictionary)
+        return self._native.encode_packet(name, json.dumps(arguments, default=_format_argument, allow_nan=False))
+
+    def decode_orders(self, orders: list[Json]) -> list[Json | None]:
+        self.refresh_head()
+        self._native.load_dictionaries(json.dumps(orders), self._download_dictionary)
+        return [json.loads(self._native.decode_order(json.dumps(order))) for order in orders]
+
+    def draft_campaign(self, path: str | os.PathLike[str], owner: int) -> tuple[list[Json], list[bytes]]:
+        """Return the orders of a campaign file, and the images that they load."""
+        file, images, now_ms = Path(path), [], self.refresh_head()
+
+        def read_image(name: str) -> bytes:
+            images.append((file.parent / name).read_bytes())
+            return images[-1]
+
+        self._native.load_dictionaries("[]", self._download_dictionary)
+        text = file.read_text(encoding="utf-8-sig")
+        return json.loads(self._native.draft_campaign(file.name, text, owner, now_ms, read_image)), images
+
+    def _download_dictionary(self, digest: str) -> str | None:
+        try:
+            return str(self._transport.send_request("GET", f"v1/dictionaries/{digest}")["text"])
+        except ApiError:
+            return None
+
+
+def _format_argument(value: object) -> str:
+    if isinstance(value, bytes):
+        return value.hex()
+    if isinstance(value, datetime):
+        return value.isoformat()
+    raise TypeError(f"an argument cannot have type {type(value).__name__}")

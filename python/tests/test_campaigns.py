@@ -1,0 +1,89 @@
+"""Commands by name, campaigns and UTC, through Python and plain HTTP."""
+
+from datetime import datetime, timedelta
+
+import httpx
+import pytest
+from conftest import BURN, CAMPAIGN_PATH, CENTER, wait_until
+
+from orbital_ledger import ApiError, ProofError, create_operator_action
+
+ARGUMENTS = {"delta_v": 0.25, "direction": "PROGRADE"}
+BURN_TEXT = "/fleet/burn(delta_v = 0.25 m/s, direction = PROGRADE)"
+
+
+def replace_in_responses(monkeypatch, old, new):
+    """Mock a faulty server."""
+    send_request = httpx.Client.request
+
+    def send_and_replace(*arguments, **options):
+        response = send_request(*arguments, **options)
+        return httpx.Response(response.status_code, text=response.text.replace(old, new))
+
+    monkeypatch.setattr(httpx.Client, "request", send_and_replace)
+
+
+def test_issue_by_name_at_utc_time(deployment, operator):
+    time = operator.genesis.convert_to_utc(operator.get_overview()["time_ms"]) + timedelta(hours=40)
+    preview = operator.preview_command(1, "burn", ARGUMENTS, execute_at=time)
+    assert datetime.fromisoformat(preview.report["forecast"]["executed"]["expected_utc"]) == time
+    status = operator.get_command(operator.issue_command(1, "burn", ARGUMENTS, execute_at=time, reason="drag"))
+    assert (status.decoded["text"], status.order["reason"], status.author) == (BURN_TEXT, "drag", "operator-1")
+    assert status.decoded["arguments"][0] == {"name": "delta_v", "value": 0.25, "unit": "m/s", "text": "0.25 m/s"}
+    assert operator.preview_command(1, BURN).decoded["result"] == "undecodable"
+    with pytest.raises(ValueError, match="no time zone"):
+        operator.issue_command(1, BURN, execute_at=time.replace(tzinfo=None))
+    with deployment.open_http("auditor") as http:
+        report = http.get(f"/v1/commands/{status.id}").json()
+        assert (report["decoded"], datetime.fromisoformat(report["command"]["execute_at_utc"])) == (
+            status.decoded,
+            time,
+        )
+        packet = http.post("/v1/packets", json={"command": "burn", "arguments": ARGUMENTS}).json()
+        assert packet["packet_hex"] == status.order["action"]["bytes"]
+        assert http.get("/v1/dictionary").json()["digest"] == status.order["dictionary"]
+        assert http.post("/v1/packets", json={"command": "burn"}).status_code == 400
+    operator.cancel_command(status.id)
+
+
+def test_search_text_entry_by_utc(deployment, operator):
+    entry = operator.submit_entries([create_operator_action("Δv check")])
+    start = operator.genesis.convert_to_utc(entry.time_ms)
+    period = {"from_utc": start.isoformat(), "to_utc": (start + timedelta(milliseconds=1)).isoformat()}
+    assert [found.position for found in operator.search_entries(kind="operator-action", **period)] == [entry.position]
+    with deployment.open_http("auditor") as http:
+        path = f"/v1/centers/{CENTER}/entries"
+        [item] = http.get(path, params=period | {"kind": "operator-action"}).json()["items"]
+        assert (item["text"], datetime.fromisoformat(item["time_utc"])) == ("Δv check", start)
+        for parameters in ({"from_utc": "2031-05-04"}, period | {"from_ms": 0}):
+            assert http.get(path, params=parameters).status_code == 400
+
+
+def test_execute_campaign_after_one_approval(deployment, operator):
+    previews = operator.preview_campaign(CAMPAIGN_PATH)
+    campaign_id = operator.issue_campaign(CAMPAIGN_PATH)
+    with pytest.raises(ApiError, match="approver"):
+        operator.approve_campaign(campaign_id)
+    with deployment.create_client("operator-2") as approver:
+        commands = approver.get_campaign(campaign_id).commands
+        assert [command.decoded for command in commands] == [preview.decoded for preview in previews]
+        assert commands[4].decoded["text"] == BURN_TEXT
+        with pytest.raises(ApiError, match="as a whole"):
+            approver.approve_command(campaign_id)
+        assert [approver.approve_campaign(campaign_id) for _ in range(2)] == [12, 0]
+    wait_until(
+        lambda: {command.report["stage"] for command in operator.get_campaign(campaign_id).commands} == {"executed"}
+    )
+
+
+def test_refuse_altered_campaign_and_dictionary(deployment, operator, monkeypatch):
+    campaign_id = operator.issue_campaign(CAMPAIGN_PATH)
+    with deployment.create_client("operator-2") as approver:
+        replace_in_responses(monkeypatch, "m/s", "mm/s")
+        assert "another digest" in approver.get_campaign(campaign_id).commands[4].decoded["reason"]
+        with pytest.raises(ValueError, match="another digest"):
+            approver.issue_command(1, "burn", ARGUMENTS)
+        replace_in_responses(monkeypatch, "013e80000001", "013e80000002")
+        with pytest.raises(ProofError, match="do not form the campaign"):
+            approver.approve_campaign(campaign_id)
+    deployment.run_orbital("campaign", "cancel", campaign_id)

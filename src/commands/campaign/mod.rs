@@ -1,0 +1,155 @@
+//! `orbital campaign`: issues, reviews and approves the commands of one file together.
+
+mod review;
+
+use super::client_session::{ClientArguments, ClientSession};
+use super::command::{CommandView, POLL_INTERVAL, is_finished, upload_image};
+use super::history_file::format_signers;
+use super::input::{parse_hash, read_image};
+use super::progress::start_spinner;
+use anyhow::{Context, ensure};
+use orbital_client::CommandReport;
+use orbital_orders::CampaignFile;
+use orbital_protocol::{CommandId, OutcomeKind, Role, quote_text};
+use review::print_campaign;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// Issue a sequence of commands to many satellites from one file, review it whole, and approve it at once.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Sign and log every command of a TOML or CSV file. If one is hazardous, none runs before `approve`.
+    Issue {
+        file: PathBuf,
+        /// Show the commands and their forecasts, and neither log nor upload anything.
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// Show every command, decoded from its signed bytes, with its stage and forecast.
+    Status(TrackArguments),
+    /// Add the second signature to every command. The identifier is a hash over all that `status` shows as signed.
+    Approve(TrackArguments),
+    /// Request the cancellation of every command that has not ended. Only a signer of the campaign may.
+    Cancel {
+        #[arg(value_parser = parse_hash)]
+        id: CommandId,
+    },
+    /// List the campaigns of all centers, or of --center.
+    List,
+}
+
+#[derive(clap::Args)]
+struct TrackArguments {
+    /// The campaign's identifier, as `issue` prints it.
+    #[arg(value_parser = parse_hash)]
+    id: CommandId,
+    /// Wait for every outcome, and exit nonzero unless all commands were executed.
+    #[arg(long)]
+    wait: bool,
+}
+
+pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()> {
+    client.run_session(async |session| match action {
+        Action::Issue { file, dry_run } => issue_campaign(session, &file, dry_run).await,
+        Action::Status(arguments) => report_campaign(session, arguments).await,
+        Action::Approve(arguments) => {
+            session.require_role(Role::Approver)?;
+            let reports = session.client.get_campaign_reports(session.center, arguments.id).await?;
+            let submitter = session.client.open_submitter(session.center);
+            let count =
+                session.await_receipt(&submitter, submitter.approve_campaign(&reports, session.get_time()?)).await?;
+            eprintln!("signed {count} of {} commands", reports.len());
+            report_campaign(session, arguments).await
+        }
+        Action::Cancel { id } => {
+            let reports = session.client.get_campaign_reports(session.center, id).await?;
+            let submitter = session.client.open_submitter(session.center);
+            let count =
+                session.await_receipt(&submitter, submitter.cancel_campaign(&reports, session.get_time()?)).await?;
+            let text = format!("requested {count} cancellations; each holds once its satellite has signed it");
+            session.print_result(&serde_json::json!({"id": id, "requested_count": count}), text)
+        }
+        Action::List => list_campaigns(session, &client).await,
+    })
+}
+
+async fn issue_campaign(session: &ClientSession, path: &Path, is_dry_run: bool) -> anyhow::Result<()> {
+    let describe_file = || format!("{} is not a valid campaign", path.display());
+    let file_name = path.file_name().unwrap_or_default().to_string_lossy();
+    let file = CampaignFile::parse_named(&file_name, &orbital_config::read_text(path)?).with_context(describe_file)?;
+    let (mut image_ids, mut images) = (BTreeMap::new(), Vec::new());
+    for name in file.list_image_paths() {
+        let (id, bytes) = read_image(&path.with_file_name(name))?;
+        image_ids.insert(name.to_owned(), id);
+        images.push(bytes);
+    }
+    let dictionaries = session.load_dictionaries(&[]).await;
+    let orders =
+        file.draft_orders(&session.create_draft_context()?, &dictionaries, &image_ids).with_context(describe_file)?;
+    if is_dry_run {
+        return print_campaign(session, &CommandView::from_drafts(session, &orders).await?);
+    }
+    session.require_role(Role::Operator)?;
+    for bytes in images {
+        upload_image(session, bytes).await?;
+    }
+    let (id, submitter) = (orders[orders.len() - 1].compute_id(), session.client.open_submitter(session.center));
+    let result = session.await_receipt(&submitter, submitter.issue_campaign(orders)).await;
+    result.with_context(|| format!("cannot issue campaign {id}"))?;
+    report_campaign(session, TrackArguments { id, wait: false })
+        .await
+        .with_context(|| format!("campaign {id} is logged"))
+}
+
+async fn read_reports(session: &ClientSession, id: CommandId) -> anyhow::Result<Vec<CommandReport>> {
+    let (mut reports, now) = (session.client.get_campaign_reports(session.center, id).await?, session.get_time()?);
+    reports.iter_mut().for_each(|report| report.apply_time(now));
+    Ok(reports)
+}
+
+async fn report_campaign(session: &ClientSession, TrackArguments { id, wait }: TrackArguments) -> anyhow::Result<()> {
+    let spinner = start_spinner(format!("campaign {id:.16}"));
+    let mut reports = read_reports(session, id).await?;
+    while wait && !reports.iter().all(is_finished) {
+        spinner.set_message(format!("campaign {id:.16}: {}", review::format_stage_counts(&reports)));
+        tokio::time::sleep(POLL_INTERVAL * (1 + reports.len() as u32 / 20)).await;
+        match read_reports(session, id).await {
+            Err(error) if error.downcast_ref().is_some_and(orbital_client::ClientError::is_retryable) => {}
+            result => reports = result?,
+        }
+    }
+    spinner.finish_and_clear();
+    print_campaign(session, &CommandView::from_reports(session, &reports).await?)?;
+    let is_executed = |report: &CommandReport| report.get_terminal_outcome().is_some_and(OutcomeKind::is_success);
+    ensure!(
+        !wait || reports.iter().all(is_executed),
+        "campaign {id} ended as {}",
+        review::format_stage_counts(&reports)
+    );
+    Ok(())
+}
+
+async fn list_campaigns(session: &ClientSession, arguments: &ClientArguments) -> anyhow::Result<()> {
+    let follower = session.client.follow_commands();
+    let unread_logs = follower.read_logs(Duration::MAX).await;
+    let mut campaigns = follower.lock_catalog().await.list_campaigns(session.get_time()?);
+    campaigns.retain(|campaign| arguments.get_selected_center().is_none_or(|center| center == campaign.center));
+    let format_line = |campaign: &orbital_history::CampaignSummary| {
+        let (time, name) = (session.utc.format_time(campaign.issued_at), quote_text(&campaign.name));
+        let signers = format_signers(&campaign.signers, campaign.issued_at, session.utc);
+        format!("{}  {time}  {name}  {}  {signers}", campaign.id, campaign.stage_counts)
+    };
+    let lines = Vec::from_iter(campaigns.iter().map(format_line));
+    session.print_result(&campaigns, if lines.is_empty() { "no campaigns".into() } else { lines.join("\n") })?;
+    let unread = unread_logs.iter().find(|unread| !unread.is_remainder_read);
+    unread.map_or(Ok(()), |unread| Err(anyhow::anyhow!("the list is incomplete: {}: {}", unread.log, unread.reason)))
+}

@@ -1,0 +1,100 @@
+//! Prints a whole campaign. Consecutive orders that are equal but for their satellites share one description.
+
+use crate::commands::client_session::ClientSession;
+use crate::commands::command::{CommandView, OrderFormat};
+use crate::commands::history_file::{format_signers, format_variant};
+use orbital_client::{CommandReport, CommandStage};
+use orbital_history::StageCounts;
+use orbital_protocol::{CommandId, CommandOrder, NodeId, quote_text};
+use std::collections::{BTreeSet, HashMap};
+use std::fmt::Write;
+
+pub fn format_stage_counts<'a>(reports: impl IntoIterator<Item = &'a CommandReport>) -> String {
+    reports.into_iter().map(|report| report.stage).collect::<StageCounts>().to_string()
+}
+
+/// Returns the order without the fields that its row shows. Any field that is added later thus separates groups.
+fn remove_row_fields(order: &CommandOrder) -> CommandOrder {
+    let mut order =
+        CommandOrder { nonce: [0; 16], satellite: NodeId(0), incarnation: 0, predecessor: None, ..order.clone() };
+    order.extensions.campaign = None;
+    order
+}
+
+pub fn print_campaign(session: &ClientSession, views: &[CommandView<'_>]) -> anyhow::Result<()> {
+    let (last, format) = (&views[views.len() - 1], OrderFormat::new(session)?);
+    let name = &last.order.get_final_campaign_link().expect("the campaign is verified").name;
+    let reports = Vec::from_iter(views.iter().filter_map(|view| view.report));
+    let numbers: HashMap<_, _> = views.iter().map(|view| view.order.compute_id()).zip(1..).collect();
+    let satellite_count = views.iter().map(|view| view.order.satellite).collect::<BTreeSet<_>>().len();
+    let mut text = last.report.map_or("dry run: nothing was logged".into(), |report| {
+        format!("{}\n  campaign   {}", format_stage_counts(reports.iter().copied()), report.id)
+    });
+    write!(
+        text,
+        "\n  name       {}\n  size       {} commands for {satellite_count} satellites",
+        quote_text(name),
+        views.len()
+    )?;
+    for group in views.chunk_by(|left, right| remove_row_fields(left.order) == remove_row_fields(right.order)) {
+        write!(text, "\n{}\n  class      {}", format.format_order(&group[0]), format_variant(group[0].class))?;
+        group.iter().try_for_each(|view| write_row(&mut text, view, &numbers, &format))?;
+    }
+    let late_count = views.iter().filter_map(|view| view.progress.forecast?.warning).count();
+    let unclear_count =
+        views.iter().filter(|view| view.decoded.as_ref().is_some_and(|decoded| !decoded.is_plain())).count();
+    for (count, problem) in [
+        (late_count, "may be ready only after their last start time"),
+        (unclear_count, "are not decoded, are ambiguous or have a warning"),
+    ] {
+        if count > 0 {
+            write!(text, "\nWARNING: {count} commands {problem}.")?;
+        }
+    }
+    for center in last.report.iter().flat_map(|report| &report.unread_centers) {
+        write!(text, "\nWARNING: center {center} did not answer, and may have logged more about these commands.")?;
+    }
+    let id = last.report.map(|report| report.id);
+    if let Some(id) = id.filter(|_| reports.iter().any(|report| report.stage == CommandStage::AwaitingApproval)) {
+        write!(text, "\nA second operator must run: orbital campaign approve {id}")?;
+    }
+    let commands = Vec::from_iter(views.iter().map(CommandView::to_json));
+    let stage_counts: StageCounts = reports.iter().map(|report| report.stage).collect();
+    session.print_result(
+        &serde_json::json!({"id": id, "name": name, "stage_counts": stage_counts, "commands": commands}),
+        text,
+    )
+}
+
+fn write_row(
+    text: &mut String,
+    view: &CommandView<'_>,
+    numbers: &HashMap<CommandId, usize>,
+    format: &OrderFormat,
+) -> std::fmt::Result {
+    let order = view.order;
+    write!(text, "\n    #{:<4} satellite {:<4}", numbers[&order.compute_id()], order.satellite.0)?;
+    if order.incarnation > 0 {
+        write!(text, "  incarnation {}", order.incarnation)?;
+    }
+    if let Some(id) = order.predecessor {
+        write!(text, "  after {:<5}", numbers.get(&id).map_or(id.to_string(), |number| format!("#{number}")))?;
+    }
+    if let Some(report) = view.report {
+        write!(
+            text,
+            "  {}  signed by {}",
+            report.stage,
+            format_signers(&report.signers, report.logged_at, format.utc)
+        )?;
+        text.push_str(if report.cancellations.is_empty() { "" } else { "  (cancellation requested)" });
+    }
+    if let Some(progress) = view.format_image_progress() {
+        write!(text, "  {progress}")?;
+    }
+    if let Some(forecast) = view.progress.forecast {
+        write!(text, "  runs {}", format.format_forecast_time(forecast.executed.expected))?;
+        text.extend(forecast.warning.map(|warning| format!("  WARNING: {}", format_variant(warning))));
+    }
+    Ok(())
+}

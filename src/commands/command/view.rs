@@ -1,0 +1,99 @@
+//! An order with all that is shown beside it: its decoded packet, its report and its forecast.
+
+use crate::commands::client_session::ClientSession;
+use anyhow::Context;
+use orbital_client::{ClientError, CommandProgress, CommandReport};
+use orbital_contact_plan::ContactPlan;
+use orbital_orders::Decoding;
+use orbital_protocol::{CommandAction, CommandClass, CommandOrder};
+use serde_json::{Value, json};
+
+pub struct CommandView<'a> {
+    pub order: &'a CommandOrder,
+    pub class: CommandClass,
+    /// `None` in a dry run.
+    pub report: Option<&'a CommandReport>,
+    pub decoded: Option<Decoding>,
+    pub progress: CommandProgress,
+}
+
+impl<'a> CommandView<'a> {
+    pub async fn from_drafts(session: &ClientSession, orders: &'a [CommandOrder]) -> anyhow::Result<Vec<Self>> {
+        let (orders, now) = (Vec::from_iter(orders), session.get_time()?);
+        let mut views = Self::decode_orders(session, &orders).await;
+        add_forecasts(session, &mut views, async |plan| {
+            session.client.forecast_orders(session.center, &orders, plan, now).await
+        })
+        .await;
+        Ok(views)
+    }
+
+    pub async fn from_reports(session: &ClientSession, reports: &'a [CommandReport]) -> anyhow::Result<Vec<Self>> {
+        let (mut views, now) = (Self::decode_reports(session, reports).await, session.get_time()?);
+        if reports.iter().any(CommandReport::expects_forecast) {
+            let reports = Vec::from_iter(reports);
+            add_forecasts(session, &mut views, async |plan| {
+                session.client.forecast_commands(&reports, plan, now).await
+            })
+            .await;
+        }
+        Ok(views)
+    }
+
+    /// Does what [`Self::from_reports`] does, without forecasts.
+    pub async fn decode_reports(session: &ClientSession, reports: &'a [CommandReport]) -> Vec<Self> {
+        let views =
+            Self::decode_orders(session, &Vec::from_iter(reports.iter().map(|report| &report.command.order))).await;
+        views
+            .into_iter()
+            .zip(reports)
+            .map(|(view, report)| Self { class: report.class, report: Some(report), ..view })
+            .collect()
+    }
+
+    async fn decode_orders(session: &ClientSession, orders: &[&'a CommandOrder]) -> Vec<Self> {
+        let (dictionaries, head) = (session.load_dictionaries(orders).await, session.client.get_session().get_head());
+        let create_view = |&order: &&'a CommandOrder| Self {
+            order,
+            class: head.state.registry.hazard_table.classify_action(&order.action),
+            report: None,
+            decoded: dictionaries.decode_order(&head.state.registry, order),
+            progress: CommandProgress::default(),
+        };
+        orders.iter().map(create_view).collect()
+    }
+
+    pub fn to_json(&self) -> Value {
+        let create_draft = || json!({"class": self.class, "command": {"order": self.order, "signatures": []}});
+        let mut value = self.report.map_or_else(create_draft, |report| json!(report));
+        let CommandProgress { forecast, miss_probability, image_sent_bytes } = self.progress;
+        (value["decoded"], value["forecast"]) = (json!(self.decoded), json!(forecast));
+        (value["miss_probability"], value["image_sent_bytes"]) = (json!(miss_probability), json!(image_sent_bytes));
+        value
+    }
+
+    pub fn format_action(&self) -> String {
+        crate::commands::order_text::format_action(self.order, self.decoded.as_ref())
+    }
+
+    pub fn format_image_progress(&self) -> Option<String> {
+        let CommandAction::SoftwareLoad { image } = self.order.action else { return None };
+        let sent_bytes = self.progress.image_sent_bytes?;
+        let percent = (100 * u64::from(sent_bytes)).checked_div(image.size.into())?;
+        Some(format!("{sent_bytes} of {} bytes sent ({percent}%)", image.size))
+    }
+}
+
+/// A forecast is advice, so its absence is only a warning.
+async fn add_forecasts(
+    session: &ClientSession,
+    views: &mut [CommandView<'_>],
+    compute_progress: impl AsyncFnOnce(&ContactPlan) -> Result<Vec<CommandProgress>, ClientError>,
+) {
+    let forecasts = async { compute_progress(&session.client.get_contact_plan().await?).await };
+    let result = tokio::time::timeout(session.get_timeout(), forecasts).await.context("no gateway answered");
+    match result.and_then(|result| Ok(result?)) {
+        Ok(results) => views.iter_mut().zip(results).for_each(|(view, progress)| view.progress = progress),
+        Err(error) => eprintln!("warning: no forecast: {error:#}"),
+    }
+}

@@ -1,0 +1,59 @@
+//! One line of text for an order, wherever entries and histories are printed.
+
+use orbital_config::UtcScale;
+use orbital_orders::{Decoding, Dictionaries};
+use orbital_protocol::{CommandAction, CommandOrder, Genesis, Hashed, Registry, quote_text};
+use std::path::PathBuf;
+
+pub struct TextContext {
+    pub utc: UtcScale,
+    pub dictionaries: Dictionaries,
+    pub registry: Hashed<Registry>,
+}
+
+#[derive(clap::Args)]
+pub struct OfflineArguments {
+    /// Decode commands with these XTCE files, in the order in which they were registered. Repeatable.
+    #[arg(long, value_name = "FILE")]
+    dictionary: Vec<PathBuf>,
+}
+
+impl OfflineArguments {
+    /// The user vouches for the dictionary. An order that names another one is not decoded.
+    pub fn create_context(&self, genesis: &Genesis) -> anyhow::Result<TextContext> {
+        let (mut dictionaries, mut registry) = (Dictionaries::default(), Registry::clone(&genesis.registry));
+        registry.extensions.dictionaries.clear();
+        if !self.dictionary.is_empty() {
+            let (id, text) = super::input::read_dictionary(&self.dictionary)?;
+            dictionaries.insert_download(id, Ok(text.into()));
+            registry.extensions.set_dictionary(id);
+        }
+        Ok(TextContext { utc: UtcScale::from_genesis(genesis), dictionaries, registry: Hashed::new(registry) })
+    }
+}
+
+impl TextContext {
+    /// Returns the action and the reason. A packet that is not decoded is shown in hexadecimal.
+    pub fn format_order(&self, order: &CommandOrder) -> String {
+        let decoded = self.dictionaries.decode_order(&self.registry, order);
+        let decoded = decoded.filter(|decoded| !matches!(decoded, Decoding::Undecodable { .. }));
+        format!("{}{}", format_action(order, decoded.as_ref()), format_reason(order))
+    }
+}
+
+pub fn format_reason(order: &CommandOrder) -> String {
+    order.extensions.reason.as_ref().map_or(String::new(), |reason| format!("  reason {}", quote_text(reason)))
+}
+
+pub fn format_action(order: &CommandOrder, decoded: Option<&Decoding>) -> String {
+    let target = order.compute_cancelled_id().or(order.compute_confirmed_id()).unwrap_or_default();
+    match (&order.action, decoded) {
+        (CommandAction::Packet { .. }, Some(decoded)) => decoded.to_string(),
+        (CommandAction::Packet { bytes }, None) => format!("NOT DECODED: packet {}", hex::encode(bytes)),
+        (CommandAction::SoftwareLoad { image }, _) => {
+            format!("software-load of {} bytes, SHA-256 {}", image.size, image.digest)
+        }
+        (CommandAction::Cancel { .. }, _) => format!("cancel {target}"),
+        (CommandAction::Confirm { boot, .. }, _) => format!("confirm {target} in boot {boot}"),
+    }
+}

@@ -1,0 +1,98 @@
+//! Commands by name, dry runs, UTC and `orbital campaign`.
+
+use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
+use serde_json::json;
+
+const DICTIONARY: &str = include_str!("../../docs/example-dictionary.xml");
+const CAMPAIGN: &str = include_str!("../../docs/example-campaign.toml");
+const BURN_TEXT: &str = "/fleet/burn(delta_v = 0.25 m/s, direction = PROGRADE)";
+const ISSUE_BURN: &str = "command issue --satellite 3 burn delta_v=0.25 direction=PROGRADE";
+
+fn set_dictionary(cluster: &TestCluster, name: &str, text: &str) {
+    cluster.write_file(&format!("{name}.xml"), text);
+    get_stdout(cluster.run_client(&format!("governance draft {name}.json set-dictionary {name}.xml")));
+    for number in 1..=2 {
+        let key = format!("cluster/governance/governor-{number}.key");
+        get_stdout(
+            cluster.run_orbital(&format!("governance sign {name}.json --key {key} --genesis cluster/genesis.json")),
+        );
+    }
+    get_stdout(cluster.run_client(&format!("governance submit {name}.json --wait")));
+}
+
+fn start_with_dictionary() -> TestCluster {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    assert!(get_error(cluster.run_client(ISSUE_BURN)).contains("names no command dictionary"));
+    set_dictionary(&cluster, "first", DICTIONARY);
+    cluster
+}
+
+#[track_caller]
+fn assert_contains_all(text: &str, expected: &[&str]) {
+    expected.iter().for_each(|part| assert!(text.contains(part), "{part:?} is missing from:\n{text}"));
+    assert!(!text.contains('\x1b') && !text.contains("T+"), "{text}");
+}
+
+#[test]
+fn show_named_command_with_reason_and_utc_everywhere() {
+    let cluster = start_with_dictionary();
+    assert_contains_all(
+        &get_stdout(cluster.run_client("command dictionary burn")),
+        &["delta_v: number, >= 0 and <= 5, in m/s"],
+    );
+    let draft = cluster.run_json(&format!("{ISSUE_BURN} --execute-at +30h --dry-run"));
+    let time = draft["command"]["execute_at_utc"].as_str().unwrap();
+    assert_eq!(draft["forecast"]["executed"]["expected_utc"], time);
+    assert_eq!(cluster.run_json("command history"), json!([]));
+
+    let report = cluster.run_json(&format!("{ISSUE_BURN} --execute-at {time} --reason =drag\x1b[2J"));
+    assert_eq!(report["command"]["order"]["execute_at"], draft["command"]["order"]["execute_at"]);
+    let (status, index) = (format!("command status {}", report["id"].as_str().unwrap()), &report["location"]["index"]);
+    let (get, verify) = (format!("get {index} --proof proof.json"), "verify proof.json --genesis cluster/genesis.json");
+    for arguments in [&*status, "command history", "command history --csv -", "log", &get] {
+        assert_contains_all(&get_stdout(cluster.run_client(arguments)), &[BURN_TEXT, r"=drag\u{1b}[2J"]);
+    }
+    assert_contains_all(&get_stdout(cluster.run_orbital(verify)), &["NOT DECODED: packet 1100c0"]);
+    assert_contains_all(&get_stdout(cluster.run_orbital(&format!("{verify} --dictionary first.xml"))), &[BURN_TEXT]);
+    let successor =
+        cluster.run_json(&format!("{ISSUE_BURN} --dry-run --valid-for 20h --after {}", report["id"].as_str().unwrap()));
+    assert_eq!(successor["forecast"]["executed"]["expected_utc"], time);
+    assert_eq!(successor["forecast"]["warning"], "expected-to-miss-window");
+
+    set_dictionary(&cluster, "second", &DICTIONARY.replace("m/s", "km/s"));
+    let expected = [BURN_TEXT, "the current one gives /fleet/burn(delta_v = 0.25 km/s", "author     operator-1", time];
+    assert_contains_all(&get_stdout(cluster.run_client(&status)), &expected);
+}
+
+#[test]
+fn execute_campaign_after_one_approval_unless_a_part_is_cancelled() {
+    let cluster = start_with_dictionary();
+    cluster.write_file("image.bin", vec![7; 20_000]);
+    cluster.write_file("raise.toml", format!("{CAMPAIGN}[[step]]\nimage = \"image.bin\"\nsatellites = [2]\n"));
+    let expected = ["13 commands for 4 satellites", BURN_TEXT, "Drag make-up", "0 of 20000 bytes sent"];
+    assert_contains_all(&get_stdout(cluster.run_client("campaign issue raise.toml --dry-run")), &expected);
+    assert_eq!(cluster.run_json("command history"), json!([]));
+
+    let campaigns = [(); 2].map(|()| cluster.run_json("campaign issue raise.toml"));
+    assert_eq!(campaigns[0]["stage_counts"], json!({"awaiting-approval": 13}));
+    let [id, cancelled_id] = campaigns.each_ref().map(|campaign| campaign["id"].as_str().unwrap());
+    let member = campaigns[1]["commands"][5]["id"].as_str().unwrap();
+    let run_approver = |arguments: String| cluster.run_client(&format!("{arguments} --as operator-2"));
+    assert_contains_all(&get_stdout(run_approver(format!("campaign status {id}"))), &expected);
+    assert!(get_error(cluster.run_client(&format!("campaign approve {id}"))).contains("other than its operator"));
+    assert!(get_error(run_approver(format!("command approve {member}"))).contains("as a whole"));
+    assert!(get_error(run_approver(format!("campaign approve {member}"))).contains("not the identifier of a campaign"));
+    assert!(get_error(run_approver(format!("campaign cancel {id}"))).contains("only an operator who signed"));
+
+    get_stdout(cluster.run_client(&format!("command cancel {member}")));
+    assert!(
+        get_error(run_approver(format!("campaign approve {cancelled_id}")))
+            .contains(&format!("because command {member} is"))
+    );
+    assert_eq!(cluster.run_json(&format!("campaign cancel {cancelled_id}"))["requested_count"], 12);
+    let executed = cluster.run_json(&format!("campaign approve {id} --as operator-2 --wait"));
+    assert_eq!(executed["stage_counts"], json!({"executed": 13}));
+    let list = cluster.run_json("campaign list");
+    assert_eq!((&list[0]["id"], &list[1]["id"]), (&json!(id), &json!(cancelled_id)));
+    assert!(list[1]["stage_counts"]["executed"].is_null());
+}
