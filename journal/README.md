@@ -27,6 +27,8 @@ were not measured with it.
 | | [root-proposer](root-proposer.md) | Who proposes blocks, how often, and how many may be in flight |
 | | [sequencer](sequencer.md) | The gateways as one proposer, and how little that gains without a fault |
 | | [root-lock-rule](root-lock-rule.md) | Two lock rules, compared and model-checked |
+| | [pass-prediction](pass-prediction.md) | Passes from orbital elements, and plans that keep their UTC times |
+| | [plan-changes](plan-changes.md) | Differences that bypass the root, and bounds on a malicious planner |
 | | [root-deadlines](root-deadlines.md) | Deadlines derived from the contact plan |
 | | [root-quotas](root-quotas.md) | A share of the block window for each center |
 | | [governance-queue](governance-queue.md) | Operations apply in any order, once each, and a revocation never loses |

@@ -34,7 +34,9 @@ pub const TARGETS: &[Target] = &[
         drop(Genesis::from_json(&String::from_utf8_lossy(bytes), &*SAMPLES.fleet.context.scheme))
     }),
     define_target("plan-text", |bytes| drop(orbital_contact_plan::ContactPlan::parse(&String::from_utf8_lossy(bytes)))),
-    define_target("plan-binary", |bytes| drop(orbital_contact_plan::ContactPlan::decode(bytes))),
+    define_target("plan-binary", |bytes| {
+        drop((orbital_contact_plan::ContactPlan::decode(bytes), orbital_contact_plan::PlanDifference::decode(bytes)))
+    }),
     define_target("ccsds-capture", |bytes| {
         drop(
             orbital_protocol::ccsds::CaptureReader::new(bytes, Default::default())

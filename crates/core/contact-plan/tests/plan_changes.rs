@@ -234,3 +234,31 @@ proptest! {
         prop_assert_eq!(shuffled, sorted);
     }
 }
+
+#[test]
+#[ignore = "a benchmark"]
+fn measure_cost_of_largest_forged_plan() {
+    let (satellites, centers) = ((1..=31).map(NodeId), (1001..=1006).map(NodeId));
+    for (name, interval_ms, duration_ms) in [("overlapping", 1, 100 * HOUR_MS), ("at the hourly limit", 4000, HOUR_MS)]
+    {
+        let mut fixture = Fixture::new(ContactPlan::default(), 1);
+        let mut contacts = (0u64..).map(|index| {
+            let (start, sender) = (MissionTime(index * interval_ms), NodeId((index % 30 + 1) as u16));
+            let receiver = NodeId(((index + index / 30 % 29 + 1) % 30 + 1) as u16);
+            Contact { start, end: start.add_ms(duration_ms), sender, receiver, bytes_per_s: 1 }
+        });
+        for sequence in 0..MAX_PLAN_CHANGE_COUNT as u64 {
+            let passes = contacts.by_ref().take(MAX_DIFFERENCE_CONTACT_COUNT / 2);
+            let added = ContactPlan::new(passes.flat_map(|contact| [contact, contact.reverse_direction()]));
+            fixture.insert_difference(PLANNERS[0], sequence, PlanDifference { added, ..Default::default() }.encode());
+        }
+        let start = std::time::Instant::now();
+        let plan = fixture.get_plan().current;
+        let topology = Topology::new(&plan, satellites.clone(), centers.clone(), true);
+        let update_time = start.elapsed();
+        // Satellite 31 has no contact, so the query reads the whole plan.
+        assert_eq!(topology.compute_arrival(NodeId(1), NodeId(31), MissionTime::ZERO), None);
+        let (contact_count, query_time) = (plan.get_contacts().len(), start.elapsed() - update_time);
+        println!("{name}: {contact_count} contacts, update {update_time:?}, route {query_time:?}");
+    }
+}
