@@ -132,13 +132,12 @@ impl Row {
         Ok(())
     }
 
-    /// Parses a number whose range excludes digit grouping, such as an angle.
+    /// Parses a number whose range excludes digit grouping, such as an angle. The caller checks the range.
     pub fn parse_small_number(&self, column: Column) -> Result<f64, String> {
         let field = self.get_field(column);
         let digits = field.replace('\u{2212}', "-");
         let number = if self.has_decimal_comma { digits.replace(',', ".").parse() } else { digits.parse() };
-        (number.ok().filter(|number: &f64| number.is_finite()))
-            .ok_or_else(|| format!("{} `{field:.40}` is not a number without units or digit grouping", column.name))
+        number.map_err(|_| format!("{} `{field:.40}` is not a number without units or digit grouping", column.name))
     }
 }
 
