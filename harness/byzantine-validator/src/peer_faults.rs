@@ -10,7 +10,6 @@ use orbital_protocol::{Checkpoint, Ed25519PublicKey, Hash, LogId};
 use orbital_validator::PeerMessage;
 
 use crate::Adversary;
-use crate::client_faults::flip_last_bit;
 use crate::relay::is_censored;
 
 /// At first only as many peers are deceived as a quorum can spare, so that the chain advances and the leader stays
@@ -103,11 +102,6 @@ impl PeerFaults {
                 share.root = Hash::compute(&share.root.0);
                 let checkpoint = Checkpoint { log: self.log, size: share.size, root: share.root };
                 share.signature = self.adversary.context.sign_ed25519(&*self.adversary.signer, &checkpoint);
-            }
-            Message::Chunk(chunk) => {
-                if let Some(record) = chunk.records.last_mut() {
-                    flip_last_bit(&mut record.signed.signature.0);
-                }
             }
             _ => {}
         }

@@ -8,7 +8,8 @@ use orbital_net::ledger::{ClientMessage, ServerMessage};
 use orbital_net::{
     Connection, Endpoint, Frame, FrameReader, FrameWriter, NetError, RemotePeer, Service, decode_message,
 };
-use orbital_protocol::PrincipalId;
+use orbital_protocol::{LogId, PrincipalId};
+use orbital_transfer::{LogRequest, LogResponse};
 use orbital_validator::{Hello, PeerMessage};
 use parking_lot::Mutex;
 
@@ -26,10 +27,6 @@ pub(crate) async fn start_relay(
     endpoint: Endpoint,
     remote: Connection,
 ) -> anyhow::Result<Connection> {
-    // Requests for repair are neither consensus nor client messages, and are answered honestly.
-    if remote.service == Service::CatchUp {
-        return Ok(remote);
-    }
     let listener = orbital_net::bind_listener((Ipv4Addr::LOCALHOST, 0).into())?;
     let own_peer = RemotePeer { address: listener.local_addr()?, key: adversary.signer.get_ed25519_key() };
     let accept_relay = async {
@@ -41,6 +38,7 @@ pub(crate) async fn start_relay(
     tokio::spawn(async move {
         let result = match remote.service {
             Service::Consensus => relay_peer(adversary, local, remote).await,
+            Service::CatchUp => relay_transfer(&adversary, local, remote).await,
             _ => relay_client(&adversary, local, remote).await,
         };
         tracing::debug!(?result, "a relay ended");
@@ -78,6 +76,20 @@ async fn relay_client(adversary: &Adversary, mut local: Connection, mut remote: 
         Ok(vec![Frame::encode_message(&message)])
     });
     Ok(tokio::try_join!(copy_requests, copy_answers).map(drop)?)
+}
+
+async fn relay_transfer(adversary: &Adversary, mut local: Connection, mut remote: Connection) -> anyhow::Result<()> {
+    loop {
+        let request: (LogId, LogRequest) = remote.reader.read_message().await?;
+        local.writer.write_message(&request).await?;
+        let mut response = local.reader.read_message().await?;
+        if let (LogResponse::Records(chunk), Some(_)) = (&mut response, adversary.get_fault_duration())
+            && let Some(record) = chunk.records.last_mut()
+        {
+            client_faults::flip_last_bit(&mut record.signed.signature.0);
+        }
+        remote.writer.write_message(&response).await?;
+    }
 }
 
 async fn relay_peer(adversary: Arc<Adversary>, mut local: Connection, mut remote: Connection) -> anyhow::Result<()> {

@@ -44,8 +44,11 @@ pub struct SimulationOptions {
     pub fork: ForkOptions,
     /// The probability that a message between validators is lost.
     pub validator_message_loss: f64,
-    /// The greatest random addition to the 1 ms that a message between validators takes.
+    /// The greatest random addition to the 1 ms that a message between validators takes, and the longest job of a validator.
     pub validator_jitter_ms: u64,
+    /// Whether validators mirror another center's logs. No report depends on it, and it slows a run, so only random runs
+    /// turn it on (`journal/validator-machine.md`).
+    pub has_mirrors: bool,
     pub configure_fleet: FleetConfigurator,
     pub tuning: Tuning,
     pub routing: Routing,
@@ -60,6 +63,7 @@ impl Default for SimulationOptions {
             fork: ForkOptions::default(),
             validator_message_loss: 0.0,
             validator_jitter_ms: 0,
+            has_mirrors: false,
             configure_fleet: Arc::new(|_| {}),
             tuning: Tuning::default(),
             routing: Routing::default(),

@@ -4,7 +4,6 @@ use crate::context::{Context, Event};
 use crate::ground::{Ground, Item, Origin};
 use crate::space::{Space, SpaceEvent};
 use crate::{Branch, DiskState, SimulationOptions};
-use orbital_finality::ReadError;
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 use orbital_relay::Relay;
@@ -16,8 +15,8 @@ use std::sync::Arc;
 
 /// A run in progress. Its methods fail only if a node fails in a way that no input may cause.
 pub struct Simulation {
-    context: Context,
-    ground: Ground,
+    pub(crate) context: Context,
+    pub(crate) ground: Ground,
     space: Space,
 }
 
@@ -107,7 +106,7 @@ impl Simulation {
     }
 
     /// Returns the answer of each running validator that holds the entry.
-    pub fn read_entry(&self, key: EntryKey) -> Vec<Result<EntryProof, ReadError>> {
+    pub fn read_entry(&self, key: EntryKey) -> Vec<Result<EntryProof, ledger::Refusal>> {
         self.ground.list_answers(key).collect()
     }
 
@@ -185,6 +184,17 @@ impl Simulation {
     /// Uses the key of every gateway to lock each satellite on one of `variant_count` forged children of its tip.
     pub fn equivocate_endorsements(&mut self, variant_count: u8) {
         self.space.equivocate_endorsements(&mut self.context, variant_count);
+    }
+
+    /// Cuts a validator of the center's current epoch off from everything but clients.
+    pub fn isolate_validator(&mut self, center: NodeId, number: ValidatorId, duration_ms: u64) -> anyhow::Result<()> {
+        self.ground.isolate_validator(&mut self.context, center, number, duration_ms)
+    }
+
+    /// Fails if an honest validator lacks the anchor of a closed log that another one of its center holds.
+    pub fn check_closed_logs(&self) -> anyhow::Result<()> {
+        let Some((validator, log)) = self.ground.find_validator_without_anchor() else { return Ok(()) };
+        anyhow::bail!("{validator:?} never stored the anchored branch of {log}")
     }
 
     /// Attacks a center as `center-fork` does, with too few validators to succeed.

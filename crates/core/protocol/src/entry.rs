@@ -215,4 +215,7 @@ pub trait LogView: NodeSource {
     fn read_time(&self, index: u64) -> Result<MissionTime, SourceError> {
         Ok(self.read_leaf(index)?.time)
     }
+
+    /// Extends `frontier` to `end_index` with the leaves between two submissions. Only a simulated log has such leaves.
+    fn append_skipped_leaves(&self, _frontier: &mut orbital_merkle::CompactRange, _end_index: u64) {}
 }

@@ -7,7 +7,7 @@
 //!
 //! - Report only entries that are committed and durable: the machine signs them.
 //! - After a start, report all control entries of the log again, in one or more calls of [`Finality::handle_commit`].
-//! - After each input, drain [`Finality::take_effects`] and read [`Finality::get_deadline`].
+//! - After each input, call [`Finality::poll_effects`] and read [`Finality::get_deadline`].
 //! - Effects may be lost. On each new connection, send [`Finality::list_peer_messages`] or
 //!   [`Finality::list_gateway_messages`].
 //! - Serve reads on any thread from the newest [`Prover`].
@@ -25,7 +25,7 @@ mod spill_set;
 
 pub use command_index::{CommandHistory, CommandIndex};
 pub use commands::MAX_OPEN_COMMANDS_PER_AUTHOR;
-pub use machine::{BranchStatus, Effect, Finality, FinalityError, PeerMessage};
+pub use machine::{BranchStatus, Effects, Finality, FinalityError, PeerMessage};
 pub use operations::PendingOperations;
 pub use prover::{Prover, ReadError, RootKnowledge};
 pub use spill_set::{SpillFile, SpillSet, SpillStorage};

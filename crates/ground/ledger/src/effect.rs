@@ -2,7 +2,6 @@
 
 use crate::{AppendedBatch, Message, SharedSubmission, SyncId, VerificationJob, WalRecord};
 use orbital_protocol::{MissionTime, Receipt, SubmissionError, ValidatorId};
-use orbital_transfer::ChunkRequest;
 use std::sync::Arc;
 
 /// An action for the driver. Process effects in order. `Ticket` tells the driver where a reply goes.
@@ -21,11 +20,6 @@ pub enum Effect<Ticket> {
     SyncLog,
     /// Run the job on any thread, then call [`crate::Ledger::handle_verified`].
     Verify(VerificationJob),
-    /// Send the result of [`ChunkRequest::read_chunk`] to `recipient`. Dropping the request is harmless.
-    ServeChunk {
-        recipient: ValidatorId,
-        request: ChunkRequest,
-    },
     /// The log has grown by committed entries.
     Appended(AppendedBatch),
     /// A verified receipt for a prefix of the log, larger than any earlier one.

@@ -16,7 +16,6 @@
 
 mod admission;
 mod batch;
-mod catch_up;
 mod config;
 mod effect;
 mod ledger;

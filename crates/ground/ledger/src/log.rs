@@ -1,7 +1,7 @@
 //! The storage that a ledger writes to.
 
 use crate::SharedSubmission;
-use orbital_merkle::{CompactRange, SourceError};
+use orbital_merkle::SourceError;
 use orbital_protocol::{Hash, Leaf, LogView, MissionTime, PrincipalId};
 use orbital_transfer::LogRecord;
 
@@ -38,11 +38,6 @@ pub trait LedgerLog {
         submissions: &[SharedSubmission],
     ) -> Result<AppendedBatch, SourceError>;
 
-    /// Appends a peer's records, if they continue the log and `is_expected` accepts the resulting frontier. Otherwise
-    /// returns `None` and leaves the log unchanged.
-    fn append_records(
-        &mut self,
-        records: &[LogRecord],
-        is_expected: &dyn Fn(&CompactRange) -> bool,
-    ) -> Result<Option<AppendedBatch>, SourceError>;
+    /// Appends verified records if they continue the log. Otherwise returns `None` and leaves the log unchanged.
+    fn append_records(&mut self, records: &[LogRecord]) -> Result<Option<AppendedBatch>, SourceError>;
 }

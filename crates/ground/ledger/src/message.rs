@@ -3,7 +3,6 @@
 use crate::{Batch, SharedSubmission};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{Ed25519Signature, Hash, Receipt};
-use orbital_transfer::{ChunkRequest, RecordChunk};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -16,8 +15,6 @@ pub enum Message {
         size: u64,
     },
     Receipt(Receipt),
-    ChunkRequest(ChunkRequest),
-    Chunk(Box<RecordChunk>),
 }
 
 /// The sender's signature on a checkpoint of its committed, durable log.

@@ -104,9 +104,25 @@ impl RecordChunk {
 
     /// Hashes the records onto `frontier`, and returns the result if they continue it within `target`.
     pub fn extend_frontier(&self, frontier: &CompactRange, target: &Checkpoint) -> Result<CompactRange, SourceFault> {
-        let mut leaf_hashes = Vec::new();
+        self.extend_sparse_frontier(frontier, target, |_, _| {})
+    }
+
+    /// `skip_leaves` is [`LogView::append_skipped_leaves`].
+    pub(crate) fn extend_sparse_frontier(
+        &self,
+        frontier: &CompactRange,
+        target: &Checkpoint,
+        skip_leaves: impl Fn(&mut CompactRange, u64),
+    ) -> Result<CompactRange, SourceFault> {
+        let (mut frontier, mut leaf_hashes) = (frontier.clone(), Vec::new());
         for LogRecord { first_index, time, signed } in &self.records {
-            let is_next = *first_index == frontier.get_end() + leaf_hashes.len() as u64 && *first_index < target.size;
+            let (end_index, start_index) =
+                (frontier.get_end() + leaf_hashes.len() as u64, target.size.min(*first_index));
+            if end_index < start_index {
+                frontier.append_leaves(&std::mem::take(&mut leaf_hashes), |_, _| {});
+                skip_leaves(&mut frontier, start_index);
+            }
+            let is_next = start_index == frontier.get_end() + leaf_hashes.len() as u64 && end_index < target.size;
             if !is_next || signed.submission.log != target.log || signed.submission.check_limits().is_err() {
                 return Err(SourceFault::UnexpectedResponse);
             }
@@ -114,9 +130,8 @@ impl RecordChunk {
         }
         let covered_count = (leaf_hashes.len() as u64).min(target.size.saturating_sub(frontier.get_end()));
         let (covered, uncovered) = leaf_hashes.split_at(covered_count as usize);
-        let mut frontier = frontier.clone();
         frontier.append_leaves(covered, |_, _| {});
-        if covered.is_empty() || !self.is_prefix_of(&frontier, target) {
+        if self.records.is_empty() || !self.is_prefix_of(&frontier, target) {
             return Err(SourceFault::TreeMismatch { tree_size: target.size });
         }
         frontier.append_leaves(uncovered, |_, _| {});

@@ -27,6 +27,8 @@ pub struct NodeConfig {
     pub heartbeat_interval: Option<Duration>,
     /// How long commits without control entries are collected for one finality job.
     pub progress_delay: Duration,
+    /// How long a due anchor waits for a commit before it is signed without one.
+    pub anchor_grace_ms: u64,
     /// The centers to mirror in full besides the assigned one. `None` disables all mirrors.
     pub mirrored_centers: Option<Vec<NodeId>>,
     /// `None` keeps the command indexes in memory.

@@ -6,9 +6,7 @@ use crate::{
     root::RootStage,
 };
 use orbital_ledger::{VerificationJob, VerificationResult};
-use orbital_merkle::MerkleError;
 use orbital_protocol::{LogId, NodeId, ValidatorId};
-use orbital_transfer::{ChunkRequest, RecordChunk};
 
 /// Run it on any thread, and pass the result to [`crate::ValidatorNode::handle_job_result`].
 pub struct Job<Log: EpochLog>(pub(crate) Work<Log>);
@@ -19,7 +17,6 @@ pub struct JobResult<Log: EpochLog>(pub(crate) FinishedWork<Log>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobKind {
     Verification { weight: usize },
-    ChunkRead,
     Root,
     Finality(LogId),
     Transfer(LogId),
@@ -27,7 +24,6 @@ pub enum JobKind {
 
 pub(crate) enum Work<Log: EpochLog> {
     Verification(LogId, VerificationJob),
-    ChunkRead(LogId, ValidatorId, ChunkRequest, Log::Reader),
     Root(StageJob<RootStage>),
     Finality(LogId, StageJob<FinalityStage<Log::Reader>>),
     Transfer(LogId, StageJob<TransferStage<Log>>),
@@ -35,7 +31,6 @@ pub(crate) enum Work<Log: EpochLog> {
 
 pub(crate) enum FinishedWork<Log: EpochLog> {
     Verification(LogId, VerificationResult),
-    ChunkRead(LogId, ValidatorId, Result<Box<RecordChunk>, MerkleError>),
     Root(StageResult<RootStage>),
     Finality(LogId, StageResult<FinalityStage<Log::Reader>>),
     Transfer(LogId, StageResult<TransferStage<Log>>),
@@ -45,7 +40,6 @@ impl<Log: EpochLog> Job<Log> {
     pub fn get_kind(&self) -> JobKind {
         match &self.0 {
             Work::Verification(_, job) => JobKind::Verification { weight: job.get_weight() },
-            Work::ChunkRead(..) => JobKind::ChunkRead,
             Work::Root(_) => JobKind::Root,
             Work::Finality(log, _) => JobKind::Finality(*log),
             Work::Transfer(log, _) => JobKind::Transfer(*log),
@@ -55,9 +49,6 @@ impl<Log: EpochLog> Job<Log> {
     pub fn run_job(self) -> JobResult<Log> {
         JobResult(match self.0 {
             Work::Verification(log, job) => FinishedWork::Verification(log, job.verify_submissions()),
-            Work::ChunkRead(log, peer, request, reader) => {
-                FinishedWork::ChunkRead(log, peer, request.read_chunk(&reader).map(Box::new))
-            }
             Work::Root(job) => FinishedWork::Root(job.run_job()),
             Work::Finality(log, job) => FinishedWork::Finality(log, job.run_job()),
             Work::Transfer(log, job) => FinishedWork::Transfer(log, job.run_job()),

@@ -14,7 +14,11 @@ use orbital_protocol::{
     *,
 };
 use orbital_transfer::{SourceId, SourceReply};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -26,6 +30,8 @@ pub struct ValidatorNode<Log: EpochLog, Ticket> {
     root_stage: StageSlot<RootStage>,
     /// Whether `root` or `epochs` has changed since the epochs last followed the root.
     has_root_changed: bool,
+    /// The gateways whose last head was older than that of `root`.
+    lagging_gateways: BTreeSet<NodeId>,
     epochs: BTreeMap<LogId, Epoch<Log, Ticket>>,
     control_stores: Arc<BTreeMap<LogId, Arc<dyn ControlStore>>>,
     /// The copies that the driver was asked to open. A failed one has the time of the next attempt.
@@ -45,6 +51,7 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
             root: root_stage.get_output(),
             root_stage: StageSlot::new(root_stage),
             has_root_changed: true,
+            lagging_gateways: BTreeSet::new(),
             epochs: BTreeMap::new(),
             control_stores: Arc::default(),
             requested_copies: BTreeMap::new(),
@@ -149,7 +156,18 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
         let origin = Origin::Gateway(gateway);
         let mut epochs = self.epochs.values_mut().filter(|epoch| epoch.view.log.center == self.config.center);
         let (log, input) = match message {
-            FromGateway::Head(update) => return self.root_stage.push_input(origin, RootInput::Update(update)),
+            FromGateway::Head(update) => {
+                if update.head.header.get_position() < self.root.snapshot.head.header.get_position() {
+                    self.lagging_gateways.insert(gateway);
+                    return;
+                }
+                // A gateway on an old head, after a lost disk for example, cannot use anchors on top of a newer one.
+                let has_caught_up = self.lagging_gateways.remove(&gateway);
+                for epoch in epochs.filter(|_| has_caught_up) {
+                    epoch.finality.push_input(origin, FinalityInput::GatewayCaughtUp(gateway));
+                }
+                return self.root_stage.push_input(origin, RootInput::Update(update));
+            }
             FromGateway::Revocation(signed) => {
                 self.root_stage.push_input(origin, RootInput::Revocation(signed.clone()));
                 (None, FinalityInput::Revocation(signed))
@@ -166,6 +184,12 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
         if let Some(epoch) = epochs.rfind(|epoch| log.is_none_or(|log| log == epoch.view.log)) {
             epoch.finality.push_input(origin, input);
         }
+    }
+
+    /// Returns whether a head at `position` from `gateway` would have any effect.
+    pub fn is_head_relevant(&self, gateway: NodeId, position: (u32, u64)) -> bool {
+        let own_position = self.root.snapshot.head.header.get_position();
+        position > own_position || (position < own_position) != self.lagging_gateways.contains(&gateway)
     }
 
     pub fn has_gateway_backlog(&self, gateway: NodeId) -> bool {
@@ -220,7 +244,6 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
                     consensus.ledger.handle_verified(result);
                 }
             }
-            FinishedWork::ChunkRead(log, peer, result) => get_epoch(epochs, log).send_chunk(peer, result, effects),
             FinishedWork::Root(result) => {
                 let root = self.root_stage.finish_job(result);
                 self.has_root_changed |=

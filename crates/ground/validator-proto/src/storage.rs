@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_finality::{CommandHistory, RootKnowledge};
-use orbital_ledger::{AppendedBatch, LedgerLog};
+use orbital_ledger::LedgerLog;
 use orbital_merkle::SourceError;
 use orbital_protocol::*;
-use orbital_transfer::{IndexedLog, LogRecord};
+use orbital_transfer::IndexedLog;
 use std::{io, sync::Arc};
 
 use crate::Branch;
@@ -24,8 +24,8 @@ pub trait EpochLog: LedgerLog {
     /// Lists the branches that were set aside, oldest first.
     fn list_orphaned_readers(&self) -> Vec<Self::Reader>;
 
-    /// Appends verified records that continue the log.
-    fn store_records(&mut self, records: &[LogRecord]) -> Result<AppendedBatch, SourceError>;
+    /// Prepares an append outside consensus. Fails if the disk has no room for it.
+    fn reserve_space(&mut self) -> Result<(), SourceError>;
 
     /// Durably keeps the active branch as an orphaned one, and continues with its submissions before `fork_index`.
     fn set_branch_aside(&mut self, fork_index: u64) -> Result<(), SourceError>;

@@ -75,6 +75,10 @@ impl<Reader: BranchReader> EpochView<Reader> {
         self.matching_prover.as_ref().map_or(0, |prover| prover.get_record().record.checkpoint.size)
     }
 
+    pub fn is_running_consensus(&self) -> bool {
+        self.consensus.is_some()
+    }
+
     /// Returns whether the ledger takes submissions. Otherwise they are answered from the stored log.
     pub fn is_taking_submissions(&self) -> bool {
         self.consensus.is_some() && self.prover.is_acknowledging()

@@ -224,6 +224,7 @@ fn create_machine_config(
         limits: Limits { max_clock_difference_ms, propose_early: config.propose_early, ..defaults },
         heartbeat_interval: Some(HEARTBEAT_INTERVAL),
         progress_delay: clock.convert_to_wall_duration(Duration::from_secs(1)).min(MAX_PROGRESS_DELAY),
+        anchor_grace_ms: 0,
         mirrored_centers: config
             .mirror
             .enabled

@@ -3,7 +3,7 @@
 use crate::accounting::{create_private_bundle, send_to_gateway};
 use crate::fleet::*;
 use orbital_command::courier::{ForwardedReport, Message, Report};
-use orbital_finality::{Effect, Finality, RootKnowledge};
+use orbital_finality::{Finality, RootKnowledge};
 use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_gateway::WanMessage;
 use orbital_protocol::*;
@@ -45,10 +45,11 @@ impl Validator {
     }
 
     fn take_evidence(&mut self) -> Option<ToGateway> {
-        self.machine.take_effects().into_iter().find_map(|effect| match effect {
-            Effect::SendToGateways(message @ ToGateway::Evidence(_)) => Some(message),
-            _ => None,
-        })
+        self.machine
+            .poll_effects()
+            .gateway_messages
+            .into_iter()
+            .find(|message| matches!(message, ToGateway::Evidence(_)))
     }
 }
 

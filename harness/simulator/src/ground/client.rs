@@ -1,13 +1,15 @@
 //! Clients that submit entries: one submission in flight per principal and log, retried until it has a receipt.
 
 use super::validator::{Input, InstanceId, Validator};
-use super::{Branch, Ground, GroundEvent};
+use super::{Branch, ConnectionId, Ground, GroundEvent};
 use crate::context::Context;
 use crate::space::SpaceEvent;
 use orbital_fixtures::TestFleet;
-use orbital_ledger::{LedgerLog, Outcome, Rejection, Reply, SharedSubmission};
+use orbital_ledger::{Rejection, SharedSubmission};
+use orbital_protocol::ledger::{ClientMessage, Refusal, ServerMessage};
 use orbital_protocol::*;
 use orbital_scenario::{Promise, Subject};
+use orbital_transfer::IndexedLog;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -86,6 +88,20 @@ pub(crate) struct Session {
     failed_attempt_count: u64,
 }
 
+impl Validator {
+    fn get_log(&self) -> &super::disk::SharedLog {
+        &self.get_epoch().expect("the validator is running").active_branch.reader
+    }
+
+    fn is_serving(&self) -> bool {
+        !self.is_isolated && self.get_epoch().is_some_and(|epoch| epoch.is_taking_submissions())
+    }
+
+    fn find_submission(&self, signed: &SharedSubmission) -> Option<(u64, MissionTime)> {
+        self.get_log().lock_log().find_submission(signed)
+    }
+}
+
 impl Ground {
     pub fn submit_item(
         &mut self,
@@ -161,7 +177,9 @@ impl Ground {
         let session = &self.sessions[&id];
         let running: Vec<_> = self
             .list_validators(id.log)
-            .filter(|validator| validator.branch == id.branch && validator.get_finality().is_some())
+            .filter(|validator| {
+                validator.branch == id.branch && !validator.is_isolated && validator.get_epoch().is_some()
+            })
             .collect();
         let serving: Vec<&Validator> = running.iter().copied().filter(|validator| validator.is_serving()).collect();
         // Twins that lack a quorum get their entries too, so that they can propose them.
@@ -180,7 +198,7 @@ impl Ground {
             return self.reroute_gateway_items(context, id);
         }
         let target = serving[(session.attempt_count % serving.len() as u64) as usize];
-        let is_logged = |submission: &&SharedSubmission| target.get_log().find_submission(submission).is_some();
+        let is_logged = |submission: &&SharedSubmission| target.find_submission(submission).is_some();
         let sequence = target.get_log().get_next_sequence(id.client);
         let submission = match &session.in_flight {
             Some(submission) if submission.get_sequence() >= sequence && !self.forks.contains_key(&id.log) => {
@@ -203,35 +221,48 @@ impl Ground {
             RETRY_TIMEOUT_MS,
             GroundEvent::SessionTimeout { session: id, attempt_count: session.attempt_count },
         );
-        self.deliver_input(context, target, Input::Submission(id, submission))
+        self.deliver_input(
+            context,
+            target,
+            Input::Client(ConnectionId::Session(id), id.client, ClientMessage::Submit((*submission).clone())),
+        )
     }
 
     pub(super) fn handle_reply(
         &mut self,
         context: &mut Context,
         validator: InstanceId,
-        reply: Reply<SessionId>,
+        id: SessionId,
+        message: ServerMessage,
     ) -> anyhow::Result<()> {
-        let Reply { ticket: id, submission, outcome } = reply;
-        if self.sessions[&id].in_flight.as_ref() != Some(&submission) {
+        let (sequence, refusal) = match message {
+            ServerMessage::Committed(run) => (run.first_sequence, None),
+            ServerMessage::Refused { sequence, refusal, .. } => (sequence, Some(refusal)),
+            ServerMessage::Tree(_) | ServerMessage::Response { .. } => return Ok(()),
+        };
+        let Some(submission) = self.sessions[&id].in_flight.clone().filter(|signed| signed.get_sequence() == sequence)
+        else {
             return Ok(());
-        }
-        let receipt = match outcome {
-            Outcome::Committed { receipt, .. } | Outcome::SequenceUsed { receipt } => receipt,
-            Outcome::Rejected(Rejection::Closed | Rejection::Invalid(_)) => {
+        };
+        match refusal {
+            None | Some(Refusal::SequenceConflict) => {}
+            // As in its process, a gateway signs again with the key that is registered by then.
+            Some(Refusal::Invalid(text)) if text == Rejection::InvalidSignature.to_string() => {
+                self.sessions.entry(id).or_default().in_flight = None;
+                return Ok(());
+            }
+            Some(Refusal::EpochClosed { .. } | Refusal::Invalid(_)) => {
                 self.sessions.entry(id).or_default().in_flight = None;
                 return self.abandon_session(context, id);
             }
-            Outcome::Rejected(rejection) => {
-                tracing::debug!(now = %context.now, session = ?id, ?validator, ?rejection, "a submission was rejected");
-                // As in its process, a gateway signs again with the key that is registered by then.
-                if matches!(rejection, Rejection::InvalidSignature) && id.client.get_gateway().is_some() {
-                    self.sessions.entry(id).or_default().in_flight = None;
-                }
-                return Ok(());
-            }
+            Some(_) => return Ok(()),
+        }
+        let Some(receipt) =
+            self.validators[&validator].get_epoch().and_then(|epoch| epoch.active_branch.receipt.clone())
+        else {
+            return Ok(());
         };
-        let Some((first_index, time)) = self.validators[&validator].get_log().find_submission(&submission) else {
+        let Some((first_index, time)) = self.validators[&validator].find_submission(&submission) else {
             self.sessions.entry(id).or_default().in_flight = None;
             return Ok(());
         };

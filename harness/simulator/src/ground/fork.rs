@@ -3,8 +3,8 @@
 //! with fewer, the same attack must not produce two receipts.
 
 use super::reader::holds_checkpoint;
-use super::validator::{Input, InstanceId, Validator};
-use super::{Branch, Ground, GroundEvent};
+use super::validator::{Input, InstanceId, Validator, create_backup};
+use super::{Branch, ConnectionId, Ground, GroundEvent};
 use crate::context::Context;
 use crate::space::SpaceEvent;
 use orbital_protocol::*;
@@ -75,7 +75,7 @@ impl Ground {
                 validator.branch = honest_branches.next().unwrap_or(Branch::First);
                 continue;
             }
-            let mut twin = Validator::new(InstanceId { is_twin: true, ..id }, validator.copy_disk());
+            let mut twin = Validator::new(context, InstanceId { is_twin: true, ..id }, create_backup(&validator.disk));
             (validator.is_faulty, twin.is_faulty, twin.branch) = (true, true, Branch::Second);
             self.validators.insert(twin.id, twin);
         }
@@ -127,8 +127,14 @@ impl Ground {
             .filter(|validator| validator.branch != branch)
             .map(|validator| validator.id)
             .collect();
+        let request = ledger::Request::ReportCertificate(Box::new(CheckpointCertificate::Receipt(receipt)));
+        let message = ledger::ClientMessage::Request { id: 0, request };
         ids.into_iter().try_for_each(|id| {
-            self.deliver_input(context, id, Input::Certificate(CheckpointCertificate::Receipt(receipt.clone())))
+            self.deliver_input(
+                context,
+                id,
+                Input::Client(ConnectionId::Unread, FleetSpec::FIRST_OPERATOR, message.clone()),
+            )
         })
     }
 
@@ -162,7 +168,9 @@ impl Ground {
                 continue;
             }
             let find_log = |receipt: &Receipt| {
-                self.list_validators(log).find(|validator| holds_checkpoint(validator, &receipt.checkpoint))
+                self.list_validators(log)
+                    .flat_map(Validator::list_branches)
+                    .find(|branch| holds_checkpoint(branch, &receipt.checkpoint))
             };
             let branches =
                 fork.receipts.values().map(|receipt| find_log(receipt).map(|holder| (holder, receipt.checkpoint.size)));
@@ -171,7 +179,8 @@ impl Ground {
             else {
                 continue;
             };
-            let common_size = first.get_log().find_first_difference(second.get_log()).min(first_size).min(second_size);
+            let common_size =
+                first.lock_log().find_first_difference(&second.lock_log()).min(first_size).min(second_size);
             let distinct_count = first_size + second_size - common_size;
             context.observer.observe_orphaned_count(log, distinct_count.saturating_sub(state.get_size()));
         }

@@ -1,11 +1,14 @@
 //! The ground tier: every center's validators, their network, and the clients that submit and read.
 
 mod client;
+mod disk;
 mod fork;
 mod governance;
 mod network;
 mod operators;
+mod probes;
 mod reader;
+mod transfers;
 mod validator;
 
 pub(crate) use client::{Item, Origin};
@@ -21,9 +24,19 @@ use orbital_protocol::*;
 use orbital_scenario::{Operators, ScheduledSubmission};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use validator::{Disk, Input, InstanceId, Output, Validator};
+use validator::{Disk, Input, InstanceId, Output, Validator, create_backup};
 
-const SYNC_DELAY_MS: u64 = 1;
+/// Where a validator sends its answers.
+#[derive(Clone, Copy)]
+pub(crate) enum ConnectionId {
+    Session(SessionId),
+    /// Asks for the submission whose entries end at `end_index`.
+    Probe {
+        log: LogId,
+        end_index: u64,
+    },
+    Unread,
+}
 
 pub(crate) enum GroundEvent {
     SubmissionDue(ScheduledSubmission),
@@ -38,7 +51,15 @@ pub(crate) enum GroundEvent {
         attempt_count: u64,
     },
     ValidatorTimeout(InstanceId),
-    /// From a peer's process, or from the validator's own disk.
+    IsolationEnded(InstanceId),
+    PeerConnectionsChanged,
+    SourceReplyDue(transfers::RequestId),
+    ReadProbeDue {
+        log: LogId,
+        end_index: u64,
+        request: ledger::Request,
+    },
+    /// From a peer's process, or from the validator's own disk and jobs.
     ValidatorInput {
         sender: InstanceId,
         recipient: InstanceId,
@@ -77,6 +98,8 @@ pub(crate) struct Ground {
     forks: BTreeMap<LogId, Fork>,
     operations: Vec<OperationId>,
     backups: BTreeMap<InstanceId, Disk>,
+    transfers: transfers::Transfers,
+    probes: probes::Probes,
 }
 
 impl Ground {
@@ -95,9 +118,11 @@ impl Ground {
             forks: BTreeMap::new(),
             operations: Vec::new(),
             backups: BTreeMap::new(),
+            transfers: transfers::Transfers::default(),
+            probes: probes::Probes::default(),
         };
         for center in context.scenario.fleet.get_centers() {
-            ground.add_new_epochs(center);
+            ground.add_new_epochs(context, center);
         }
         for submission in context.scenario.list_submissions() {
             context.schedule_at(submission.time, GroundEvent::SubmissionDue(submission));
@@ -130,6 +155,20 @@ impl Ground {
                     false => Ok(()),
                 }
             }
+            GroundEvent::IsolationEnded(id) => {
+                self.get_validator(id).is_isolated = false;
+                // The process has closed its silent connections by now.
+                self.peer_connections.retain(|&(first, second)| first != id && second != id);
+                self.apply_conditions(context)
+            }
+            GroundEvent::PeerConnectionsChanged => {
+                self.update_peer_connections(context)?;
+                self.resume_sessions(context)
+            }
+            GroundEvent::SourceReplyDue(request) => self.deliver_source_reply(context, request),
+            GroundEvent::ReadProbeDue { log, end_index, request } => {
+                self.send_read_probes(context, log, end_index, request)
+            }
             GroundEvent::FromGateway { gateway, center, message } => {
                 self.deliver_gateway_message(context, gateway, center, &message)
             }
@@ -147,18 +186,24 @@ impl Ground {
 
     /// Starts and stops validators, and opens and closes connections, to match the current conditions.
     pub fn apply_conditions(&mut self, context: &mut Context) -> anyhow::Result<()> {
-        for (id, validator) in &mut self.validators {
+        for id in self.validators.keys().copied().collect::<Vec<_>>() {
+            let validator = self.validators.get_mut(&id).expect("the key is from the map");
             if !context.conditions.is_validator_online(id.log.center, id.number) {
                 validator.cut_power(context);
-            } else if validator.get_finality().is_none() {
-                validator.start_process(context).with_context(|| format!("{id:?} cannot start"))?;
-                // A new ledger takes every peer to be connected.
-                self.peer_connections.retain(|&(first, second)| first != *id && second != *id);
-                for (_, gateway) in self.gateway_connections.extract_if(.., |(other, _)| other == id) {
-                    network::report_disconnection(context, *id, gateway);
+            } else if !validator.is_running() {
+                validator.start_process(context, &self.options);
+                self.transfers.cancel_requests(id);
+                self.peer_connections.retain(|&(first, second)| first != id && second != id);
+                for (_, gateway) in self.gateway_connections.extract_if(.., |(other, _)| *other == id) {
+                    network::report_disconnection(context, id, gateway);
                 }
             }
         }
+        // The clock may have changed.
+        for id in self.validators.keys().copied().collect::<Vec<_>>() {
+            self.deliver_input(context, id, Input::Timeout)?;
+        }
+        self.transfers.expedite_replies(context, None);
         self.update_peer_connections(context)?;
         self.update_gateway_connections(context)?;
         self.resume_sessions(context)
@@ -174,15 +219,28 @@ impl Ground {
     ) -> anyhow::Result<()> {
         for &number in numbers {
             let id = InstanceId { log: self.get_current_log(center), number, is_twin: false };
-            let empty_disk = self.create_empty_disk(id.log);
             let validator = self.validators.get_mut(&id).with_context(|| format!("{id:?} does not exist"))?;
             validator.cut_power(context);
             match disk_state {
-                DiskState::Intact => drop(self.backups.insert(id, validator.copy_disk())),
-                DiskState::Empty => validator.disk = empty_disk,
-                DiskState::Stale => validator.disk = self.backups.get(&id).cloned().unwrap_or(empty_disk),
+                DiskState::Intact => drop(self.backups.insert(id, create_backup(&validator.disk))),
+                DiskState::Empty => validator.disk.clear(),
+                DiskState::Stale => validator.disk = self.backups.get(&id).map(create_backup).unwrap_or_default(),
             }
         }
+        self.apply_conditions(context)
+    }
+
+    /// Cuts a validator of the center's current epoch off from everything but clients.
+    pub fn isolate_validator(
+        &mut self,
+        context: &mut Context,
+        center: NodeId,
+        number: ValidatorId,
+        duration_ms: u64,
+    ) -> anyhow::Result<()> {
+        let id = InstanceId { log: self.get_current_log(center), number, is_twin: false };
+        self.get_validator(id).is_isolated = true;
+        context.schedule_after(duration_ms, GroundEvent::IsolationEnded(id));
         self.apply_conditions(context)
     }
 
@@ -202,21 +260,14 @@ impl Ground {
         self.client_heads[&center].state.registry.get_current_log(center).expect("a center is never removed")
     }
 
-    /// A validator of a later epoch starts from a head that names it.
-    fn create_empty_disk(&self, log: LogId) -> Disk {
-        Disk::create_empty(self.options.entries_per_s, Arc::clone(&self.client_heads[&log.center]))
-    }
-
     /// Adds the validators of every epoch that the center's clients have learned of. Returns whether there was one.
-    fn add_new_epochs(&mut self, center: NodeId) -> bool {
+    fn add_new_epochs(&mut self, context: &Context, center: NodeId) -> bool {
         let validator_count = self.validators.len();
         for (epoch, validators) in (0..).zip(self.client_heads[&center].state.registry.centers[&center].epochs.clone())
         {
             for number in (0..validators.members.len()).map(ValidatorId::from_index) {
                 let id = InstanceId { log: LogId { center, epoch }, number, is_twin: false };
-                if !self.validators.contains_key(&id) {
-                    self.validators.insert(id, Validator::new(id, self.create_empty_disk(id.log)));
-                }
+                self.validators.entry(id).or_insert_with(|| Validator::new(context, id, Disk::new()));
             }
         }
         self.validators.len() > validator_count
@@ -230,7 +281,7 @@ impl Ground {
         let snapshot = update.clone().into_snapshot(known);
         if self.client_verifier.verify_snapshot(&snapshot).is_ok() {
             self.client_heads.insert(center, Arc::new(snapshot));
-            if self.add_new_epochs(center) {
+            if self.add_new_epochs(context, center) {
                 self.apply_conditions(context)?;
             }
         }
@@ -238,31 +289,45 @@ impl Ground {
     }
 
     fn deliver_input(&mut self, context: &mut Context, id: InstanceId, input: Input) -> anyhow::Result<()> {
-        let validator = self.get_validator(id);
-        let outputs =
-            validator.handle_input(context, input).with_context(|| format!("{id:?} failed at {}", context.now))?;
-        let deadline = validator.get_deadline(context);
+        let validator = self.validators.get_mut(&id).expect("a validator is never removed");
+        let outputs = validator.handle_input(context, &self.options, input);
+        let outputs = outputs.with_context(|| format!("{id:?} failed at {}", context.now))?;
+        let (deadline, start_count, branch) =
+            (validator.get_deadline(context), validator.start_count, validator.branch);
         validator.timer.set_deadline(context, deadline, GroundEvent::ValidatorTimeout(id));
         for output in outputs {
-            let validator = &self.validators[&id];
             match output {
                 Output::Send(recipient, message) => self.send_to_peers(context, id, recipient, &message),
-                Output::SendToGateways(message) => {
+                Output::SendToGateway(gateway, message) => {
                     let message = Arc::new(message);
-                    for gateway in context.list_linked_centers(id.log.center) {
-                        self.send_to_gateway(context, validator, gateway, &message);
+                    for gateway in
+                        gateway.map_or_else(|| context.list_linked_centers(id.log.center), |gateway| vec![gateway])
+                    {
+                        self.send_to_gateway(context, &self.validators[&id], gateway, &message);
                     }
                 }
-                Output::Sync(input) => {
-                    let (start_count, input) = (validator.start_count, Box::new(input));
-                    context.schedule_after(
-                        SYNC_DELAY_MS,
-                        GroundEvent::ValidatorInput { sender: id, recipient: id, start_count, input },
-                    );
+                Output::Delayed(delay_ms, input) => {
+                    let event =
+                        GroundEvent::ValidatorInput { sender: id, recipient: id, start_count, input: Box::new(input) };
+                    context.schedule_after(delay_ms, event);
                 }
-                Output::Reply(reply) => self.handle_reply(context, id, reply)?,
+                Output::Client(ConnectionId::Session(session), message) => {
+                    self.handle_reply(context, id, session, message)?
+                }
+                Output::Client(ConnectionId::Probe { log, end_index }, answer) => {
+                    self.check_probe_answer(context, id, log, end_index, &answer)
+                }
+                Output::Client(ConnectionId::Unread, _) => {}
+                Output::SourceRequest(log, source, request) => {
+                    self.transfers.send_request(context, (log, id, source), request)
+                }
+                Output::ConsensusChanged => context.schedule_after(0, GroundEvent::PeerConnectionsChanged),
+                Output::LogChanged(log) => {
+                    self.transfers.expedite_replies(context, Some((log, id)));
+                    self.schedule_probes(context, id, log)?;
+                }
                 Output::ProverChanged => self.read_unsettled_entries(context, id),
-                Output::CutReached => self.fill_log(context, id.log, validator.branch)?,
+                Output::CutReached => self.fill_log(context, id.log, branch)?,
             }
         }
         Ok(())

@@ -1,10 +1,11 @@
 //! The connections among validators and between validators and gateways, and the delivery of their messages.
 
-use super::validator::{Input, InstanceId, Message, Validator};
+use super::validator::{Input, InstanceId, Validator};
 use super::{Ground, GroundEvent};
 use crate::context::Context;
 use crate::space::SpaceEvent;
-use orbital_protocol::{FromGateway, LogId, NodeId, RootSnapshot, ToGateway, ValidatorId};
+use orbital_protocol::{FromGateway, LogId, NodeId, ToGateway, ValidatorId};
+use orbital_validator_proto::PeerMessage;
 use rand::RngExt;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,38 +16,33 @@ pub(super) fn report_disconnection(context: &mut Context, id: InstanceId, gatewa
 
 impl Ground {
     pub(super) fn update_peer_connections(&mut self, context: &mut Context) -> anyhow::Result<()> {
-        let mut connections = BTreeSet::new();
-        for first in self.validators.values().filter(|validator| validator.get_finality().is_some()) {
-            let peers = self.list_validators(first.id.log).filter(|second| {
-                second.get_finality().is_some()
-                    && first.id.number != second.id.number
-                    && self.can_communicate(first, second)
-            });
-            connections.extend(peers.map(|second| (first.id, second.id)));
-        }
-        let previous = std::mem::replace(&mut self.peer_connections, connections);
-        for id in self.validators.keys().copied().collect::<Vec<_>>() {
-            let peers: Vec<_> =
-                self.list_validators(id.log).map(|peer| peer.id).filter(|peer| peer.number != id.number).collect();
-            for &peer in &peers {
-                let is_connected = |peer: InstanceId| self.peer_connections.contains(&(id, peer));
-                if !peers.iter().any(|&twin| twin.number == peer.number && is_connected(twin)) {
-                    self.deliver_input(context, id, Input::PeerConnection(peer.number, false))?;
-                } else if is_connected(peer) && !previous.contains(&(id, peer)) {
-                    self.deliver_input(context, id, Input::PeerConnection(peer.number, true))?;
+        let runs_consensus =
+            |validator: &&Validator| validator.get_epoch().is_some_and(|epoch| epoch.is_running_consensus());
+        let (mut connections, mut inputs) = (BTreeSet::new(), Vec::new());
+        for first in self.validators.values().filter(runs_consensus) {
+            for number in
+                (1..=orbital_scenario::VALIDATOR_COUNT).map(ValidatorId).filter(|number| *number != first.id.number)
+            {
+                let mut peers = self
+                    .list_validators(first.id.log)
+                    .filter(|second| second.id.number == number)
+                    .filter(runs_consensus);
+                let connection =
+                    peers.find(|second| self.can_communicate(first, second)).map(|second| (first.id, second.id));
+                if connection.is_none_or(|connection| !self.peer_connections.contains(&connection)) {
+                    inputs.push((first.id, Input::PeerConnection(number, connection.is_some())));
                 }
+                connections.extend(connection);
             }
-            // The clock may have changed.
-            self.deliver_input(context, id, Input::Timeout)?;
         }
-        Ok(())
+        self.peer_connections = connections;
+        inputs.into_iter().try_for_each(|(id, input)| self.deliver_input(context, id, input))
     }
 
     pub(super) fn update_gateway_connections(&mut self, context: &mut Context) -> anyhow::Result<()> {
         let previous = std::mem::take(&mut self.gateway_connections);
         let mut greeted_pairs = BTreeSet::new();
-        for validator in self.validators.values() {
-            let Some(finality) = validator.get_finality() else { continue };
+        for validator in self.validators.values().filter(|validator| validator.is_running() && !validator.is_isolated) {
             let center = validator.id.log.center;
             for gateway in context.list_linked_centers(center) {
                 if !self.can_reach_gateway(validator, gateway) {
@@ -59,13 +55,13 @@ impl Ground {
                 if greeted_pairs.insert((gateway, center)) {
                     context.schedule_delivery(center, gateway, SpaceEvent::ValidatorConnected { gateway, center });
                 }
-                for message in finality.list_gateway_messages(validator.get_log())? {
-                    self.send_to_gateway(context, validator, gateway, &Arc::new(message));
-                }
             }
         }
         for &(id, gateway) in previous.difference(&self.gateway_connections) {
             report_disconnection(context, id, gateway);
+        }
+        for (id, gateway) in self.gateway_connections.difference(&previous).copied().collect::<Vec<_>>() {
+            self.deliver_input(context, id, Input::Gateway(gateway, FromGateway::RepeatCommands))?;
         }
         Ok(())
     }
@@ -112,14 +108,13 @@ impl Ground {
         let logs = (0..=self.get_current_log(center).epoch).map(|epoch| LogId { center, epoch });
         let recipients = logs.flat_map(|log| self.list_validators(log)).filter(|validator| {
             // Every gateway sends every head. Copying one that the validator would ignore dominated large runs.
-            let is_news = |snapshot: &RootSnapshot| {
-                position.is_none_or(|position| position > snapshot.head.header.get_position())
-            };
-            validator.get_finality().is_some_and(|finality| is_news(finality.get_snapshot()))
-                && self.can_reach_gateway(validator, gateway)
+            validator
+                .get_node()
+                .is_some_and(|node| position.is_none_or(|position| node.is_head_relevant(gateway, position)))
+                && self.gateway_connections.contains(&(validator.id, gateway))
         });
         for id in recipients.map(|validator| validator.id).collect::<Vec<_>>() {
-            self.deliver_input(context, id, Input::Gateway(message.clone()))?;
+            self.deliver_input(context, id, Input::Gateway(gateway, message.clone()))?;
         }
         Ok(())
     }
@@ -129,12 +124,15 @@ impl Ground {
         context: &mut Context,
         sender: InstanceId,
         number: Option<ValidatorId>,
-        message: &Message,
+        message: &PeerMessage,
     ) {
         let peers =
             self.list_validators(sender.log).filter(|peer| number.is_none_or(|number| peer.id.number == number));
         for peer in peers.filter(|peer| self.peer_connections.contains(&(sender, peer.id))) {
-            if context.random.random_bool(self.options.validator_message_loss) {
+            if peer.is_isolated
+                || self.validators[&sender].is_isolated
+                || context.random.random_bool(self.options.validator_message_loss)
+            {
                 continue;
             }
             let delay_ms = 1 + context.random.random_range(0..=self.options.validator_jitter_ms);
@@ -143,6 +141,36 @@ impl Ground {
                 delay_ms,
                 GroundEvent::ValidatorInput { sender, recipient: peer.id, start_count: peer.start_count, input },
             );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Simulation, SimulationOptions, ground::Output};
+
+    #[test]
+    fn send_anchors_again_when_wiped_gateway_has_caught_up() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/short/scenario.toml");
+        let (scenario, options) =
+            (orbital_scenario::Scenario::read_file(path.as_ref()).unwrap(), SimulationOptions::default());
+        let (mut simulation, center) = (Simulation::new(&scenario, &options), NodeId::FIRST_CENTER);
+        let genesis = simulation.get_client_head(center).clone();
+        loop {
+            simulation.run_until(simulation.get_time().add_ms(300_000)).unwrap();
+            assert!(simulation.get_time() < scenario.duration, "no anchor was sent again");
+            let head = simulation.get_client_head(center).clone();
+            let validator = simulation.ground.validators.values_mut().next().unwrap();
+            let anchor_counts = [&head, &genesis, &head].map(|head| {
+                let input = Input::Gateway(center, FromGateway::Head(Box::new(head.create_update(None))));
+                let outputs = validator.handle_input(&mut simulation.context, &options, input).unwrap();
+                outputs.iter().filter(|output| matches!(output, Output::SendToGateway(_, ToGateway::Anchor(_)))).count()
+            });
+            assert_eq!(anchor_counts[..2], [0, 0]);
+            if anchor_counts[2] > 0 {
+                return;
+            }
         }
     }
 }

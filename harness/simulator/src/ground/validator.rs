@@ -1,13 +1,19 @@
-//! One validator process: the production [`Ledger`] and [`Finality`] machines on a disk in memory.
+//! One validator process: the driver of a [`ValidatorNode`] on virtual time.
 
+use super::disk::{LogFiles, LogWriter, SharedLog};
+use super::{ConnectionId, SimulationOptions};
 use crate::context::{Context, Timer};
-use orbital_finality::{Finality, PeerMessage, RootKnowledge};
-use orbital_fixtures::MemoryLog;
-use orbital_ledger::{
-    Effect, Ledger, LedgerConfig, LedgerError, LedgerLog, Limits, Reply, SharedSubmission, SyncId, WalRecord,
-};
+use orbital_ledger::{Limits, SharedSubmission, SyncId};
+use orbital_protocol::ledger::{ClientMessage, Request, ServerMessage};
 use orbital_protocol::*;
+use orbital_transfer::{LogRequest, SourceId, SourceReply};
+use orbital_validator_proto::{
+    AnswerEncoder, ClientRead, Clocks, CopyKind, Effects, EpochView, Job, LogEffect, NodeConfig, NodeView, PeerMessage,
+    ReadEffects, SubmissionReply, ValidatorKey, ValidatorNode,
+};
+use parking_lot::Mutex;
 use rand::RngExt;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,12 +21,13 @@ use std::time::Duration;
 const MAX_WAL_RECORD_COUNT: usize = 256;
 /// A validator syncs its entry log at this interval. Until then, new entries are durable in the write-ahead log only.
 const LOG_SYNC_INTERVAL_MS: u64 = 2_000;
+const SYNC_DELAY_MS: u64 = 1;
 /// A ledger without a quorum retries every few seconds for hours. After this many timeouts without a submission, a
 /// commit or a change of connections, each further one fires a second later than the last, up to `MAX_TIMER_SLACK_MS`.
 const PUNCTUAL_TIMEOUT_COUNT: u64 = 100;
 const MAX_TIMER_SLACK_MS: u64 = 600_000;
-/// A busy log reaches each anchor's cut with a commit, so the finality machine's own timeout is only the fallback.
-const FINALITY_GRACE_MS: u64 = 1_000;
+/// A busy log reaches each anchor's cut with a commit, which [`Output::CutReached`] causes within this time.
+const ANCHOR_GRACE_MS: u64 = 1_000;
 
 /// Which half of a fork a process serves. Outside a fork, all are on the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,366 +44,395 @@ pub(crate) struct InstanceId {
     pub is_twin: bool,
 }
 
-#[derive(Clone)]
-pub(crate) enum Message {
-    Ledger(orbital_ledger::Message),
-    Finality(PeerMessage),
-}
-
 pub(crate) enum Input {
     Timeout,
-    Submission(super::client::SessionId, SharedSubmission),
-    Peer(ValidatorId, Message),
+    /// A message on a connection that the principal has authenticated.
+    Client(ConnectionId, PrincipalId, ClientMessage),
+    Peer(ValidatorId, PeerMessage),
     PeerConnection(ValidatorId, bool),
-    Gateway(FromGateway),
-    /// A certificate that a client shows.
-    Certificate(CheckpointCertificate),
+    Gateway(NodeId, FromGateway),
+    SourceReply(LogId, SourceId, Option<SourceReply>),
+    JobDue(Job<LogWriter>),
     WalSynced {
         sync_id: SyncId,
         record_count: u64,
     },
-    LogSynced {
-        size: u64,
-    },
+    LogSyncDue(LogId),
 }
 
 pub(crate) enum Output {
     /// `None`: to every peer.
-    Send(Option<ValidatorId>, Message),
-    SendToGateways(ToGateway),
-    /// The input that reports the end of a sync.
-    Sync(Input),
-    Reply(Reply<super::client::SessionId>),
+    Send(Option<ValidatorId>, PeerMessage),
+    /// `None`: to every gateway.
+    SendToGateway(Option<NodeId>, ToGateway),
+    Client(ConnectionId, ServerMessage),
+    SourceRequest(LogId, SourceId, LogRequest),
+    /// An input for this process, after a delay in milliseconds.
+    Delayed(u64, Input),
+    /// Consensus has started or stopped, which opens or closes the connections to the peers.
+    ConsensusChanged,
+    /// The log has a new receipt, or the root a new record of it.
+    LogChanged(LogId),
+    /// The status of an entry of the validator's own log may have changed.
     ProverChanged,
     /// An anchor is due, and the log needs the entries up to now.
     CutReached,
 }
 
-/// What a restart finds. The log is here only while no ledger owns it.
-#[derive(Clone)]
-pub(crate) struct Disk {
-    log: MemoryLog,
-    synced_size: u64,
-    last_log_sync: MissionTime,
-    wal: Vec<WalRecord>,
-    /// Both count from the first record ever written.
-    appended_record_count: u64,
-    synced_record_count: u64,
-    knowledge: RootKnowledge,
-    receipt: Option<Receipt>,
+pub(crate) type Disk = BTreeMap<LogId, Arc<Mutex<LogFiles>>>;
+
+pub(crate) fn create_backup(disk: &Disk) -> Disk {
+    disk.iter().map(|(log, files)| (*log, Arc::new(Mutex::new(files.lock().create_backup())))).collect()
 }
 
-impl Disk {
-    pub fn create_empty(filler_rate: u64, snapshot: Arc<RootSnapshot>) -> Self {
-        Self {
-            log: MemoryLog::with_filler_rate(filler_rate),
-            synced_size: 0,
-            last_log_sync: MissionTime::ZERO,
-            wal: Vec::new(),
-            appended_record_count: 0,
-            synced_record_count: 0,
-            knowledge: RootKnowledge::from_snapshot(snapshot),
-            receipt: None,
-        }
-    }
-
-    /// Keeps a random prefix of what was not synced.
-    fn lose_unsynced_writes(&mut self, context: &mut Context) {
-        let lost_count = context.random.random_range(0..=self.appended_record_count - self.synced_record_count);
-        self.wal.truncate(self.wal.len() - lost_count as usize);
-        self.synced_record_count = self.appended_record_count;
-        self.log = self.log.copy_prefix(context.random.random_range(self.synced_size..=self.log.get_size()));
-        self.synced_size = self.log.get_size();
-        self.receipt.take_if(|receipt| receipt.checkpoint.size > self.synced_size);
-    }
+struct PendingRead {
+    connection: ConnectionId,
+    request_id: u64,
+    read: ClientRead,
+    has_query: bool,
 }
 
 struct Process {
-    /// `None` after the ledger met a block of another branch. The process still serves reads.
-    ledger: Option<Ledger<MemoryLog, super::client::SessionId>>,
-    finality: Finality,
+    node: ValidatorNode<LogWriter, ConnectionId>,
+    config: Arc<NodeConfig>,
+    view: Option<Arc<NodeView<SharedLog>>>,
+    reads: BTreeMap<u64, PendingRead>,
     announced_deadline: Option<MissionTime>,
-    fruitless_timeout_count: u64,
+    idle_timeout_count: u64,
 }
 
 pub(crate) struct Validator {
     pub id: InstanceId,
+    pub key: Ed25519PublicKey,
     pub branch: Branch,
     /// A faulty validator ignores evidence and keeps its findings to itself, so it goes on certifying its branch.
     pub is_faulty: bool,
+    /// Only clients reach the process. Its other connections stay open and lose every message.
+    pub is_isolated: bool,
     pub timer: Timer,
-    /// Messages and syncs of an earlier start are dropped.
+    /// Messages, jobs and syncs of an earlier start are dropped.
     pub start_count: u32,
     pub disk: Disk,
     process: Option<Process>,
 }
 
 impl Validator {
-    pub fn new(id: InstanceId, disk: Disk) -> Self {
-        Self {
-            id,
-            branch: Branch::First,
-            is_faulty: false,
-            timer: Timer::default(),
-            start_count: 0,
-            disk,
-            process: None,
-        }
+    pub fn new(context: &Context, id: InstanceId, disk: Disk) -> Self {
+        let key = context.keys.create_signer(KeyOwner::Validator(id.log, id.number)).get_ed25519_key();
+        let (branch, timer) = (Branch::First, Timer::default());
+        Self { id, key, branch, is_faulty: false, is_isolated: false, timer, start_count: 0, disk, process: None }
     }
 
-    pub fn get_finality(&self) -> Option<&Finality> {
-        self.process.as_ref().map(|process| &process.finality)
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
     }
 
-    pub fn get_log(&self) -> &MemoryLog {
-        self.process.as_ref().and_then(|process| process.ledger.as_ref()).map_or(&self.disk.log, Ledger::get_log)
+    pub fn get_node(&self) -> Option<&ValidatorNode<LogWriter, ConnectionId>> {
+        Some(&self.process.as_ref()?.node)
     }
 
-    pub fn get_receipt(&self) -> Option<&Receipt> {
-        self.disk.receipt.as_ref()
+    pub fn get_view(&self) -> Option<&Arc<NodeView<SharedLog>>> {
+        self.process.as_ref()?.view.as_ref()
     }
 
-    /// Tests whether the process runs a ledger whose entries it would acknowledge.
-    pub fn is_serving(&self) -> bool {
-        self.process
-            .as_ref()
-            .is_some_and(|process| process.ledger.is_some() && process.finality.get_prover().is_acknowledging())
+    /// Returns the state of the log whose key the running validator has.
+    pub fn get_epoch(&self) -> Option<&Arc<EpochView<SharedLog>>> {
+        self.get_view()?.copies.get(&self.id.log)
     }
 
-    /// Returns the disk as a backup taken now would have it.
-    pub fn copy_disk(&self) -> Disk {
-        let (log, synced_record_count) = (self.get_log().clone(), self.disk.appended_record_count);
-        Disk { synced_size: log.get_size(), log, synced_record_count, ..self.disk.clone() }
-    }
-
-    fn sync_log_if_due(&mut self, now: MissionTime) {
-        if now.0 / LOG_SYNC_INTERVAL_MS > self.disk.last_log_sync.0 / LOG_SYNC_INTERVAL_MS {
-            (self.disk.synced_size, self.disk.last_log_sync) = (self.get_log().get_size(), now);
-        }
+    /// Lists the stored branches of that log, the active one last.
+    pub fn list_branches(&self) -> Vec<SharedLog> {
+        self.disk.get(&self.id.log).map(|files| files.lock().branches.clone()).unwrap_or_default()
     }
 
     pub fn cut_power(&mut self, context: &mut Context) {
-        self.sync_log_if_due(context.now);
-        let Some(process) = self.process.take() else { return };
-        if let Some(ledger) = process.ledger {
-            self.disk.log = ledger.into_log();
-        }
-        self.disk.lose_unsynced_writes(context);
+        self.process = None;
+        self.disk.values().for_each(|files| files.lock().lose_unsynced_writes(context));
     }
 
-    pub fn start_process(&mut self, context: &mut Context) -> anyhow::Result<()> {
-        let InstanceId { log: log_id, number, .. } = self.id;
-        let signer = context.keys.create_signer(KeyOwner::Validator(log_id, number));
-        let (verifier, knowledge) = (context.keys.create_verifier(), self.disk.knowledge.clone());
-        verifier.verify_snapshot(&knowledge.snapshot)?;
-        let config = LedgerConfig {
-            log: log_id,
-            context: context.keys.context.clone(),
-            registry: knowledge.snapshot.state.registry.clone(),
-            signer: Arc::clone(&signer),
+    /// The process starts from genesis, and learns of a later epoch from its disk or a gateway.
+    pub fn start_process(&mut self, context: &Context, options: &SimulationOptions) {
+        let (InstanceId { log, number, .. }, genesis) = (self.id, Arc::new(context.keys.genesis.create_snapshot()));
+        let signer = context.keys.create_signer(KeyOwner::Validator(log, number));
+        let config = Arc::new(NodeConfig {
+            center: log.center,
+            number,
+            peers: (1..=orbital_scenario::VALIDATOR_COUNT).map(ValidatorId).filter(|peer| *peer != number).collect(),
+            identities: vec![ValidatorKey { signer, note_keys: None }],
+            verifier: context.keys.create_verifier(),
             limits: Limits::default(),
-        };
-        let mut finality = Finality::new(verifier, signer, log_id, knowledge)?;
-        let (log, local_time) = (std::mem::take(&mut self.disk.log), context.get_local_time(log_id.center));
-        finality.handle_commit(&log, local_time, log.get_size(), log.get_last_time(), &log.list_control_leaves(0))?;
-        if let Some(receipt) = self.disk.receipt.clone() {
-            finality.handle_receipt(&log, local_time, receipt)?;
-        }
-        let ledger = Ledger::new(get_wall_time(context), config, log, self.disk.wal.clone(), context.random.random())?;
-        let process = self.process.insert(Process {
-            ledger: Some(ledger),
-            finality,
-            announced_deadline: None,
-            fruitless_timeout_count: 0,
+            heartbeat_interval: None,
+            progress_delay: Duration::ZERO,
+            anchor_grace_ms: ANCHOR_GRACE_MS,
+            mirrored_centers: options.has_mirrors.then(Vec::new),
+            spill_storage: None,
         });
-        process.follow_root();
+        let node = ValidatorNode::new(config.clone(), genesis, read_clocks(context, log.center));
+        self.process = Some(Process {
+            node,
+            config,
+            view: None,
+            reads: BTreeMap::new(),
+            announced_deadline: None,
+            idle_timeout_count: 0,
+        });
         self.start_count += 1;
-        Ok(())
     }
 
     /// Returns the true time of the next [`Input::Timeout`].
     pub fn get_deadline(&self, context: &Context) -> Option<MissionTime> {
         let process = self.process.as_ref()?;
-        let ledger_deadline = process.ledger.as_ref().and_then(Ledger::get_deadline);
-        let slack_ms = process.fruitless_timeout_count.saturating_sub(PUNCTUAL_TIMEOUT_COUNT) * 1_000;
+        let deadline = process.node.get_deadline();
+        let slack_ms = process.idle_timeout_count.saturating_sub(PUNCTUAL_TIMEOUT_COUNT) * 1_000;
         let earliest = context.now.add_ms(slack_ms.min(MAX_TIMER_SLACK_MS));
-        let ledger_deadline =
-            ledger_deadline.map(|deadline| earliest.max(MissionTime(deadline.as_nanos().div_ceil(1_000_000) as u64)));
-        let finality_deadline = process.finality.get_deadline().map(|deadline| {
-            let grace_ms = if process.announced_deadline == Some(deadline) { FINALITY_GRACE_MS } else { 0 };
-            context.convert_local_time(self.id.log.center, deadline.add_ms(grace_ms))
+        let monotonic_deadline = deadline.monotonic_time.map(|time| earliest.max(convert_monotonic_time(time)));
+        let read_deadlines = process.reads.values().filter_map(|pending| pending.read.get_deadline());
+        let anchor_deadline = deadline.mission_time.map(|time| {
+            let lead_ms = if process.announced_deadline == Some(time) { 0 } else { ANCHOR_GRACE_MS };
+            context.convert_local_time(self.id.log.center, MissionTime(time.0 - lead_ms))
         });
-        ledger_deadline.into_iter().chain(finality_deadline).min()
+        read_deadlines.map(convert_monotonic_time).chain(monotonic_deadline).chain(anchor_deadline).min()
     }
 
     /// Fails only on an error that no input may cause.
-    pub fn handle_input(&mut self, context: &Context, input: Input) -> anyhow::Result<Vec<Output>> {
-        self.sync_log_if_due(context.now);
-        let Some(process) = &mut self.process else { return Ok(Vec::new()) };
-        let local_time = context.get_local_time(self.id.log.center);
-        let mut outputs = Vec::new();
-        if let Some(ledger) = &mut process.ledger {
-            ledger.set_time(get_wall_time(context), local_time);
-        }
-        match input {
-            Input::Timeout => process.fruitless_timeout_count += 1,
-            Input::Submission(..) | Input::PeerConnection(..) => process.fruitless_timeout_count = 0,
-            _ => {}
-        }
-        let is_evidence = matches!(
-            input,
-            Input::Gateway(FromGateway::Evidence(_) | FromGateway::Certificate(_))
-                | Input::Peer(_, Message::Finality(PeerMessage::Evidence(_)))
-                | Input::Certificate(_)
-        );
-        if !(self.is_faulty && is_evidence) {
-            process.apply_input(&mut self.disk, local_time, input, &mut outputs)?;
-        }
-        match process.drain_effects(&mut self.disk, local_time, &mut outputs) {
-            Err(error) if matches!(error.downcast_ref(), Some(LedgerError::DivergentBlock { .. })) => {
-                anyhow::ensure!(context.scenario.does_center_fork(self.id.log.center), error);
-                self.disk.log = process.ledger.take().map(Ledger::into_log).unwrap_or_default();
-            }
-            result => result?,
-        }
-        Ok(outputs)
-    }
-}
-
-impl Process {
-    /// Gives the ledger what the finality machine has learned from the root.
-    fn follow_root(&mut self) {
-        let Some(ledger) = &mut self.ledger else { return };
-        ledger.set_registry(self.finality.get_pending_operations().get_client_registry().clone());
-        if self.finality.get_prover().get_record().record.status == EpochStatus::Closing {
-            ledger.begin_closing();
-        }
-    }
-
-    fn apply_input(
+    pub fn handle_input(
         &mut self,
-        disk: &mut Disk,
-        now: MissionTime,
+        context: &mut Context,
+        options: &SimulationOptions,
         input: Input,
-        outputs: &mut Vec<Output>,
-    ) -> anyhow::Result<()> {
-        let view = self.ledger.as_ref().map_or(&disk.log, Ledger::get_log);
-        match input {
-            Input::Timeout => match self.finality.get_deadline() {
-                Some(deadline) if deadline <= now && self.announced_deadline != Some(deadline) => {
-                    self.announced_deadline = Some(deadline);
-                    outputs.push(Output::CutReached);
-                }
-                Some(deadline) if deadline.add_ms(FINALITY_GRACE_MS) <= now => {
-                    self.finality.handle_timeout(view, now)?
-                }
-                _ => {}
-            },
-            Input::Peer(sender, Message::Finality(message)) => {
-                self.finality.handle_peer_message(view, now, sender, message)?
-            }
-            Input::Certificate(certificate) => self.finality.handle_certificate(view, certificate)?,
-            // A Byzantine gateway may send anything.
-            Input::Gateway(message) => drop(self.finality.handle_gateway_message(view, now, message)),
-            input => self.apply_ledger_input(disk, input, outputs),
-        }
-        Ok(())
-    }
-
-    fn apply_ledger_input(&mut self, disk: &mut Disk, input: Input, outputs: &mut Vec<Output>) {
-        if let Input::PeerConnection(peer, true) = input {
-            let messages = self.finality.list_peer_messages().into_iter();
-            outputs.extend(messages.map(|message| Output::Send(Some(peer), Message::Finality(message))));
-        }
-        let Some(ledger) = &mut self.ledger else { return };
-        match input {
-            Input::Submission(session, submission) => ledger.handle_submission(session, submission),
-            Input::Peer(sender, Message::Ledger(message)) => ledger.handle_message(sender, message),
-            Input::PeerConnection(peer, is_connected) => ledger.set_peer_connected(peer, is_connected),
-            Input::WalSynced { sync_id, record_count } => {
-                disk.synced_record_count = disk.synced_record_count.max(record_count);
-                ledger.handle_wal_synced(sync_id);
-            }
-            Input::LogSynced { size } => {
-                disk.synced_size = disk.synced_size.max(size);
-                ledger.handle_log_synced(size);
-            }
-            Input::Timeout | Input::Peer(_, Message::Finality(_)) | Input::Gateway(_) | Input::Certificate(_) => {}
-        }
-    }
-
-    fn drain_effects(&mut self, disk: &mut Disk, now: MissionTime, outputs: &mut Vec<Output>) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Vec<Output>> {
+        let Some(process) = self.process.as_mut().filter(|_| !(self.is_faulty && input.is_evidence())) else {
+            return Ok(Vec::new());
+        };
+        let clocks = read_clocks(context, self.id.log.center);
+        process.node.set_time(clocks);
+        let mut step =
+            Step { context, options, clocks, own_log: self.id.log, disk: &mut self.disk, process, outputs: Vec::new() };
+        step.apply_input(input);
         loop {
-            self.drain_ledger(disk, now, outputs)?;
-            let effects = self.finality.take_effects();
+            step.poll_reads();
+            let effects = step.process.node.poll_effects();
             if effects.is_empty() {
-                return Ok(());
+                return Ok(step.outputs);
             }
-            self.follow_root();
-            for effect in effects {
-                outputs.push(match effect {
-                    orbital_finality::Effect::Broadcast(message) => Output::Send(None, Message::Finality(message)),
-                    orbital_finality::Effect::Send(peer, message) => {
-                        Output::Send(Some(peer), Message::Finality(message))
-                    }
-                    orbital_finality::Effect::SendToGateways(message) => Output::SendToGateways(message),
-                    orbital_finality::Effect::ProverChanged => {
-                        disk.knowledge = self.finality.get_prover().get_knowledge().clone();
-                        Output::ProverChanged
-                    }
-                });
+            step.apply_effects(effects)?;
+        }
+    }
+}
+
+impl Input {
+    fn is_evidence(&self) -> bool {
+        matches!(
+            self,
+            Self::Gateway(_, FromGateway::Evidence(_) | FromGateway::Certificate(_))
+                | Self::Peer(_, PeerMessage::Finality(orbital_finality::PeerMessage::Evidence(_)))
+                | Self::Client(
+                    _,
+                    _,
+                    ClientMessage::Request { request: Request::ReportCertificate(_) | Request::ReportEvidence(_), .. }
+                )
+        )
+    }
+}
+
+/// One input of a process, and all that follows from it at the same time.
+struct Step<'a> {
+    context: &'a mut Context,
+    options: &'a SimulationOptions,
+    clocks: Clocks,
+    own_log: LogId,
+    disk: &'a mut Disk,
+    process: &'a mut Process,
+    outputs: Vec<Output>,
+}
+
+impl Step<'_> {
+    fn apply_input(&mut self, input: Input) {
+        let (Process { node, idle_timeout_count, announced_deadline, .. }, log) = (&mut *self.process, self.own_log);
+        if matches!(
+            input,
+            Input::Client(_, _, ClientMessage::Submit(_)) | Input::PeerConnection(..) | Input::SourceReply(..)
+        ) {
+            *idle_timeout_count = 0;
+        }
+        match input {
+            Input::Timeout => {
+                *idle_timeout_count += 1;
+                let deadline = node.get_deadline().mission_time;
+                if deadline != *announced_deadline
+                    && deadline.is_some_and(|time| time <= self.clocks.mission_time.add_ms(ANCHOR_GRACE_MS))
+                {
+                    *announced_deadline = deadline;
+                    self.outputs.push(Output::CutReached);
+                }
             }
+            Input::Client(connection, client, message) => self.handle_client_message(connection, client, message),
+            Input::Peer(peer, message) => node.handle_peer_message(log, peer, message),
+            Input::PeerConnection(peer, true) => node.handle_peer_connected(log, peer, None).unwrap_or_default(),
+            Input::PeerConnection(peer, false) => node.handle_peer_disconnected(log, peer),
+            Input::Gateway(gateway, message) => node.handle_gateway_message(gateway, message),
+            Input::SourceReply(log, source, reply) => node.handle_source_reply(log, source, reply),
+            Input::JobDue(job) => node.handle_job_result(job.run_job()),
+            Input::WalSynced { sync_id, record_count } => {
+                let mut files = self.disk[&log].lock();
+                files.synced_record_count = files.synced_record_count.max(record_count);
+                node.handle_wal_synced(log, Some(sync_id), files.wal.len() > MAX_WAL_RECORD_COUNT);
+            }
+            Input::LogSyncDue(log) => node.handle_log_synced(log, self.disk[&log].lock().sync_log()),
         }
     }
 
-    fn drain_ledger(&mut self, disk: &mut Disk, now: MissionTime, outputs: &mut Vec<Output>) -> anyhow::Result<()> {
-        let Some(ledger) = &mut self.ledger else { return Ok(()) };
-        while let Some(effect) = ledger.poll_effect()? {
-            let log = ledger.get_log();
-            match effect {
-                Effect::Send { recipient, message } => {
-                    outputs.push(Output::Send(Some(recipient), Message::Ledger(message)))
+    /// Like the process, which listens only then, it ignores clients until its stored logs are open.
+    fn handle_client_message(&mut self, connection: ConnectionId, client: PrincipalId, message: ClientMessage) {
+        let Process { node, view: Some(view), reads, .. } = self.process else { return };
+        let (request_id, read) = match message {
+            ClientMessage::Request { id, request } => (id, ClientRead::new(None, request)),
+            ClientMessage::MirrorRequest { id, log, request } => (id, ClientRead::new(Some(log), request)),
+            ClientMessage::Submit(signed) => {
+                return match view.check_submission(client, &signed) {
+                    Ok(()) => node.handle_submission(connection, SharedSubmission::new(signed)),
+                    Err(refusal) => self.send_reply(connection, SubmissionReply::create_refusal(&signed, refusal)),
+                };
+            }
+        };
+        let number = reads.last_key_value().map_or(0, |(number, _)| number + 1);
+        reads.insert(number, PendingRead { connection, request_id, read, has_query: false });
+    }
+
+    fn send_reply(&mut self, connection: ConnectionId, reply: SubmissionReply) {
+        let (view, mut encoder) =
+            (self.process.view.as_ref().expect("the submission met a view"), AnswerEncoder::default());
+        encoder.add_answer(match reply {
+            SubmissionReply::Answer(answer) => answer,
+            SubmissionReply::Lookup(submission) => view.find_commit(&submission),
+        });
+        self.outputs.extend(encoder.take_messages(view).map(|message| Output::Client(connection, message)));
+    }
+
+    fn poll_reads(&mut self) {
+        let Process { node, view: Some(view), reads, .. } = self.process else { return };
+        'reads: for (number, mut pending) in std::mem::take(reads) {
+            while !pending.has_query {
+                match pending.read.poll_effects(self.clocks, view) {
+                    ReadEffects { answer: Some(result), .. } => {
+                        let response = ServerMessage::Response { id: pending.request_id, result };
+                        self.outputs.push(Output::Client(pending.connection, response));
+                        continue 'reads;
+                    }
+                    ReadEffects { job: Some(job), .. } => pending.read.handle_result(job.run_job()),
+                    ReadEffects { query: Some(query), .. } => {
+                        pending.has_query = true;
+                        node.handle_query(number, query);
+                    }
+                    ReadEffects { lease_request, .. } => {
+                        lease_request.into_iter().for_each(|log| node.handle_lease_request(log));
+                        break;
+                    }
                 }
-                Effect::Broadcast(message) => outputs.push(Output::Send(None, Message::Ledger(message))),
-                Effect::AppendWal(record) => {
-                    disk.wal.push(record);
-                    disk.appended_record_count += 1;
-                }
-                Effect::SyncWal(sync_id) => {
-                    outputs.push(Output::Sync(Input::WalSynced { sync_id, record_count: disk.appended_record_count }));
-                }
-                Effect::SyncLog => outputs.push(Output::Sync(Input::LogSynced { size: log.get_size() })),
-                Effect::Verify(job) => ledger.handle_verified(job.verify_submissions()),
-                Effect::ServeChunk { recipient, request } => {
-                    let chunk = request.read_chunk(log).map(|chunk| orbital_ledger::Message::Chunk(Box::new(chunk)));
-                    outputs.extend(chunk.map(|chunk| Output::Send(Some(recipient), Message::Ledger(chunk))));
-                }
-                Effect::Appended(batch) => {
-                    self.fruitless_timeout_count = 0;
-                    self.finality.handle_commit(log, now, batch.size, batch.time, &batch.control_leaves)?
-                }
-                Effect::Certified(receipt) => {
-                    self.finality.handle_receipt(
-                        log,
-                        now,
-                        disk.receipt.insert(Arc::unwrap_or_clone(receipt)).clone(),
-                    )?;
-                }
-                Effect::Conflict(receipt) => {
-                    self.finality.handle_certificate(log, CheckpointCertificate::Receipt(receipt))?
-                }
-                Effect::Reply(reply) => outputs.push(Output::Reply(reply)),
+            }
+            reads.insert(number, pending);
+        }
+    }
+
+    fn apply_effects(&mut self, effects: Effects<LogWriter, ConnectionId>) -> anyhow::Result<()> {
+        effects.view.into_iter().for_each(|view| self.publish_view(view));
+        for (log, effect) in effects.log_effects {
+            self.apply_log_effect(log, effect)?;
+        }
+        let messages = effects.gateway_messages.into_iter();
+        self.outputs.extend(messages.map(|(gateway, message)| Output::SendToGateway(gateway, message)));
+        effects.replies.into_iter().for_each(|(connection, reply)| self.send_reply(connection, reply));
+        for (number, result) in effects.query_results {
+            let pending = self.process.reads.get_mut(&number).expect("a read outlives its query");
+            pending.has_query = false;
+            pending.read.handle_result(result);
+        }
+        for job in effects.jobs {
+            match self.context.random.random_range(0..=self.options.validator_jitter_ms) {
+                0 => self.process.node.handle_job_result(job.run_job()),
+                delay_ms => self.outputs.push(Output::Delayed(delay_ms, Input::JobDue(job))),
             }
         }
-        if disk.wal.len() > MAX_WAL_RECORD_COUNT {
-            (disk.wal, disk.synced_size) = (ledger.create_wal_snapshot(), ledger.get_log().get_size());
-            disk.synced_record_count = disk.appended_record_count;
+        effects.failure.map_or(Ok(()), |failure| Err(failure.into()))
+    }
+
+    fn publish_view(&mut self, view: Arc<NodeView<SharedLog>>) {
+        for (&log, epoch) in &view.copies {
+            let previous = self.disk[&log].lock().published_view.replace(epoch.clone());
+            let Some(previous) = previous.filter(|previous| !Arc::ptr_eq(previous, epoch)) else { continue };
+            let has_new_prover = !Arc::ptr_eq(&previous.prover, &epoch.prover);
+            let get_sizes =
+                |epoch: &EpochView<_>| (epoch.active_branch.get_certified_size(), epoch.get_matching_size());
+            let has_changed = get_sizes(&previous) != get_sizes(epoch)
+                || (has_new_prover && previous.prover.get_record().record != epoch.prover.get_record().record);
+            if has_changed {
+                self.process.idle_timeout_count = 0;
+                self.outputs.push(Output::LogChanged(log));
+            }
+            if has_changed || has_new_prover {
+                self.outputs.push(Output::Delayed(LOG_SYNC_INTERVAL_MS, Input::LogSyncDue(log)));
+            }
+            if log == self.own_log && (has_new_prover || previous.get_matching_size() != epoch.get_matching_size()) {
+                self.outputs.push(Output::ProverChanged);
+            }
+        }
+        self.process.view = Some(view);
+    }
+
+    fn apply_log_effect(&mut self, log: LogId, effect: LogEffect) -> anyhow::Result<()> {
+        let Process { node, config, view, .. } = self.process;
+        let create_files = || Arc::new(Mutex::new(LogFiles::create_empty(self.options.entries_per_s)));
+        let files = self.disk.entry(log).or_insert_with(create_files);
+        match effect {
+            LogEffect::Open(CopyKind::Full) => {
+                node.handle_log_opened(LogWriter::open_log(&config.verifier, log, files)?)
+            }
+            LogEffect::StartConsensus => {
+                let records = files.lock().wal.clone();
+                node.handle_wal_opened(log, records, self.context.random.random());
+                self.outputs.push(Output::ConsensusChanged);
+            }
+            LogEffect::StopConsensus => {
+                let is_closed =
+                    view.as_ref().is_some_and(|view| view.snapshot.state.get_active_validators(log).is_none());
+                anyhow::ensure!(
+                    is_closed || self.context.scenario.does_center_fork(log.center),
+                    "consensus of {log} stopped"
+                );
+                self.outputs.push(Output::ConsensusChanged);
+            }
+            LogEffect::Send(peer, message) => self.outputs.push(Output::Send(peer, message)),
+            LogEffect::AppendWal(record) => {
+                let mut files = files.lock();
+                files.wal.push(record);
+                files.appended_record_count += 1;
+            }
+            LogEffect::SyncWal(sync_id) => {
+                let record_count = files.lock().appended_record_count;
+                self.outputs.push(Output::Delayed(SYNC_DELAY_MS, Input::WalSynced { sync_id, record_count }));
+            }
+            LogEffect::ReplaceWal { records, .. } => {
+                let mut files = files.lock();
+                files.sync_log();
+                (files.wal, files.synced_record_count) = (records, files.appended_record_count);
+            }
+            LogEffect::SyncLog => self.outputs.push(Output::Delayed(SYNC_DELAY_MS, Input::LogSyncDue(log))),
+            LogEffect::RequestSource(source, request) => self.outputs.push(Output::SourceRequest(log, source, request)),
+            LogEffect::Open(CopyKind::ControlEntries) | LogEffect::CloseSources => {}
+            LogEffect::Disconnect(_) | LogEffect::Repair(_) => {
+                anyhow::bail!("{log} has neither a silent peer nor damage")
+            }
         }
         Ok(())
     }
 }
 
-/// Consensus runs on wall time, which in the simulation is the true mission time.
-fn get_wall_time(context: &Context) -> Duration {
-    Duration::from_millis(context.now.0)
+/// Wall time in the simulation is the true mission time.
+fn read_clocks(context: &Context, center: NodeId) -> Clocks {
+    let wall_time = Duration::from_millis(context.now.0);
+    Clocks { monotonic_time: wall_time, lease_time: wall_time, mission_time: context.get_local_time(center) }
+}
+
+fn convert_monotonic_time(time: Duration) -> MissionTime {
+    MissionTime(time.as_nanos().div_ceil(1_000_000) as u64)
 }

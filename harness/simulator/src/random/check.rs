@@ -19,6 +19,7 @@ impl RandomRun {
             bail!("the governance operation with {:?} never took effect", operation.order);
         }
         self.check_plan_agreement(simulation)?;
+        simulation.check_closed_logs()?;
         let operators = simulation.get_operators();
         for result @ CommandReport { index, status, .. } in &report.commands {
             self.check_command(operators, result).with_context(|| {

@@ -14,6 +14,11 @@ const UNUSED_APID: u16 = 1_000;
 pub(super) enum Disruption {
     NodeRestart(NodeId, DiskState),
     ValidatorRestart(NodeId, Vec<ValidatorId>, DiskState),
+    ValidatorIsolation {
+        center: NodeId,
+        number: ValidatorId,
+        duration_ms: u64,
+    },
     /// Two validators of the center get twins.
     ValidatorTwins(NodeId, Vec<ValidatorId>),
     /// An entry for the twins' side of the center.
@@ -59,6 +64,9 @@ impl Disruption {
             }
             Self::ValidatorRestart(center, numbers, disk_state) => {
                 simulation.restart_validators(*center, numbers, *disk_state)
+            }
+            &Self::ValidatorIsolation { center, number, duration_ms } => {
+                simulation.isolate_validator(center, number, duration_ms)
             }
             Self::ValidatorTwins(center, numbers) => simulation.add_validator_twins(*center, numbers),
             &Self::RivalEntry(center) => {

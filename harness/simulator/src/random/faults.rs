@@ -179,6 +179,14 @@ impl RandomRun {
         }
     }
 
+    pub(super) fn add_validator_isolation(&mut self, random: &mut ChaCha8Rng, center: NodeId) {
+        for _ in 0..random.random_range(0..3) {
+            let (number, duration_ms) =
+                (ValidatorId(random.random_range(1..=VALIDATOR_COUNT)), random.random_range(1..3 * HOUR_MS));
+            self.add_disruption(random, Disruption::ValidatorIsolation { center, number, duration_ms });
+        }
+    }
+
     /// Adds each fleet-wide operation to one run in 8, through any center that does not fork.
     pub(super) fn add_operations(&mut self, random: &mut ChaCha8Rng) {
         let mut centers: Vec<_> = self.scenario.fleet.get_centers().collect();

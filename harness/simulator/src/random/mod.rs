@@ -113,6 +113,8 @@ impl RandomRun {
         run.options.has_monotonic_counter = random.random_ratio(1, 3);
         run.add_planner(random);
         run.add_fast_path_faults(random);
+        run.options.has_mirrors = random.random_ratio(1, 16);
+        fleet.get_centers().for_each(|center| run.add_validator_isolation(random, center));
         run.disruptions.sort_by_key(|(time, _)| *time);
         run
     }

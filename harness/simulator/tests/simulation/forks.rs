@@ -2,7 +2,6 @@
 
 use super::*;
 use EntryStatus::{Contested, GroundFinal, Orphaned, RootFinal};
-use orbital_finality::ReadError;
 use orbital_simulator::ForkOptions;
 
 const CENTER: NodeId = CENTERS[2];
@@ -139,7 +138,7 @@ fn read_withheld_winner_as_unavailable_and_start_new_epoch_without_it() {
     let mut simulation = start_simulation(&create_fork_scenario(6, Some(12.0), &[(20.0, CENTER, 1)]), options);
     let [loser, _] = log_on_both_branches(&mut simulation);
     let report = simulation.finish_without_violation();
-    assert_eq!(simulation.read_entry(loser).pop(), Some(Err(ReadError::Unavailable(loser.index))));
+    assert_eq!(simulation.read_entry(loser).pop(), Some(Err(ledger::Refusal::Unavailable)));
     assert_eq!(list_statuses(&report), [CommandStatus::Executed]);
 }
 

@@ -1,6 +1,6 @@
 //! Anchor rounds: when to sign, the exchange of shares, and the delivery of certified anchors to gateways.
 
-use super::{Effect, Finality, FinalityError, PeerMessage};
+use super::{Finality, FinalityError, PeerMessage};
 use crate::schedule;
 use orbital_merkle::MerkleError;
 use orbital_protocol::*;
@@ -65,7 +65,7 @@ impl Finality {
         let checkpoint = Checkpoint::read(view, self.log, size)?;
         let statement = AnchorStatement { checkpoint, is_closing: self.closing_size.is_some() };
         let signature = self.verifier.get_context().sign_bls(&*self.signer, &statement);
-        self.effects.push(Effect::Broadcast(PeerMessage::Share { statement, signature }));
+        self.effects.peer_messages.push((None, PeerMessage::Share { statement, signature }));
         self.add_share(view, validator, statement, signature)
     }
 
@@ -126,7 +126,9 @@ impl Finality {
             self.send_receipt(sender);
         } else if statement.checkpoint.size <= self.anchors.get_anchored_size() {
             let newest = self.anchors.list_certificates().next_back().cloned().map(CheckpointCertificate::Anchor);
-            self.effects.extend(newest.map(|certificate| Effect::Send(sender, PeerMessage::Certificate(certificate))));
+            self.effects
+                .peer_messages
+                .extend(newest.map(|certificate| (Some(sender), PeerMessage::Certificate(certificate))));
             return Ok(());
         }
         self.add_share(view, sender, statement, signature)
@@ -151,7 +153,7 @@ impl Finality {
             return Ok(());
         };
         let certificate = CheckpointCertificate::Anchor(certificate);
-        self.effects.push(Effect::Broadcast(PeerMessage::Certificate(certificate.clone())));
+        self.effects.peer_messages.push((None, PeerMessage::Certificate(certificate.clone())));
         self.add_matching_certificate(view, certificate)?;
         self.compare_held_certificates(view)
     }
@@ -183,7 +185,7 @@ impl Finality {
     ) -> Result<(), FinalityError> {
         if self.is_anchoring() {
             for anchor in self.anchors.read_anchors(view, first_size).take(count) {
-                self.effects.push(Effect::SendToGateways(ToGateway::Anchor(anchor?)));
+                self.effects.gateway_messages.push(ToGateway::Anchor(anchor?));
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Compares the local branch with certificates from other sources and with the root's anchor, and spreads evidence.
 
-use super::{BranchStatus, Effect, Finality, FinalityError, PeerMessage};
+use super::{BranchStatus, Finality, FinalityError, PeerMessage};
 use crate::{RootKnowledge, fork_detector::Comparison};
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -36,15 +36,15 @@ impl Finality {
         }
         let culprits = evidence.verify(self.verifier.get_context(), &self.prover.validators)?;
         tracing::error!(log = %self.log, ?culprits, "validators certified two branches");
-        self.effects.push(Effect::Broadcast(PeerMessage::Evidence(Box::new(evidence.clone()))));
-        self.effects.push(Effect::SendToGateways(ToGateway::Evidence(Box::new(evidence.clone()))));
+        self.effects.peer_messages.push((None, PeerMessage::Evidence(Box::new(evidence.clone()))));
+        self.effects.gateway_messages.push(ToGateway::Evidence(Box::new(evidence.clone())));
         self.round = None;
         self.set_knowledge(RootKnowledge { evidence: Some(Arc::new(evidence)), ..self.prover.knowledge.clone() })
     }
 
     pub(super) fn send_receipt(&mut self, recipient: ValidatorId) {
         let receipt = self.receipt.clone().map(CheckpointCertificate::Receipt);
-        self.effects.extend(receipt.map(|receipt| Effect::Send(recipient, PeerMessage::Certificate(receipt))));
+        self.effects.peer_messages.extend(receipt.map(|receipt| (Some(recipient), PeerMessage::Certificate(receipt))));
     }
 
     pub(super) fn compare_held_certificates(&mut self, view: &dyn LogView) -> Result<(), FinalityError> {

@@ -1,6 +1,6 @@
 //! Passes logged governance operations to the gateways, and revocations from any center to the other validators.
 
-use super::{Effect, Finality, PeerMessage};
+use super::{Finality, PeerMessage};
 use crate::PendingOperations;
 use orbital_protocol::*;
 
@@ -17,7 +17,7 @@ impl Finality {
         }
         let is_new = self.governance.insert_operation(signed)?;
         if is_new {
-            self.effects.push(Effect::Broadcast(PeerMessage::Revocation(signed.clone())));
+            self.effects.peer_messages.push((None, PeerMessage::Revocation(signed.clone())));
         }
         Ok(())
     }
@@ -27,7 +27,7 @@ impl Finality {
         let result = self.governance.insert_operation(signed);
         // A faulty gateway may have been the first to show the operation, so a known one is sent too.
         if result.is_ok() && !signed.operation.compute_id().is_superseded(&self.get_snapshot().state.registry) {
-            self.effects.push(Effect::SendToGateways(ToGateway::Governance(signed.clone())));
+            self.effects.gateway_messages.push(ToGateway::Governance(signed.clone()));
         }
     }
 }

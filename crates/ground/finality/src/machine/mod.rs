@@ -27,15 +27,15 @@ pub enum PeerMessage {
     Revocation(SignedGovernance),
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Effect {
-    /// To every other validator of the log.
-    Broadcast(PeerMessage),
-    Send(ValidatorId, PeerMessage),
-    /// To every reachable gateway.
-    SendToGateways(ToGateway),
-    /// [`Finality::get_prover`] has a new value. Store its [`RootKnowledge`]; nothing has to wait for that.
-    ProverChanged,
+#[derive(Default)]
+#[must_use]
+pub struct Effects {
+    /// Each goes to one other validator of the log, or to all.
+    pub peer_messages: Vec<(Option<ValidatorId>, PeerMessage)>,
+    /// Each goes to every reachable gateway.
+    pub gateway_messages: Vec<ToGateway>,
+    /// Store its [`RootKnowledge`]; nothing has to wait for that.
+    pub new_prover: Option<Arc<Prover>>,
 }
 
 /// How the local log relates to the root's newest anchor.
@@ -79,8 +79,6 @@ pub struct Finality {
     receipt: Option<Receipt>,
     anchors: AnchorPool,
     round: Option<Round>,
-    /// Whether the last head from any gateway was older than the known one.
-    is_gateway_behind: bool,
     detector: ForkDetector,
     commands: CommandTracker,
     gateway_entries: GatewayEntryTracker,
@@ -88,7 +86,7 @@ pub struct Finality {
     governance: PendingOperations,
     /// The changes in this log that are in force.
     plan_changes: PlanChangeSet,
-    effects: Vec<Effect>,
+    effects: Effects,
 }
 
 impl Finality {
@@ -120,12 +118,11 @@ impl Finality {
             receipt: None,
             anchors,
             round: None,
-            is_gateway_behind: false,
             detector: ForkDetector::default(),
             commands: CommandTracker::default(),
             gateway_entries: GatewayEntryTracker::default(),
             command_index: CommandIndex::default(),
-            effects: Vec::new(),
+            effects: Effects::default(),
         })
     }
 
@@ -135,7 +132,7 @@ impl Finality {
         Self { commands: CommandTracker::new(storage.clone()), command_index: CommandIndex::new(storage), ..self }
     }
 
-    pub fn take_effects(&mut self) -> Vec<Effect> {
+    pub fn poll_effects(&mut self) -> Effects {
         std::mem::take(&mut self.effects)
     }
 
@@ -279,7 +276,7 @@ impl Finality {
         if has_new_registry {
             self.plan_changes.set_registry(&registry);
             let pending = self.governance.list_operations().cloned().map(ToGateway::Governance);
-            self.effects.extend(pending.map(Effect::SendToGateways));
+            self.effects.gateway_messages.extend(pending);
             self.commands.reauthorize_commands(view, self.verifier.get_context(), &registry)?;
         }
         self.compare_with_root(view, now)?;
@@ -289,42 +286,12 @@ impl Finality {
         // A gateway merges anchors during a long outage, and may have lost the boundary that has just become final.
         if self.is_anchoring() && has_new_anchor {
             let merged = self.anchors.read_merged_anchor(view)?;
-            self.effects.extend(merged.map(|anchor| Effect::SendToGateways(ToGateway::Anchor(anchor))));
+            self.effects.gateway_messages.extend(merged.map(ToGateway::Anchor));
         }
         if is_new_boundary || has_new_registry || !self.is_anchoring() {
             self.round = None;
         }
         self.handle_timeout(view, now)
-    }
-
-    pub fn handle_gateway_message(
-        &mut self,
-        view: &dyn LogView,
-        now: MissionTime,
-        message: FromGateway,
-    ) -> Result<(), FinalityError> {
-        match message {
-            FromGateway::Head(update) => {
-                let snapshot = Arc::new(update.into_snapshot(self.get_snapshot()));
-                let is_behind = self.get_snapshot().is_newer_than(&snapshot);
-                self.handle_snapshot(view, now, snapshot)?;
-                // A gateway on an old head, after a lost disk for example, cannot use anchors on top of a newer one.
-                if std::mem::replace(&mut self.is_gateway_behind, is_behind) && !is_behind {
-                    self.send_anchors(view, 0, usize::MAX)?;
-                    self.effects.extend(self.list_plan_messages().into_iter().map(Effect::SendToGateways));
-                }
-                Ok(())
-            }
-            FromGateway::Evidence(evidence) => self.handle_evidence(*evidence),
-            FromGateway::Certificate(certificate) => self.handle_certificate(view, certificate),
-            FromGateway::Revocation(signed) => Ok(self.handle_revocation(&signed)?),
-            FromGateway::ValidatorAddresses(_) => Ok(()),
-            FromGateway::RepeatCommands => {
-                let messages = self.list_gateway_messages(view)?;
-                self.effects.extend(messages.into_iter().map(Effect::SendToGateways));
-                Ok(())
-            }
-        }
     }
 
     /// Lists what a validator that has just connected may have missed.
@@ -343,17 +310,19 @@ impl Finality {
     pub fn list_gateway_messages(&self, view: &dyn LogView) -> Result<Vec<ToGateway>, FinalityError> {
         let mut messages: Vec<_> = self.get_pending_evidence().map(ToGateway::Evidence).into_iter().collect();
         messages.extend(self.governance.list_operations().cloned().map(ToGateway::Governance));
-        messages.extend(self.list_plan_messages());
-        if self.is_anchoring() {
-            for anchor in self.anchors.read_anchors(view, 0) {
-                messages.push(ToGateway::Anchor(anchor?));
-            }
-        }
+        messages.extend(self.list_head_dependent_messages(view)?);
         let source = BundleSource { view, prover: &self.prover, receipt: self.get_usable_receipt() };
         messages.extend(
             self.commands.list_bundles(&source)?.into_iter().map(|bundle| ToGateway::Command(Box::new(bundle))),
         );
         Ok(messages)
+    }
+
+    /// Lists what a gateway cannot use while its head is old: the plan changes, and the anchors that are not final.
+    pub fn list_head_dependent_messages(&self, view: &dyn LogView) -> Result<Vec<ToGateway>, FinalityError> {
+        let anchors = self.anchors.read_anchors(view, 0).take(if self.is_anchoring() { usize::MAX } else { 0 });
+        let anchors = anchors.map(|anchor| Ok(ToGateway::Anchor(anchor?)));
+        self.list_plan_messages().into_iter().map(Ok).chain(anchors).collect()
     }
 
     fn get_parameters(&self) -> &Parameters {
@@ -384,9 +353,7 @@ impl Finality {
     fn set_knowledge(&mut self, knowledge: RootKnowledge) -> Result<(), FinalityError> {
         let prover = Prover::new(self.verifier.get_context().genesis_hash, self.log, knowledge);
         self.prover = Arc::new(prover.ok_or(FinalityError::UnknownLog(self.log))?);
-        if !self.effects.contains(&Effect::ProverChanged) {
-            self.effects.push(Effect::ProverChanged);
-        }
+        self.effects.new_prover = Some(self.prover.clone());
         Ok(())
     }
 
@@ -394,7 +361,7 @@ impl Finality {
         let record = self.prover.knowledge.matching_record.as_ref();
         if let Some(record) = record.filter(|record| record.record.checkpoint.size <= self.size) {
             let messages = self.gateway_entries.prove_final_entries(view, record)?;
-            self.effects.extend(messages.into_iter().map(Effect::SendToGateways));
+            self.effects.gateway_messages.extend(messages);
         }
         Ok(())
     }
@@ -427,8 +394,7 @@ impl Finality {
         let receipt = self.get_usable_receipt().cloned();
         let source = BundleSource { view, prover: &self.prover, receipt: receipt.as_ref() };
         let bundles = self.commands.release_bundles(&source, now, first_index)?;
-        self.effects
-            .extend(bundles.into_iter().map(|bundle| Effect::SendToGateways(ToGateway::Command(Box::new(bundle)))));
+        self.effects.gateway_messages.extend(bundles.into_iter().map(|bundle| ToGateway::Command(Box::new(bundle))));
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Passes logged plan changes to the gateways.
 
-use super::{Effect, Finality};
+use super::Finality;
 use orbital_protocol::*;
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ impl Finality {
         let signed = Arc::new(signed.clone());
         self.plan_changes.remove_expired_changes(now);
         match self.plan_changes.insert_change(self.verifier.get_context(), now, Arc::clone(&signed)) {
-            Ok(true) => self.effects.push(Effect::SendToGateways(ToGateway::PlanChange(signed))),
+            Ok(true) => self.effects.gateway_messages.push(ToGateway::PlanChange(signed)),
             Ok(false) => {}
             Err(error) => tracing::debug!(%error, "ignored a logged plan change"),
         }

@@ -53,7 +53,7 @@ fn sign_again_after_shares_are_lost() {
     branch.commit_action(5, "last");
     for node in &mut branch.nodes {
         node.machine.handle_timeout(&branch.log, MissionTime::from_seconds(600)).unwrap();
-        assert_eq!(node.machine.take_effects().len(), 1);
+        assert_eq!(node.machine.poll_effects().peer_messages.len(), 1);
     }
     branch.now = branch.nodes[0].machine.get_deadline().unwrap();
     branch.apply_input(|machine, log, now| machine.handle_timeout(log, now));
@@ -104,23 +104,6 @@ fn send_merged_anchor_on_each_new_final_anchor() {
     branch.receive_snapshot(&snapshot);
     let next = branch.finalize_anchors(&snapshot);
     assert_eq!(next.state.chain.logs[&LOG].get_size(), branch.nodes[0].machine.get_anchored_size());
-}
-
-#[test]
-fn send_anchors_again_when_wiped_gateway_has_caught_up() {
-    let fleet = create_fleet();
-    let genesis = fleet.genesis.create_snapshot();
-    let mut branch = Branch::new(&fleet, &ALL);
-    branch.commit_action(601, "first");
-    let snapshot = branch.finalize_anchors(&genesis);
-    branch.receive_snapshot(&snapshot);
-    branch.commit_action(1201, "second");
-    for (head, expected_count) in [(&snapshot, 0), (&genesis, 0), (&snapshot, 1)] {
-        branch.gateway_messages.clear();
-        let message = FromGateway::Head(Box::new(head.create_update(None)));
-        branch.apply_input(|machine, log, now| machine.handle_gateway_message(log, now, message.clone()));
-        assert_eq!(branch.list_anchors().len(), expected_count);
-    }
 }
 
 /// Runs the timers that are due up to `time_s`.

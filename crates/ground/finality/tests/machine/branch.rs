@@ -81,15 +81,14 @@ impl Branch {
     pub fn apply_input(&mut self, input: impl Fn(&mut Finality, &FillerLog, MissionTime) -> Result<(), FinalityError>) {
         self.nodes.iter_mut().for_each(|node| input(&mut node.machine, &self.log, self.now).unwrap());
         loop {
-            let take_effects = |node: &mut Node| {
-                let sender = node.id;
-                node.machine.take_effects().into_iter().map(move |effect| (sender, effect))
-            };
-            let effects: Vec<_> = self.nodes.iter_mut().flat_map(take_effects).collect();
-            if effects.is_empty() {
+            let effects: Vec<_> = self.nodes.iter_mut().map(|node| (node.id, node.machine.poll_effects())).collect();
+            if effects
+                .iter()
+                .all(|(_, effects)| effects.peer_messages.is_empty() && effects.gateway_messages.is_empty())
+            {
                 return;
             }
-            effects.into_iter().for_each(|(sender, effect)| self.perform_effect(sender, effect));
+            effects.into_iter().for_each(|(sender, effects)| self.apply_effects(sender, effects));
         }
     }
 
@@ -119,23 +118,19 @@ impl Branch {
         self.prove_entry(winner, index).unwrap().verify(&self.fleet.create_verifier()).unwrap().status
     }
 
-    fn perform_effect(&mut self, sender: ValidatorId, effect: Effect) {
-        let (recipient, message) = match effect {
-            Effect::Broadcast(message) => {
-                self.broadcasts.push((sender, message.clone()));
-                (None, message)
+    fn apply_effects(&mut self, sender: ValidatorId, effects: Effects) {
+        for message in effects.gateway_messages {
+            if !self.gateway_messages.contains(&message) {
+                self.gateway_messages.push(message);
             }
-            Effect::Send(recipient, message) => (Some(recipient), message),
-            Effect::SendToGateways(message) => {
-                if !self.gateway_messages.contains(&message) {
-                    self.gateway_messages.push(message);
-                }
-                return;
+        }
+        for (recipient, message) in effects.peer_messages {
+            for node in
+                self.nodes.iter_mut().filter(|node| node.id != sender && recipient.is_none_or(|id| id == node.id))
+            {
+                node.machine.handle_peer_message(&self.log, self.now, sender, message.clone()).unwrap();
             }
-            Effect::ProverChanged => return,
-        };
-        for node in self.nodes.iter_mut().filter(|node| node.id != sender && recipient.is_none_or(|id| id == node.id)) {
-            node.machine.handle_peer_message(&self.log, self.now, sender, message.clone()).unwrap();
+            self.broadcasts.extend(recipient.is_none().then_some((sender, message)));
         }
     }
 }

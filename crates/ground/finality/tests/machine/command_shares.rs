@@ -1,7 +1,7 @@
 //! An operator who floods commands fills only its own share of the open commands.
 
 use crate::branch::*;
-use orbital_finality::{Effect, MAX_OPEN_COMMANDS_PER_AUTHOR};
+use orbital_finality::MAX_OPEN_COMMANDS_PER_AUTHOR;
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 
@@ -29,11 +29,11 @@ fn commit_leaves(branch: &mut Branch, leaves: impl IntoIterator<Item = Leaf>) ->
     let receipt = branch.fleet.sign_receipt(Checkpoint::read(log, LOG, log.get_size()).unwrap(), ALL);
     machine.handle_commit(log, branch.now, log.get_size(), branch.now, &leaves).unwrap();
     machine.handle_receipt(log, branch.now, receipt).unwrap();
-    let get_index = |effect| match effect {
-        Effect::SendToGateways(ToGateway::Command(bundle)) => Some(bundle.index),
+    let get_index = |message| match message {
+        ToGateway::Command(bundle) => Some(bundle.index),
         _ => None,
     };
-    machine.take_effects().into_iter().filter_map(get_index).collect()
+    machine.poll_effects().gateway_messages.into_iter().filter_map(get_index).collect()
 }
 
 #[test]

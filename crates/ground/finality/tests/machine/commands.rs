@@ -98,6 +98,6 @@ fn repeat_open_commands_on_request_of_a_gateway() {
     let mut branch = Branch::new(&fleet, &ALL);
     branch.commit_entry(50, create_command(&fleet, HOUSEKEEPING_APID, 1));
     let expected = std::mem::take(&mut branch.gateway_messages);
-    branch.apply_input(|machine, log, now| machine.handle_gateway_message(log, now, FromGateway::RepeatCommands));
-    assert_eq!((branch.gateway_messages.len(), branch.gateway_messages), (1, expected));
+    let messages = branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
+    assert_eq!((messages.len(), messages), (1, expected));
 }

@@ -35,8 +35,7 @@ fn spread_a_signed_revocation_that_a_gateway_shows_to_one_validator() {
     let fleet = create_fleet();
     let mut branch = Branch::new(&fleet, &ALL);
     let mut deliver_revocation = |signed| {
-        let result =
-            branch.nodes[0].machine.handle_gateway_message(&branch.log, branch.now, FromGateway::Revocation(signed));
+        let result = branch.nodes[0].machine.handle_revocation(&signed).map_err(FinalityError::from);
         branch.apply_input(|_, _, _| Ok(()));
         (result, count_refusing_validators(&branch))
     };

@@ -9,7 +9,6 @@ use crate::{
     Batch, Effect, LedgerConfig, LedgerLog, Limits, Message, Mode, Rejection, Share, SharedSubmission, SyncId,
     VerificationResult, WalRecord,
     admission::Admission,
-    catch_up::Transfer,
     mempool::{Mempool, PeerWeights},
     receipts::ShareCollector,
     tip::Tip,
@@ -117,7 +116,7 @@ pub struct Ledger<Log, Ticket> {
     certify_at: Option<Duration>,
     request_shares_at: Option<Duration>,
 
-    transfer: Option<Transfer>,
+    transfer: Option<transfer::Transfer>,
 }
 
 impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
@@ -227,8 +226,6 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             Message::Share(share) => self.handle_share(sender, share),
             Message::ShareRequest { size } => self.handle_share_request(sender, size),
             Message::Receipt(receipt) => self.handle_receipt(receipt),
-            Message::ChunkRequest(request) => self.handle_chunk_request(sender, request),
-            Message::Chunk(chunk) => self.handle_chunk(sender, chunk),
         }
         self.drain_replica();
     }
@@ -267,7 +264,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
 
     /// Returns when [`Self::set_time`] and [`Self::poll_effect`] are next due, if no input arrives before.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let transfer_deadline = self.transfer.as_ref().map(Transfer::get_deadline);
+        let transfer_deadline = self.transfer.as_ref().and_then(transfer::Transfer::get_deadline);
         let own_deadlines =
             [self.inspect_mempool_at, self.send_shares_at, self.certify_at, self.request_shares_at, transfer_deadline];
         own_deadlines.into_iter().chain([self.replica.get_deadline()]).flatten().min()

@@ -35,8 +35,8 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                     let result = self.apply_block(id, &block);
                     self.record_failure(result);
                 }
-                ConsensusEffect::CatchUp { certificate, peer } => {
-                    self.start_transfer(certificate, ValidatorId::from_index(peer.into()));
+                ConsensusEffect::CatchUp { certificate, .. } => {
+                    self.start_transfer(certificate);
                 }
             }
         }

@@ -1,33 +1,93 @@
-//! Runs the transfer that [`crate::catch_up`] describes.
+//! Lets the log catch up when the peers no longer hold the blocks that this validator lacks.
+//!
+//! The target is the log size of a commit certificate. Its root is trusted once more validators than can be faulty
+//! have signed it: a receipt would need a full quorum besides this validator. The driver fetches the records with an
+//! [`orbital_transfer::Replicator`].
 
-use super::{Ledger, LedgerError};
-use crate::{
-    Effect, LedgerLog, Message,
-    catch_up::{DeferredChunk, Transfer},
-};
+use super::Ledger;
+use crate::{Effect, LedgerLog, Message, Share};
 use orbital_bft::Certificate;
-use orbital_protocol::{Checkpoint, ValidatorId, codec};
-use orbital_transfer::{ChunkRequest, CopyTally, CopyVerdict, RecordChunk};
-use std::time::Duration;
+use orbital_protocol::{Checkpoint, Hash, ValidatorId, codec};
+use orbital_transfer::LogRecord;
+use std::{collections::BTreeMap, time::Duration};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A sync starts at half of this, and the transfer pauses at all of it. Other writers on the disk wait for each sync.
 const MAX_UNSYNCED_BYTES: usize = 8 << 20;
-/// Any positive delay lets the driver write its sockets first.
-const APPEND_DELAY: Duration = Duration::from_micros(1);
+
+pub(super) struct Transfer {
+    certificate: Certificate,
+    /// `None` until enough validators have signed it.
+    target_root: Option<Hash>,
+    /// Each peer's unverified share for the target size.
+    shares: BTreeMap<ValidatorId, Share>,
+    request_shares_at: Option<Duration>,
+    /// When the transfer started or last appended records.
+    progress_at: Duration,
+    /// The appended bytes that are not durable yet.
+    unsynced_bytes: usize,
+    /// The log size and `unsynced_bytes` at the time of the unfinished sync request.
+    syncing: Option<(u64, usize)>,
+}
+
+impl Transfer {
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.request_shares_at
+    }
+
+    pub fn record_share(&mut self, sender: ValidatorId, share: Share) {
+        if share.size == self.get_target_size() {
+            self.shares.insert(sender, share);
+        }
+    }
+
+    fn get_target_size(&self) -> u64 {
+        self.certificate.vote.block.position
+    }
+}
 
 impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
+    /// Returns the tree toward which [`Self::handle_records`] needs records now. Call it after draining the effects.
+    pub fn get_catch_up_target(&self) -> Option<Checkpoint> {
+        let transfer = self.transfer.as_ref().filter(|transfer| transfer.unsynced_bytes < MAX_UNSYNCED_BYTES)?;
+        let target = Checkpoint { log: self.log_id, size: transfer.get_target_size(), root: transfer.target_root? };
+        (self.get_size() < target.size).then_some(target)
+    }
+
+    /// Takes records that are verified to extend a prefix of the log toward a [`Self::get_catch_up_target`].
+    pub fn handle_records(&mut self, records: &[LogRecord]) {
+        let end_index = records.last().map_or(0, |record| record.get_indexes().end);
+        let Some(transfer) = self.transfer.as_mut().filter(|transfer| end_index <= transfer.get_target_size()) else {
+            return;
+        };
+        let appended = match self.log.append_records(records) {
+            Ok(Some(appended)) => appended,
+            // A block was committed during the fetch.
+            Ok(None) => return,
+            Err(error) => return self.record_failure(Err(error.into())),
+        };
+        (transfer.progress_at, self.has_new_input) = (self.now, true);
+        transfer.unsynced_bytes += codec::get_encoded_size(&records);
+        for client in self.mempool.list_clients().chain(self.admission.list_clients()).collect::<Vec<_>>() {
+            let next_sequence = self.log.get_next_sequence(client);
+            self.mempool.remove_committed(self.now, client, next_sequence, true);
+            self.admission.mark_sequences_used(client, next_sequence, appended.size);
+        }
+        self.announce_append(appended);
+    }
+
     /// Reports that the first `size` entries of the entry log are durable. The driver may call it at any time.
     pub fn handle_log_synced(&mut self, size: u64) {
         self.has_new_input = true;
         self.durable_size = self.durable_size.max(size);
-        if let Some(transfer) = &mut self.transfer {
-            transfer.finish_sync(size);
+        let Some(transfer) = &mut self.transfer else { return };
+        if let Some((_, byte_count)) = transfer.syncing.take_if(|(requested_size, _)| *requested_size <= size) {
+            transfer.unsynced_bytes -= byte_count;
         }
     }
 
-    pub(super) fn start_transfer(&mut self, certificate: Certificate, peer: ValidatorId) {
+    pub(super) fn start_transfer(&mut self, certificate: Certificate) {
         // A stalled transfer may aim at a size that too few live validators hold. The core then names a lower one.
         let is_stalled = |transfer: &mut Transfer| {
             self.now >= transfer.progress_at + STALL_TIMEOUT
@@ -36,17 +96,21 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         };
         let unsynced_bytes = self.transfer.take_if(is_stalled).map_or(0, |transfer| transfer.unsynced_bytes);
         if self.transfer.is_none() {
-            // The leader is the busiest validator.
-            let source = if self.get_status().leader == Some(peer) { self.get_next_peer(peer) } else { peer };
-            self.transfer = Some(Transfer { unsynced_bytes, ..Transfer::new(self.now, certificate, source) });
+            let (shares, request_shares_at, progress_at) = (BTreeMap::new(), Some(self.now), self.now);
+            self.transfer = Some(Transfer {
+                certificate,
+                target_root: None,
+                shares,
+                request_shares_at,
+                progress_at,
+                unsynced_bytes,
+                syncing: None,
+            });
             self.has_new_input = true;
         }
     }
 
     pub(super) fn advance_transfer(&mut self) {
-        if self.is_due(self.transfer.as_ref().map(Transfer::get_deadline)) {
-            self.append_deferred_chunk();
-        }
         let Some(mut transfer) = self.transfer.take() else { return };
         let (first_index, target_size) = (self.get_size(), transfer.get_target_size());
         let (committed, target) = (self.replica.get_status().committed, transfer.certificate.vote.block);
@@ -62,110 +126,21 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             self.has_new_input = true;
             return self.drain_replica();
         }
-        let is_retry = transfer.retry_at <= self.now;
-        if is_retry {
-            transfer.retry_at = self.now + RETRY_INTERVAL;
-        }
         if transfer.syncing.is_none()
             && (first_index >= target_size || transfer.unsynced_bytes >= MAX_UNSYNCED_BYTES / 2)
         {
             transfer.syncing = Some((first_index, transfer.unsynced_bytes));
             self.effects.push_back(Effect::SyncLog);
         }
-        if first_index < target_size {
-            if transfer.target_root.is_none() {
-                transfer.target_root = self.shares.find_attested_root(&mut transfer.shares);
-            }
-            if is_retry && transfer.request.take().is_some() {
-                transfer.source = self.get_next_peer(transfer.source);
-            }
-            if transfer.target_root.is_some() {
-                self.request_chunk(&mut transfer, first_index);
-            } else if is_retry {
-                self.effects.push_back(Effect::Broadcast(Message::ShareRequest { size: target_size }));
-            }
+        if transfer.target_root.is_none() {
+            transfer.target_root = self.shares.find_attested_root(&mut transfer.shares);
+        }
+        if transfer.target_root.is_some() || first_index >= target_size {
+            transfer.request_shares_at = None;
+        } else if self.is_due(transfer.request_shares_at) {
+            transfer.request_shares_at = Some(self.now + RETRY_INTERVAL);
+            self.effects.push_back(Effect::Broadcast(Message::ShareRequest { size: target_size }));
         }
         self.transfer = Some(transfer);
-    }
-
-    fn request_chunk(&mut self, transfer: &mut Transfer, first_index: u64) {
-        if transfer.request.is_none() && transfer.unsynced_bytes < MAX_UNSYNCED_BYTES {
-            let request = ChunkRequest { from_index: first_index, tree_size: transfer.get_target_size() };
-            (transfer.request, transfer.retry_at) = (Some(request), self.now + RETRY_INTERVAL);
-            self.send_message(transfer.source, Message::ChunkRequest(request));
-        }
-    }
-
-    pub(super) fn handle_chunk_request(&mut self, sender: ValidatorId, request: ChunkRequest) {
-        if request.from_index < request.tree_size && request.tree_size <= self.get_size() {
-            self.effects.push_back(Effect::ServeChunk { recipient: sender, request });
-        }
-    }
-
-    /// Accepts the chunk from any peer, so that a reply that outlasts [`RETRY_INTERVAL`] still counts.
-    pub(super) fn handle_chunk(&mut self, sender: ValidatorId, chunk: Box<RecordChunk>) {
-        self.append_deferred_chunk();
-        let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.request == Some(chunk.request)) else {
-            return;
-        };
-        let next_request = ChunkRequest { from_index: chunk.get_end_index(), ..chunk.request };
-        // The target is the end of a block, so no record extends beyond it.
-        if chunk.records.is_empty() || next_request.from_index > next_request.tree_size {
-            return;
-        }
-        let is_requested =
-            next_request.from_index < next_request.tree_size && transfer.unsynced_bytes < MAX_UNSYNCED_BYTES;
-        let (next_request, append_at) = (is_requested.then_some(next_request), self.now + APPEND_DELAY);
-        transfer.deferred_chunk = Some(DeferredChunk { sender, chunk, next_request, append_at });
-        if let Some(request) = next_request {
-            self.send_message(sender, Message::ChunkRequest(request));
-        }
-    }
-
-    fn append_deferred_chunk(&mut self) {
-        if let Some(deferred) = self.transfer.as_mut().and_then(|transfer| transfer.deferred_chunk.take()) {
-            let result = self.append_chunk(deferred);
-            self.record_failure(result);
-        }
-    }
-
-    fn append_chunk(&mut self, deferred: DeferredChunk) -> Result<(), LedgerError> {
-        let DeferredChunk { sender, chunk, next_request, .. } = deferred;
-        let (size, next_peer) = (self.get_size(), self.get_next_peer(sender));
-        let Some(transfer) = self.transfer.as_mut().filter(|_| chunk.request.from_index == size) else {
-            return Ok(());
-        };
-        let root = transfer.target_root.expect("a chunk is requested only for an attested root");
-        let target = Checkpoint { log: self.log_id, size: transfer.get_target_size(), root };
-        let validators = self.registry.get_validators(self.log_id).expect("the registry keeps every validator set");
-        let key = validators.get_keys(sender).expect("handle_message has checked the sender").ed25519;
-        let is_first_copy = !transfer.tally.has_copy_from(&key);
-        match transfer.tally.add_copy(&self.context, &self.registry, self.log_id, key, &chunk.records, false) {
-            Ok(CopyVerdict::Confirmed | CopyVerdict::Signed) => {}
-            Ok(CopyVerdict::Unconfirmed) if is_first_copy => {
-                (transfer.request, transfer.source) = (None, next_peer);
-                return Ok(());
-            }
-            Ok(CopyVerdict::Unconfirmed) | Err(_) => return Ok(()),
-        }
-        let appended = self.log.append_records(&chunk.records, &|frontier| chunk.is_prefix_of(frontier, &target))?;
-        // The next peer is asked at the retry time. After a fork no peer's chunk may fit, for hours.
-        let Some(appended) = appended else { return Ok(()) };
-        (transfer.request, transfer.progress_at, transfer.retry_at) =
-            (next_request, self.now, self.now + RETRY_INTERVAL);
-        transfer.tally = CopyTally::default();
-        transfer.unsynced_bytes += codec::get_encoded_size(&chunk.records);
-        for client in self.mempool.list_clients().chain(self.admission.list_clients()).collect::<Vec<_>>() {
-            let next_sequence = self.log.get_next_sequence(client);
-            self.mempool.remove_committed(self.now, client, next_sequence, true);
-            self.admission.mark_sequences_used(client, next_sequence, appended.size);
-        }
-        self.announce_append(appended);
-        Ok(())
-    }
-
-    fn get_next_peer(&self, peer: ValidatorId) -> ValidatorId {
-        let next = ValidatorId::from_index(usize::from(peer.0) % self.validator_count);
-        if next == self.own_id { self.get_next_peer(next) } else { next }
     }
 }

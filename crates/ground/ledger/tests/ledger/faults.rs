@@ -1,8 +1,7 @@
-//! Lost messages, power loss, lost disks, and peers that lie about shares or records.
+//! Lost messages, power loss, lost disks, and peers that lie about shares.
 
 use crate::network::*;
 use orbital_ledger::{Outcome, *};
-use orbital_merkle::CompactRange;
 use orbital_protocol::*;
 use rand::RngExt;
 use std::{cell::Cell, rc::Rc, time::Duration};
@@ -126,58 +125,5 @@ fn catch_up_when_own_vote_is_needed_for_any_receipt() {
     network.run_for(Duration::from_secs(10));
     assert!(network.chunk_count > 0 && is_committed(&network.replies.last().unwrap().outcome));
     assert_eq!(network.get_status(ValidatorId(7)).size, 601);
-    network.check_logs();
-}
-
-#[test]
-fn catch_up_despite_altered_and_truncated_chunks() {
-    let mut network = start_center_with_long_log();
-    let log = network.ledgers[&ValidatorId(1)].get_log().clone();
-    // The client's key signs the altered records, so that only the tree can expose them.
-    let (context, signer) =
-        (network.fleet.context.clone(), network.fleet.create_signer(KeyOwner::Principal(CLIENTS[0])));
-    let mut altered_count = 0;
-    network.filter = Box::new(move |_, _, mut message| {
-        if let Message::Chunk(chunk) = &mut message
-            && altered_count < 2
-            // The successor of a refused chunk is requested ahead and then ignored, so altering it would test nothing.
-            && chunk.request.from_index == 0
-        {
-            altered_count += 1;
-            chunk.records.truncate(1);
-            let mut submission = chunk.records[0].signed.clone();
-            let end_index = if altered_count == 1 { 4 } else { 3 };
-            match altered_count {
-                1 => submission.submission.entries[0] = Entry::OperatorAction { bytes: Vec::new() },
-                // These three leaves are a true prefix of the log.
-                _ => submission.submission.entries.truncate(3),
-            }
-            chunk.records[0].signed = submission.submission.sign(&context, &*signer);
-            chunk.successor = Some(log.read_leaf(end_index).unwrap());
-            chunk.suffix = CompactRange::read(&log, end_index + 1, chunk.request.tree_size).unwrap();
-        }
-        Some(message)
-    });
-    network.start_validator(ValidatorId(7));
-    network.run_until_idle();
-    assert!(network.chunk_count > 2);
-    network.check_logs();
-}
-
-#[test]
-fn store_original_signatures_despite_two_peers_and_revoked_client() {
-    let mut network = start_center_with_long_log();
-    network.filter = Box::new(|sender, _, mut message| {
-        if let (2 | 3, Message::Chunk(chunk)) = (sender.0, &mut message) {
-            chunk.records.last_mut().unwrap().signed.signature.0[63] ^= 1;
-        }
-        Some(message)
-    });
-    let mut registry = Registry::clone(&network.fleet.genesis.registry);
-    registry.principals.remove(&CLIENTS[0]);
-    network.start_validator(ValidatorId(7));
-    network.update_ledger(ValidatorId(7), |ledger| ledger.set_registry(Hashed::new(registry)));
-    network.run_until_idle();
-    assert!(network.chunk_count > 3);
     network.check_logs();
 }

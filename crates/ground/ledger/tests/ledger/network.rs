@@ -21,6 +21,7 @@ enum Event {
     Verified(VerificationResult),
     WalSynced(SyncId, usize),
     LogSynced(MemoryLog),
+    ChunkDue,
 }
 
 #[derive(Clone, Default)]
@@ -180,14 +181,6 @@ impl Network {
                 }
                 Effect::SyncLog => self.schedule_event(id, Event::LogSynced(ledger.get_log().clone())),
                 Effect::Verify(job) => self.schedule_event(id, Event::Verified(job.verify_submissions())),
-                Effect::ServeChunk { recipient, request } => {
-                    self.chunk_count += 1;
-                    self.send_message(
-                        id,
-                        recipient,
-                        Message::Chunk(Box::new(request.read_chunk(ledger.get_log()).unwrap())),
-                    );
-                }
                 Effect::Certified(receipt) => {
                     let validators = self.fleet.genesis.registry.get_validators(LOG).unwrap();
                     receipt.verify(&self.fleet.context, validators).unwrap();
@@ -196,6 +189,9 @@ impl Network {
                 Effect::Appended(_) => {}
                 Effect::Reply(reply) => self.replies.push(reply),
             }
+        }
+        if ledger.get_catch_up_target().is_some() {
+            self.schedule_event(id, Event::ChunkDue);
         }
         self.ledgers.insert(id, ledger);
     }
@@ -225,6 +221,15 @@ impl Network {
         }
     }
 
+    /// Returns the next records of a catch-up, from any running validator whose chunk verifies.
+    fn fetch_records(&self, id: ValidatorId) -> Option<Vec<orbital_transfer::LogRecord>> {
+        let (target, log) = (self.ledgers[&id].get_catch_up_target()?, self.ledgers[&id].get_log());
+        let request = orbital_transfer::ChunkRequest { from_index: log.get_size(), tree_size: target.size };
+        let frontier = orbital_merkle::CompactRange::read(log, 0, log.get_size()).unwrap();
+        let mut chunks = self.ledgers.values().filter_map(|source| request.read_chunk(source.get_log()).ok());
+        chunks.find(|chunk| chunk.extend_frontier(&frontier, &target).is_ok()).map(|chunk| chunk.records)
+    }
+
     fn schedule_event(&mut self, id: ValidatorId, event: Event) {
         self.event_count += 1;
         let delay = Duration::from_micros(self.random.random_range(100..1_000));
@@ -235,6 +240,12 @@ impl Network {
         let disk = self.disks.entry(id).or_default();
         match event {
             Event::Message(sender, message) => self.update_ledger(id, |ledger| ledger.handle_message(sender, message)),
+            Event::ChunkDue => {
+                if let Some(records) = self.fetch_records(id) {
+                    self.chunk_count += 1;
+                    self.update_ledger(id, |ledger| ledger.handle_records(&records));
+                }
+            }
             Event::Verified(result) => self.update_ledger(id, |ledger| ledger.handle_verified(result)),
             Event::WalSynced(sync_id, record_count) => {
                 disk.synced_record_count = disk.synced_record_count.max(record_count);

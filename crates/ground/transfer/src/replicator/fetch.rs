@@ -12,6 +12,8 @@ pub(super) enum FetchGoal {
     Anchor,
     /// A ground-final tree, which must extend the local log.
     Receipt(Arc<Receipt>),
+    /// A tree that consensus has committed, which must extend the local log.
+    CatchUp,
     /// The end of a damaged span, with the records that have been fetched.
     Repair(Vec<LogRecord>),
 }
@@ -36,7 +38,7 @@ pub(super) struct Fetch {
     /// Whether the sources were polled again because too few of them offered the target.
     pub has_surveyed: bool,
     /// The tree before the next record.
-    frontier: CompactRange,
+    pub frontier: CompactRange,
     /// Runs before any record is requested.
     search: Option<ForkSearch>,
 }
@@ -78,7 +80,9 @@ impl Fetch {
             return Ok(fork_index.map(|fork_index| LogWrite::SetBranchAside { fork_index }));
         }
         let LogResponse::Records(chunk) = response else { return Err(SourceFault::UnexpectedResponse.into()) };
-        let frontier = chunk.extend_frontier(&self.frontier, &self.target)?;
+        let frontier = chunk.extend_sparse_frontier(&self.frontier, &self.target, |range, end| {
+            view.append_skipped_leaves(range, end)
+        })?;
         let ends_at_anchor = self.goal == FetchGoal::Anchor && frontier.get_end() >= self.target.size;
         if frontier.get_end() > self.target.size && !ends_at_anchor {
             return Err(SourceFault::TreeMismatch { tree_size: self.target.size }.into());
@@ -116,7 +120,11 @@ impl Fetch {
     fn accept_records(&mut self, records: Vec<LogRecord>, frontier: CompactRange) -> Option<LogWrite> {
         self.is_finished = frontier.get_end() >= self.target.size;
         (self.frontier, self.attempt) = (frontier, Attempt::default());
-        let FetchGoal::Repair(span_records) = &mut self.goal else { return Some(LogWrite::Append(records)) };
+        let span_records = match &mut self.goal {
+            FetchGoal::Repair(span_records) => span_records,
+            FetchGoal::CatchUp => return Some(LogWrite::CatchUp(records)),
+            FetchGoal::Anchor | FetchGoal::Receipt(_) => return Some(LogWrite::Append(records)),
+        };
         span_records.extend(records);
         if self.is_finished { Some(LogWrite::Repair(std::mem::take(span_records))) } else { None }
     }

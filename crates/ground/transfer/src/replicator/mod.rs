@@ -7,8 +7,8 @@
 //! 3. the anchor of an older root head, if the newest one is lost;
 //! 4. the largest receipt.
 //!
-//! A log that consensus writes gets only the first. Its validator must not change branches while the epoch is active:
-//! it could sign checkpoints on both, and fork evidence would convict it.
+//! A log that consensus writes gets only the first, and the tree to which its ledger catches up. Its validator must not
+//! change branches while the epoch is active: it could sign checkpoints on both, and be convicted of the fork.
 //!
 //! # Driver contract
 //!
@@ -44,6 +44,8 @@ pub struct ReplicatorConfig {
 #[derive(Debug, PartialEq, Eq)]
 pub enum LogWrite {
     Append(Vec<LogRecord>),
+    /// Records toward the tree of [`Replicator::handle_catch_up_target`]. They may be appended after the next poll.
+    CatchUp(Vec<LogRecord>),
     /// The root's anchor has another entry at `fork_index`.
     SetBranchAside {
         fork_index: u64,
@@ -82,6 +84,7 @@ pub struct Replicator {
     fetched_receipt: Option<Arc<Receipt>>,
     /// The tree before a damaged span, and the tree after it.
     damage: Option<(CompactRange, Checkpoint)>,
+    catch_up_target: Option<Checkpoint>,
     /// The last repair failed, so the log's growth has the next turn.
     defers_repair: bool,
     sources: Sources,
@@ -104,6 +107,7 @@ impl Replicator {
             certified_size: 0,
             fetched_receipt: None,
             damage: None,
+            catch_up_target: None,
             defers_repair: false,
             fetch: None,
             resume_at: Some(Duration::ZERO),
@@ -133,6 +137,16 @@ impl Replicator {
     pub fn handle_damage(&mut self, now: Duration, start: CompactRange, end: Checkpoint) {
         (self.damage, self.fetch) = ((start.get_end() < end.size).then_some((start, end)), None);
         self.sources.start_survey(now);
+    }
+
+    /// Sets the tree that consensus needs. Repeat the call once a [`LogWrite::CatchUp`] is appended or refused.
+    pub fn handle_catch_up_target(&mut self, now: Duration, view: &dyn LogView, target: Option<Checkpoint>) {
+        let is_current = |fetch: &Fetch| Some(fetch.target) == target && fetch.frontier.get_end() == view.get_size();
+        self.fetch.take_if(|fetch| fetch.goal == FetchGoal::CatchUp && !is_current(fetch));
+        if target.is_some() && target != self.catch_up_target {
+            self.sources.start_survey(now);
+        }
+        self.catch_up_target = target;
     }
 
     /// Takes the answer to the source's request. `None` reports a timeout or a transport error.
@@ -228,7 +242,7 @@ impl Replicator {
     }
 
     fn needs_sources(&self) -> bool {
-        self.damage.is_some() || self.is_following()
+        self.damage.is_some() || self.catch_up_target.is_some() || self.is_following()
     }
 
     fn pause_after_error(&mut self, now: Duration, error: MerkleError) {
@@ -311,11 +325,13 @@ impl Replicator {
         match write {
             Some(LogWrite::Repair(_)) => self.damage = None,
             Some(LogWrite::SetBranchAside { .. }) => (self.config.has_orphaned_branch, self.certified_size) = (true, 0),
-            Some(LogWrite::Append(_)) | None => {}
+            Some(LogWrite::Append(_) | LogWrite::CatchUp(_)) | None => {}
         }
         self.effects.write = write;
-        if let Some(Fetch { goal: FetchGoal::Receipt(receipt), .. }) = self.fetch.take_if(|fetch| fetch.is_finished) {
-            self.fetched_receipt = Some(receipt);
+        match self.fetch.take_if(|fetch| fetch.is_finished).map(|fetch| fetch.goal) {
+            Some(FetchGoal::Receipt(receipt)) => self.fetched_receipt = Some(receipt),
+            Some(FetchGoal::CatchUp) => self.catch_up_target = None,
+            _ => {}
         }
     }
 }

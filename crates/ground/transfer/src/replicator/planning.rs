@@ -43,6 +43,14 @@ impl Replicator {
         }
         if !self.is_following() {
             self.is_settled = true;
+            // Consensus may append at any time, so the size is read once.
+            let size = view.get_size();
+            if let Some(target) = self
+                .catch_up_target
+                .filter(|target| self.fetch.is_none() && size < target.size && self.is_offered(target))
+            {
+                self.fetch = Some(Fetch::new(FetchGoal::CatchUp, CompactRange::read(view, 0, size)?, target));
+            }
         } else if self.fetch.is_none() {
             match self.select_target(view) {
                 Some((goal, target)) => {

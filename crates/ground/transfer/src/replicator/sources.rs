@@ -161,7 +161,9 @@ impl Sources {
 
     pub fn get_poll_deadline(&self, is_growing: bool) -> Option<Duration> {
         let poll_times = self.list.iter().filter(|source| source.is_idle()).map(Source::get_poll_time);
-        poll_times.chain(is_growing.then_some(self.origin_poll_at)).min()
+        let origins =
+            self.list.iter().filter(|source| is_growing && source.id.center == self.origin && source.is_idle());
+        poll_times.chain(origins.map(|source| source.fault_backoff.end.max(self.origin_poll_at))).min()
     }
 
     /// Returns the idle source that satisfies `is_candidate` and answered fastest, so that a slow one is used once.

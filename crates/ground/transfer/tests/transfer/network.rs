@@ -140,13 +140,13 @@ impl Network {
         let effects = self.replicator.poll_effects(self.now, &self.local.log);
         assert_eq!(effects.local_error, None);
         match effects.write {
-            Some(LogWrite::Append(records)) => {
+            Some(LogWrite::Append(records) | LogWrite::CatchUp(records)) => {
                 assert_eq!(records[0].first_index, self.local.log.get_size());
-                self.local.log.append_records(&records, &|_| true).unwrap().unwrap();
+                self.local.log.append_records(&records).unwrap().unwrap();
             }
             Some(LogWrite::SetBranchAside { fork_index }) => {
                 self.fork_indexes.push(fork_index);
-                self.local.log = self.local.log.copy_prefix(fork_index.saturating_sub(4));
+                self.local.log = self.local.log.copy_prefix(fork_index.saturating_sub(1));
             }
             Some(LogWrite::Repair(records)) => self.repairs.push(records),
             None => {}

@@ -32,6 +32,47 @@ fn repair_records_of_a_revoked_key_only_from_three_identical_copies() {
     assert!(network.repairs == [list_records(&log)]);
 }
 
+fn assert_catch_up(network: &mut Network, log: &MemoryLog) {
+    network.set_logs(1..=2, log);
+    network.replicator.handle_catch_up_target(network.now, &network.local.log, Some(compute_checkpoint(log)));
+    network.run_for(SETTLING_TIME);
+    assert_eq!(network.local.log.get_size(), 0);
+    network.set_logs(3..=6, log);
+    network.run_for(SETTLING_TIME);
+    assert!(list_records(&network.local.log) == list_records(log));
+}
+
+#[test]
+fn catch_up_with_the_original_signatures_of_a_revoked_key() {
+    let mut network = Network::new(Role::Member);
+    let log = create_revoked_log(&mut network);
+    assert_catch_up(&mut network, &log);
+}
+
+#[test]
+fn catch_up_despite_altered_and_truncated_chunks() {
+    for is_truncated in [false, true] {
+        let mut network = Network::new(Role::Member);
+        let log = network.extend_log(&MemoryLog::default(), LONG_SUBMISSION_COUNT, 0);
+        let (fleet, source_log) = (network.fleet.clone(), log.clone());
+        network.filter = alter_chunks(move |chunk| {
+            chunk.records.truncate(1);
+            let mut submission = chunk.records[0].signed.submission.clone();
+            match is_truncated {
+                // These three leaves are a true prefix of the log.
+                true => submission.entries.truncate(3),
+                false => submission.entries[0] = Entry::OperatorAction { bytes: Vec::new() },
+            }
+            // The client's key signs the altered record, so that only the tree can expose it.
+            chunk.records[0].signed =
+                submission.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Principal(CLIENT)));
+            chunk.successor = source_log.read_leaf(chunk.get_end_index()).ok();
+            chunk.suffix = CompactRange::read(&source_log, chunk.get_end_index() + 1, chunk.request.tree_size).unwrap();
+        });
+        assert_catch_up(&mut network, &log);
+    }
+}
+
 #[test]
 fn mirror_the_original_signatures_of_a_revoked_key() {
     let mut network = Network::new(Role::Mirror);

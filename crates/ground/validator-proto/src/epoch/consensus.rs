@@ -21,18 +21,16 @@ struct PeerLink {
 }
 
 #[derive(Default)]
-pub(super) struct PeerState {
+struct PeerState {
     link: Option<PeerLink>,
     /// The processes that have dialed with the peer's key, the current one last.
     process_ids: VecDeque<u64>,
     has_reported_newer_process: bool,
-    /// Each peer gets one chunk read at a time.
-    pub is_chunk_pending: bool,
 }
 
 pub(crate) struct Consensus<Log, Ticket> {
     pub ledger: Ledger<Log, Ticket>,
-    pub(super) peers: Vec<PeerState>,
+    peers: Vec<PeerState>,
     pub needs_wal_snapshot: bool,
     log: LogId,
     clocks: Clocks,

@@ -5,7 +5,7 @@ use crate::{
     clients::{IndexQuery, ReadOutcome, describe_storage_failure},
     job::Stage,
 };
-use orbital_finality::{BranchStatus, Effect, Finality, FinalityError, Prover, RootKnowledge};
+use orbital_finality::{BranchStatus, Effects, Finality, FinalityError, Prover, RootKnowledge};
 use orbital_merkle::MerkleError;
 use orbital_protocol::{
     ledger::{MAX_LOCATION_COUNT, Refusal},
@@ -13,6 +13,7 @@ use orbital_protocol::{
 };
 use std::{sync::Arc, time::Duration};
 
+const MAX_QUEUED_LEAF_COUNT: usize = 128;
 const CONTROL_PAGE_LEAF_COUNT: usize = 1024;
 /// The delay after a failed read of the log, during which the scrubber can repair it.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -21,25 +22,38 @@ pub(crate) enum FinalityInput {
     Peer(ValidatorId, orbital_finality::PeerMessage),
     PeerUp(ValidatorId),
     GatewayUp(NodeId),
+    GatewayCaughtUp(NodeId),
     Certificate(CheckpointCertificate),
     Evidence(Box<ForkEvidence>),
     Revocation(SignedGovernance),
     Query(u64, IndexQuery),
 }
 
-/// The changes to the log that the stage has not seen yet. Its size does not depend on their number.
+/// The changes to the log that the stage has not seen yet. Its size is bounded.
 pub(crate) struct Progress<Reader> {
     /// The branch to start again on.
     pub new_branch: Option<Reader>,
     /// The log's size and the time of its last leaf.
     pub end: Option<(u64, MissionTime)>,
-    pub has_control_leaves: bool,
+    /// `None` if they must be read from the log. Such a read delays the write-ahead log on the same disk.
+    pub control_leaves: Option<Vec<(u64, Leaf)>>,
     pub receipt: Option<Arc<Receipt>>,
 }
 
 impl<Reader> Default for Progress<Reader> {
     fn default() -> Self {
-        Self { new_branch: None, end: None, has_control_leaves: false, receipt: None }
+        Self { new_branch: None, end: None, control_leaves: Some(Vec::new()), receipt: None }
+    }
+}
+
+impl<Reader> Progress<Reader> {
+    pub fn add_control_leaves(&mut self, new_leaves: Option<Vec<(u64, Leaf)>>) {
+        match (&mut self.control_leaves, new_leaves) {
+            (Some(leaves), Some(new_leaves)) if leaves.len() + new_leaves.len() <= MAX_QUEUED_LEAF_COUNT => {
+                leaves.extend(new_leaves)
+            }
+            _ => self.control_leaves = None,
+        }
     }
 }
 
@@ -90,12 +104,12 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
         }
     }
 
-    fn add_progress(&mut self, Progress { new_branch, end, has_control_leaves, receipt }: Progress<Reader>) {
+    fn add_progress(&mut self, Progress { new_branch, end, control_leaves, receipt }: Progress<Reader>) {
         if let Some(reader) = new_branch {
             *self = Self::new(self.config.clone(), self.log, self.machine.get_prover().get_knowledge().clone(), reader);
         }
         self.unreported.end = end.or(self.unreported.end);
-        self.unreported.has_control_leaves |= has_control_leaves;
+        self.unreported.add_control_leaves(control_leaves);
         if receipt.is_some() {
             self.unreported.receipt = receipt;
         }
@@ -104,8 +118,8 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     /// Reads the new control entries from the log in pages, so that a flood of them needs no queue.
     fn report_progress(&mut self, now: MissionTime) -> Result<(), FinalityError> {
         while let Some((size, last_time)) = self.unreported.end {
-            let mut leaves = Vec::new();
-            if self.unreported.has_control_leaves {
+            let mut leaves = self.unreported.control_leaves.as_mut().map(std::mem::take).unwrap_or_default();
+            if self.unreported.control_leaves.is_none() {
                 let page = self.reader.read_control_leaves(self.reported_size, CONTROL_PAGE_LEAF_COUNT);
                 leaves = page.map_err(MerkleError::from)?;
                 leaves.retain(|(index, _)| *index < size);
@@ -114,7 +128,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             let last_leaf = leaves.get(CONTROL_PAGE_LEAF_COUNT - 1);
             let (end, time) = last_leaf.map_or((size, last_time), |(index, leaf)| (index + 1, leaf.time));
             if last_leaf.is_none() {
-                (self.unreported.end, self.unreported.has_control_leaves) = (None, false);
+                (self.unreported.end, self.unreported.control_leaves) = (None, Some(Vec::new()));
             }
             assert!(
                 end >= self.reported_size,
@@ -142,6 +156,10 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
                 let messages = self.machine.list_gateway_messages(&self.reader)?.into_iter();
                 self.output.gateway_messages.extend(messages.map(|message| (Some(center), message)));
             }
+            FinalityInput::GatewayCaughtUp(center) => {
+                let messages = self.machine.list_head_dependent_messages(&self.reader)?.into_iter();
+                self.output.gateway_messages.extend(messages.map(|message| (Some(center), message)));
+            }
             FinalityInput::Certificate(certificate) => self.machine.handle_certificate(&self.reader, certificate)?,
             FinalityInput::Evidence(evidence) => self.machine.handle_evidence(*evidence)?,
             FinalityInput::Revocation(signed) => self.machine.handle_revocation(&signed)?,
@@ -156,7 +174,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     /// Returns the entries' indexes, and whether one of them is the requested command itself.
     fn read_index(&self, query: IndexQuery) -> Result<(Vec<u64>, bool), Refusal> {
         // An incomplete history would deny a committed command.
-        if self.unreported.has_control_leaves {
+        if self.unreported.control_leaves.is_none() {
             return Err(Refusal::NotReady);
         }
         let result = match query {
@@ -178,18 +196,14 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     fn take_output(&mut self) -> FinalityOutput {
         let mut output = std::mem::take(&mut self.output);
         let is_mirror = self.log.center != self.config.center;
-        for effect in self.machine.take_effects() {
-            match effect {
-                Effect::Broadcast(message) => output.peer_messages.push((None, message)),
-                Effect::Send(recipient, message) => output.peer_messages.push((Some(recipient), message)),
-                // A mirror does not speak for the log's center, except to expose a fork.
-                Effect::SendToGateways(message) if is_mirror && !matches!(message, ToGateway::Evidence(_)) => {}
-                Effect::SendToGateways(message) => output.gateway_messages.push((None, message)),
-                Effect::ProverChanged => output.new_prover = Some(self.machine.get_prover().clone()),
-            }
-        }
+        let Effects { peer_messages, mut gateway_messages, new_prover } = self.machine.poll_effects();
+        // A mirror does not speak for the log's center, except to expose a fork.
+        gateway_messages.retain(|message| !is_mirror || matches!(message, ToGateway::Evidence(_)));
+        output.gateway_messages.extend(gateway_messages.into_iter().map(|message| (None, message)));
+        output.peer_messages.extend(peer_messages);
         let is_matching = self.machine.get_branch_status() == BranchStatus::Matching;
         FinalityOutput {
+            new_prover,
             revocations: self.machine.get_pending_operations().list_revocations().cloned().collect(),
             matching_head: is_matching.then(|| self.machine.get_snapshot().clone()),
             anchored_size: self.machine.get_anchored_size(),

@@ -18,10 +18,8 @@ use crate::{
 use consensus::Consensus;
 use finality::Progress;
 use orbital_finality::{Prover, RootKnowledge};
-use orbital_ledger::{AppendedBatch, Effect, Ledger, LedgerConfig, LedgerError, Message, SharedSubmission, WalRecord};
-use orbital_merkle::MerkleError;
+use orbital_ledger::{AppendedBatch, Effect, Ledger, LedgerConfig, LedgerError, SharedSubmission, WalRecord};
 use orbital_protocol::{ledger::Refusal, *};
-use orbital_transfer::RecordChunk;
 use std::{sync::Arc, time::Duration};
 use transfer::TransferEvent;
 
@@ -45,6 +43,8 @@ pub(crate) struct Epoch<Log: EpochLog, Ticket> {
     progress: Progress<Log::Reader>,
     finality_deadline: Deadline,
     transfer_deadline: Option<Duration>,
+    /// The last one that the transfer stage was given.
+    catch_up_target: Option<Checkpoint>,
 }
 
 impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
@@ -80,9 +80,10 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             view,
             writer: WriterState::Unused(writer),
             finality: StageSlot::new(finality),
-            progress: Progress { new_branch: None, end, has_control_leaves: true, receipt },
+            progress: Progress { new_branch: None, end, control_leaves: None, receipt },
             finality_deadline: Deadline { monotonic_time: None, mission_time: None },
             transfer_deadline: None,
+            catch_up_target: None,
         };
         matching_heads.into_iter().for_each(|head| epoch.adopt_matching_head(head));
         epoch
@@ -194,20 +195,6 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
         Ok(())
     }
 
-    pub fn send_chunk(
-        &mut self,
-        peer: ValidatorId,
-        result: Result<Box<RecordChunk>, MerkleError>,
-        effects: &mut Effects<Log, Ticket>,
-    ) {
-        let Ok(consensus) = self.get_consensus() else { return };
-        consensus.peers[peer.get_index()].is_chunk_pending = false;
-        match result.map(|chunk| PeerMessage::Ledger(Message::Chunk(chunk))) {
-            Ok(message) => effects.log_effects.push((self.view.log, LogEffect::Send(Some(peer), message))),
-            Err(error) => tracing::warn!(log = %self.view.log, %error, "cannot read a chunk"),
-        }
-    }
-
     /// Returns the revocations that are pending in this log.
     pub fn finish_finality_job(
         &mut self,
@@ -233,7 +220,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
         if self.view.anchored_size != output.anchored_size {
             self.edit_view().anchored_size = output.anchored_size;
         }
-        self.finality_deadline.mission_time = output.deadline;
+        self.finality_deadline.mission_time = output.deadline.map(|time| time.add_ms(self.config.anchor_grace_ms));
         output.retry_at.into_iter().for_each(|time| self.schedule_finality_job(time));
         output.revocations
     }
@@ -243,10 +230,17 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
         for event in output.events {
             match event {
                 TransferEvent::Effect(effect) => effects.log_effects.push((log, effect)),
-                TransferEvent::Appended(appended) => self.record_append(&appended, Duration::ZERO),
+                TransferEvent::Appended(appended) => self.record_append(appended, Duration::ZERO),
+                TransferEvent::CatchUp(records) => {
+                    if let Ok(consensus) = self.get_consensus() {
+                        consensus.ledger.handle_records(&records);
+                    }
+                    // The stage must learn whether the ledger has taken them.
+                    self.transfer.request_job();
+                }
                 TransferEvent::BranchChanged { active, orphaned, end } => {
                     let (new_branch, receipt) = (Some(active.reader.clone()), active.receipt.clone());
-                    self.progress = Progress { new_branch, end: Some(end), has_control_leaves: true, receipt };
+                    self.progress = Progress { new_branch, end: Some(end), control_leaves: None, receipt };
                     self.finality.request_job();
                     let view = self.edit_view();
                     (view.active_branch, view.orphaned_branches, view.tree_cache) = (active, orphaned, Arc::default());
@@ -285,8 +279,13 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             let job = self.finality.start_job(clocks, (head.clone(), std::mem::take(&mut self.progress)));
             effects.jobs.push(Job(Work::Finality(log, job)));
         }
+        let target = self.get_consensus().ok().and_then(|consensus| consensus.ledger.get_catch_up_target());
+        if target != self.catch_up_target {
+            self.catch_up_target = target;
+            self.transfer.request_job();
+        }
         if self.transfer.is_job_due() || (self.transfer.is_idle() && is_due(self.transfer_deadline)) {
-            effects.jobs.push(Job(Work::Transfer(log, self.transfer.start_job(clocks, self.view.clone()))));
+            effects.jobs.push(Job(Work::Transfer(log, self.transfer.start_job(clocks, (self.view.clone(), target)))));
         }
     }
 
@@ -325,19 +324,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
                     effects.jobs.push(Job(Work::Verification(log, job)));
                     return Ok(());
                 }
-                Effect::ServeChunk { recipient, request } => {
-                    let was_pending =
-                        std::mem::replace(&mut consensus.peers[recipient.get_index()].is_chunk_pending, true);
-                    if !was_pending {
-                        effects.jobs.push(Job(Work::ChunkRead(
-                            log,
-                            recipient,
-                            request,
-                            self.view.active_branch.reader.clone(),
-                        )));
-                    }
-                }
-                Effect::Appended(appended) => self.record_append(&appended, report_at),
+                Effect::Appended(appended) => self.record_append(appended, report_at),
                 Effect::Certified(receipt) => self.record_receipt(receipt, report_at),
                 Effect::Conflict(receipt) => self.report_conflict(receipt),
                 Effect::Reply(reply) => effects.replies.push(SubmissionReply::from_ledger(reply)),
@@ -358,10 +345,10 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
     }
 
     /// The finality stage hears of control entries at once, and of others at `report_at`.
-    fn record_append(&mut self, appended: &AppendedBatch, report_at: Duration) {
+    fn record_append(&mut self, appended: AppendedBatch, report_at: Duration) {
         self.progress.end = Some((appended.size, appended.time));
-        self.progress.has_control_leaves |= !appended.control_leaves.is_empty();
-        self.schedule_finality_job(if self.progress.has_control_leaves { Duration::ZERO } else { report_at });
+        self.schedule_finality_job(if appended.control_leaves.is_empty() { report_at } else { Duration::ZERO });
+        self.progress.add_control_leaves(Some(appended.control_leaves));
     }
 
     fn record_receipt(&mut self, receipt: Arc<Receipt>, report_at: Duration) {

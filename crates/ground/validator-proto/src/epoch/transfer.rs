@@ -25,6 +25,8 @@ pub(crate) enum TransferInput<Log> {
 pub(crate) enum TransferEvent<Reader> {
     Effect(LogEffect),
     Appended(AppendedBatch),
+    /// Records for consensus to append.
+    CatchUp(Vec<LogRecord>),
     /// The active branch was set aside. `end` is the size of the new one and the time of its last leaf.
     BranchChanged {
         active: Branch<Reader>,
@@ -126,7 +128,15 @@ impl<Log: EpochLog> TransferStage<Log> {
 
     fn apply_write(&mut self, epoch: &EpochView<Log::Reader>, write: LogWrite) -> Result<(), SourceError> {
         let event = match write {
-            LogWrite::Append(records) => TransferEvent::Appended(self.prepare_writer(epoch)?.store_records(&records)?),
+            LogWrite::Append(records) => {
+                let writer = self.prepare_writer(epoch)?;
+                writer.reserve_space()?;
+                let appended = writer.append_records(&records)?;
+                TransferEvent::Appended(
+                    appended.ok_or_else(|| SourceError("the records do not continue the log".into()))?,
+                )
+            }
+            LogWrite::CatchUp(records) => TransferEvent::CatchUp(records),
             LogWrite::SetBranchAside { fork_index } => self.set_branch_aside(epoch, fork_index)?,
             LogWrite::Repair(records) => TransferEvent::Effect(LogEffect::Repair(records)),
         };
@@ -177,14 +187,21 @@ impl<Log: EpochLog> TransferStage<Log> {
 }
 
 impl<Log: EpochLog> Stage for TransferStage<Log> {
-    type Context = Arc<EpochView<Log::Reader>>;
+    /// The second field is the target of a ledger that catches up.
+    type Context = (Arc<EpochView<Log::Reader>>, Option<Checkpoint>);
     type Input = TransferInput<Log>;
     type Output = TransferOutput<Log::Reader>;
 
-    fn process_inputs(&mut self, clocks: Clocks, epoch: Self::Context, inputs: Vec<Self::Input>) -> Self::Output {
+    fn process_inputs(
+        &mut self,
+        clocks: Clocks,
+        (epoch, target): Self::Context,
+        inputs: Vec<Self::Input>,
+    ) -> Self::Output {
         let now = clocks.monotonic_time - self.started_at;
         self.machine.handle_sources(self.list_sources(&epoch));
         self.machine.handle_head(now, &self.reader, epoch.get_head().clone(), epoch.get_matching_size());
+        self.machine.handle_catch_up_target(now, &self.reader, target);
         // A reply that was queued before the writer is handled under the newer head too.
         let (writers, others): (Vec<_>, _) =
             inputs.into_iter().partition(|input| matches!(input, TransferInput::Writer(_)));

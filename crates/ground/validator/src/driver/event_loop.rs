@@ -218,7 +218,6 @@ impl Driver {
         };
         match kind {
             JobKind::Verification { .. } => drop(tokio::task::spawn_blocking(run_job)),
-            JobKind::ChunkRead => drop(self.node.runtime.spawn_blocking(run_job)),
             JobKind::Root => self.workers.spawn_task(&self.node, Worker::Root, run_job)?,
             JobKind::Finality(log) => self.workers.spawn_task(&self.node, Worker::Finality(log), run_job)?,
             JobKind::Transfer(log) => self.workers.spawn_task(&self.node, Worker::Transfer(log), run_job)?,

@@ -3,7 +3,7 @@
 use super::Epoch;
 use crate::node::Node;
 use orbital_ledger::{AppendedBatch, LedgerLog, SharedSubmission};
-use orbital_merkle::{CompactRange, SourceError};
+use orbital_merkle::SourceError;
 use orbital_protocol::{LogView, MissionTime, PrincipalId};
 use orbital_storage::{EntryLog, LogReader, LogRecord, StorageError};
 use orbital_validator_proto::EpochLog;
@@ -55,12 +55,8 @@ impl LedgerLog for StoredLog {
         Ok(self.finish_append(appended))
     }
 
-    fn append_records(
-        &mut self,
-        records: &[LogRecord],
-        is_expected: &dyn Fn(&CompactRange) -> bool,
-    ) -> Result<Option<AppendedBatch>, SourceError> {
-        match self.writer.append_records(records, &[], is_expected) {
+    fn append_records(&mut self, records: &[LogRecord]) -> Result<Option<AppendedBatch>, SourceError> {
+        match self.writer.append_records(records, &[], |_verified_by_replicator| true) {
             Ok(appended) => Ok(Some(self.finish_append(appended))),
             Err(StorageError::InvalidRecords(_)) => Ok(None),
             Err(error) => Err(error.into()),
@@ -79,7 +75,7 @@ impl EpochLog for StoredLog {
         self.writer.get_orphaned_branches().iter().map(|branch| branch.reader.clone()).collect()
     }
 
-    fn store_records(&mut self, records: &[LogRecord]) -> Result<AppendedBatch, SourceError> {
+    fn reserve_space(&mut self) -> Result<(), SourceError> {
         let min_free_bytes = self.node.config.mirror.min_free_bytes;
         if self.epoch.is_mirror
             && let Some(free_bytes) = self.node.measure_available_disk_bytes().filter(|bytes| *bytes < min_free_bytes)
@@ -91,8 +87,7 @@ impl EpochLog for StoredLog {
         if self.writer.get_unwritten_bytes() >= LOG_SYNC_BYTES {
             self.writer.get_syncer().sync_log()?;
         }
-        let appended = self.writer.append_records(records, &[], |_verified_by_replicator| true)?;
-        Ok(self.finish_append(appended))
+        Ok(())
     }
 
     fn set_branch_aside(&mut self, fork_index: u64) -> Result<(), SourceError> {
