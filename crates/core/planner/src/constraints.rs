@@ -1,0 +1,112 @@
+//! What makes a schedule feasible, and a checker that is independent of the search.
+
+use crate::pass::{Pass, Radio, group_by_radio};
+use itertools::Itertools;
+use orbital_protocol::MissionTime;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BookingRules {
+    /// The time that a radio needs from the end of one pass to the start of the next.
+    pub slew_ms: u64,
+    /// The least time between the starts of two passes of one satellite radio.
+    pub min_interval_ms: u64,
+    /// The greatest time between the starts of a satellite's ground passes, unless its baseline has a greater one.
+    pub max_interval_ms: u64,
+}
+
+impl Default for BookingRules {
+    fn default() -> Self {
+        Self { slew_ms: 60_000, min_interval_ms: 90 * 60_000, max_interval_ms: 6 * 3_600_000 }
+    }
+}
+
+impl BookingRules {
+    /// Returns whether one radio cannot serve both passes. Only a satellite's radio has a least interval.
+    pub(crate) fn has_conflict(&self, first: &Pass, second: &Pass, is_satellite_radio: bool) -> bool {
+        (is_satellite_radio && first.start.0.abs_diff(second.start.0) < self.min_interval_ms)
+            || first.is_within_slew(second, self.slew_ms)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("{0} is not an opportunity with a contact in each direction")]
+    NotAnOpportunity(Pass),
+    #[error("{0} is fixed, and is not booked")]
+    MissingFixedPass(Pass),
+    #[error("{radio} cannot serve both {first} and {second}")]
+    RadioConflict { radio: Radio, first: Pass, second: Pass },
+    #[error("{radio} has {pass_count} passes, and a budget of {budget}")]
+    WrongPassCount { radio: Radio, pass_count: usize, budget: usize },
+    #[error("{radio} has {interval_ms} ms between two passes, and a limit of {limit_ms} ms")]
+    LongInterval { radio: Radio, interval_ms: u64, limit_ms: u64 },
+}
+
+/// The budget of one satellite radio. A ground radio must use all of its passes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Budget {
+    pub pass_count: usize,
+    pub max_interval_ms: u64,
+}
+
+pub(crate) struct Constraints {
+    pub rules: BookingRules,
+    /// The bookable passes, sorted.
+    pub opportunities: Vec<Pass>,
+    pub fixed: Vec<Pass>,
+    /// The first interval of a radio starts with this period, and its last interval ends with it.
+    pub period: Range<MissionTime>,
+    pub baseline: BTreeMap<Radio, Vec<Pass>>,
+}
+
+impl Constraints {
+    pub fn get_budget(&self, radio: Radio) -> Budget {
+        let passes = self.baseline.get(&radio).map_or(&[][..], Vec::as_slice);
+        Budget {
+            pass_count: passes.len(),
+            max_interval_ms: self.compute_longest_interval(passes).max(self.rules.max_interval_ms),
+        }
+    }
+
+    fn compute_longest_interval(&self, passes: &[Pass]) -> u64 {
+        let times = itertools::chain!([self.period.start], passes.iter().map(|pass| pass.start), [self.period.end]);
+        times.tuple_windows().map(|(earlier, later)| later.get_ms_since(earlier)).max().unwrap_or(0)
+    }
+
+    /// Checks that the sorted `passes` are opportunities that the radios can serve together.
+    pub fn check_bookings(&self, passes: &[Pass]) -> Result<(), Violation> {
+        if let Some(pass) = passes.iter().find(|pass| self.opportunities.binary_search(pass).is_err()) {
+            return Err(Violation::NotAnOpportunity(*pass));
+        }
+        for (radio, passes) in group_by_radio(passes) {
+            for (first, second) in passes.into_iter().tuple_windows() {
+                if self.rules.has_conflict(&first, &second, radio.node.is_satellite()) {
+                    return Err(Violation::RadioConflict { radio, first, second });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks every constraint on the sorted `passes`.
+    pub fn check_schedule(&self, passes: &[Pass]) -> Result<(), Violation> {
+        self.check_bookings(passes)?;
+        if let Some(pass) = self.fixed.iter().find(|pass| passes.binary_search(pass).is_err()) {
+            return Err(Violation::MissingFixedPass(*pass));
+        }
+        let groups = group_by_radio(passes);
+        for &radio in groups.keys().chain(self.baseline.keys()).filter(|radio| radio.node.is_satellite()) {
+            let (passes, budget) = (groups.get(&radio).map_or(&[][..], Vec::as_slice), self.get_budget(radio));
+            if passes.len() > budget.pass_count || (!radio.is_crosslink && passes.len() < budget.pass_count) {
+                return Err(Violation::WrongPassCount { radio, pass_count: passes.len(), budget: budget.pass_count });
+            }
+            let interval_ms = self.compute_longest_interval(passes);
+            if !radio.is_crosslink && interval_ms > budget.max_interval_ms {
+                return Err(Violation::LongInterval { radio, interval_ms, limit_ms: budget.max_interval_ms });
+            }
+        }
+        Ok(())
+    }
+}

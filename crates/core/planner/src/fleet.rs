@@ -1,0 +1,100 @@
+//! The nodes that vote and relay, with dense indexes.
+
+use crate::Pass;
+use orbital_protocol::{MissionTime, NodeId};
+use std::collections::BTreeSet;
+
+/// Data that a node gets later than this before the end of a pass is assumed not to cross that pass. It covers the
+/// handshake, the transfer of blocks and votes, and the delay from a submission to its block.
+pub const TRANSFER_MARGIN_MS: u64 = 60_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Quorums {
+    /// The votes that each of the two phases needs.
+    pub two_phase: usize,
+    /// The votes that finalize a block in one sweep. `None` if the fast path is off.
+    pub fast: Option<usize>,
+}
+
+impl Quorums {
+    /// Returns the default quorums of a committee of `satellite_count`.
+    pub fn from_committee_size(satellite_count: usize) -> Self {
+        let two_phase = 2 * satellite_count / 3 + 1;
+        Self { two_phase, fast: Some((4 * satellite_count + 1).saturating_sub(2 * two_phase).div_ceil(3)) }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Fleet {
+    pub quorums: Quorums,
+    satellites: Vec<NodeId>,
+    centers: Vec<NodeId>,
+    has_wan: bool,
+}
+
+/// A pass between two node indexes, shortened by the transfer margin.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Link {
+    pub start: MissionTime,
+    pub end: MissionTime,
+    pub nodes: [u16; 2],
+}
+
+impl Fleet {
+    /// Passes of other nodes than `nodes` carry nothing, so leaving a node out models its failure.
+    pub fn new(nodes: &BTreeSet<NodeId>, quorums: Quorums, has_wan: bool) -> Self {
+        let satellites = nodes.iter().copied().filter(|node| node.is_satellite()).collect();
+        let centers = nodes.iter().copied().filter(|node| node.is_center()).collect();
+        // Every gateway must endorse a block of the fast path, which takes a WAN.
+        Self { quorums: Quorums { fast: quorums.fast.filter(|_| has_wan), ..quorums }, satellites, centers, has_wan }
+    }
+
+    /// Returns the fleet whose committee is all satellites among `nodes`, with the default quorums.
+    pub fn from_nodes(nodes: &BTreeSet<NodeId>, has_wan: bool) -> Self {
+        let satellite_count = nodes.iter().filter(|node| node.is_satellite()).count();
+        Self::new(nodes, Quorums::from_committee_size(satellite_count), has_wan)
+    }
+
+    pub fn get_satellites(&self) -> &[NodeId] {
+        &self.satellites
+    }
+
+    pub fn get_centers(&self) -> &[NodeId] {
+        &self.centers
+    }
+
+    pub(crate) fn get_node_count(&self) -> usize {
+        self.satellites.len() + if self.has_wan { 1 } else { self.centers.len() }
+    }
+
+    /// Satellites have the lowest indexes. With a WAN, all centers share one index.
+    pub(crate) fn get_index(&self, node: NodeId) -> Option<usize> {
+        if node.is_satellite() {
+            return self.satellites.binary_search(&node).ok();
+        }
+        let center_index = self.centers.binary_search(&node).ok()?;
+        Some(self.satellites.len() + if self.has_wan { 0 } else { center_index })
+    }
+
+    /// Returns `None` if `pass` has a node outside the fleet or is no longer than the transfer margin.
+    pub(crate) fn create_link(&self, pass: &Pass) -> Option<Link> {
+        let nodes = [self.get_index(pass.satellite)? as u16, self.get_index(pass.peer)? as u16];
+        let end = MissionTime(pass.end.0.saturating_sub(TRANSFER_MARGIN_MS));
+        (pass.start < end).then_some(Link { start: pass.start, end, nodes })
+    }
+
+    pub(crate) fn create_links(&self, passes: &[Pass]) -> Vec<Link> {
+        passes.iter().filter_map(|pass| self.create_link(pass)).collect()
+    }
+}
+
+impl Link {
+    /// Draws whether the pass is missed in `trial`. The draw depends on no other pass, so two plans that share a
+    /// pass miss it in the same trials, and their difference has little noise.
+    pub fn is_missed(&self, trial: u64, miss_probability: f64) -> bool {
+        use rand::{RngExt, SeedableRng};
+        let nodes = u64::from(self.nodes[0]) << 53 | u64::from(self.nodes[1]) << 42;
+        let seed = (self.start.0 ^ nodes).wrapping_add(trial.wrapping_mul(0xd134_2543_de82_ef95));
+        rand::rngs::SmallRng::seed_from_u64(seed).random::<f64>() < miss_probability
+    }
+}

@@ -1,0 +1,192 @@
+//! Random changes of a schedule. No move books a pass on a busy radio or releases a fixed pass.
+//!
+//! A function that returns `None` has failed part of the way, and its caller reverts the transaction.
+
+use super::TUNING;
+use super::problem::Slot;
+use super::schedule::Schedule;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+/// The number of other satellites' ground passes that one move may displace from their antennas, in a chain.
+const MAX_DISPLACEMENT_COUNT: usize = 2;
+/// The number of crosslinks that a move examines for one that coincides with a ground pass.
+const MAX_PROBE_COUNT: usize = 24;
+
+pub(super) struct Mover<'a, 'b> {
+    pub schedule: &'a mut Schedule<'b>,
+    pub random: &'a mut SmallRng,
+}
+
+impl Mover<'_, '_> {
+    pub fn make_random_move(&mut self) -> Option<()> {
+        let problem = self.schedule.problem;
+        let satellite = self.random.random_range(0..problem.satellite_count);
+        let crosslink_radio = satellite + problem.satellite_count;
+        let has_crosslinks = problem.get_limits(crosslink_radio).pass_count > 0;
+        let t = &*TUNING;
+        let draw = self.random.random_range(0..if has_crosslinks { t[7] } else { t[3] });
+        match t.iter().position(|&limit| draw < limit)? {
+            0 => {
+                let pass = self.choose_booking(satellite)?;
+                self.shift_ground_pass(pass, MAX_DISPLACEMENT_COUNT)
+            }
+            1 => {
+                let pass = self.choose_booking(satellite)?;
+                self.remove_ground_pass(pass)
+            }
+            2 => self.add_ground_pass(satellite),
+            3 => {
+                let pass = self.choose_booking(satellite)?;
+                self.remove_ground_pass(pass)?;
+                self.add_ground_pass(satellite)
+            }
+            4 => {
+                let pass = self.choose_booking(satellite)?;
+                self.attach_crosslink(pass)
+            }
+            5 => {
+                let crosslink = self.choose_booking(crosslink_radio)?;
+                self.schedule.release_slot(crosslink)?;
+                let is_relay = self.schedule.list_relays(satellite, &crosslink).next().is_some();
+                let radio = if is_relay { crosslink.get_other_radio(crosslink_radio) } else { crosslink_radio };
+                self.add_relayed_exchange(radio, crosslink.start_ms)
+            }
+            6 => {
+                let crosslink = self.choose_booking(crosslink_radio)?;
+                self.schedule.release_slot(crosslink)
+            }
+            _ => {
+                let time_ms = self.random.random_range(0..problem.duration_ms);
+                self.add_relayed_exchange(crosslink_radio, time_ms)
+            }
+        }
+    }
+
+    fn choose_booking(&mut self, radio: u16) -> Option<Slot> {
+        self.schedule.get_bookings(radio).choose(self.random).copied()
+    }
+
+    /// Releases a ground pass and the crosslink that it relays. Returns the radio at the far end of that crosslink.
+    fn release_ground_pass(&mut self, pass: Slot) -> Option<Option<u16>> {
+        let radio = pass.radios[0] + self.schedule.problem.satellite_count;
+        self.schedule.release_slot(pass)?;
+        let Some(crosslink) = self.schedule.list_relays(radio, &pass).next().copied() else { return Some(None) };
+        Some(self.schedule.release_slot(crosslink).map(|()| crosslink.get_other_radio(radio)))
+    }
+
+    /// Replaces `pass` by another ground pass of its satellite at about the same time.
+    pub fn shift_ground_pass(&mut self, pass: Slot, displacement_count: usize) -> Option<()> {
+        let satellite = pass.radios[0];
+        let radius_ms = TUNING[8] * 60_000 >> self.random.random_range(0..TUNING[10]);
+        let replacement = *get_nearby_slots(self.schedule, satellite, pass.start_ms, radius_ms).choose(self.random)?;
+        if replacement.index == pass.index {
+            return None;
+        }
+        let relayed_radio = self.release_ground_pass(pass)?;
+        self.book_ground_pass(replacement, displacement_count)?;
+        let [start_ms, end_ms] = self.schedule.get_interval(satellite, pass.start_ms);
+        if end_ms - start_ms > self.schedule.problem.get_limits(satellite).max_interval_ms {
+            let neighbor = *self.schedule.get_neighbors(satellite, pass.start_ms)
+                [usize::from(replacement.start_ms < pass.start_ms)]?;
+            self.shift_ground_pass(neighbor, displacement_count.checked_sub(2)?)?;
+        }
+        match relayed_radio {
+            Some(radio) if self.random.random() => self.add_relayed_exchange(radio, pass.start_ms),
+            Some(_) => self.attach_crosslink(replacement),
+            None => Some(()),
+        }
+    }
+
+    /// Books `pass`, and shifts the passes that are in its way.
+    fn book_ground_pass(&mut self, pass: Slot, displacement_count: usize) -> Option<()> {
+        if self.schedule.find_conflict(pass.radios[0], &pass).is_some() {
+            return None;
+        }
+        if let Some(conflict) = self.schedule.find_conflict(pass.radios[1], &pass) {
+            self.shift_ground_pass(conflict, displacement_count.checked_sub(1)?)?;
+            if pass.radios.iter().any(|&radio| self.schedule.find_conflict(radio, &pass).is_some()) {
+                return None;
+            }
+        }
+        self.schedule.book_slot(pass);
+        Some(())
+    }
+
+    /// Releases `pass`, and fills the gap with a relayed exchange or with a neighboring pass.
+    pub fn remove_ground_pass(&mut self, pass: Slot) -> Option<()> {
+        let (satellite, problem) = (pass.radios[0], self.schedule.problem);
+        if let Some(radio) = self.release_ground_pass(pass)? {
+            self.add_relayed_exchange(radio, pass.start_ms)?;
+        }
+        match self.random.random_range(0..4) {
+            0 => Some(()),
+            1 => self.add_relayed_exchange(satellite + problem.satellite_count, pass.start_ms),
+            side => self.shift_ground_pass(*self.schedule.get_neighbors(satellite, pass.start_ms)[side - 2]?, 1),
+        }
+    }
+
+    /// Books any ground pass of `satellite`, in place of a relayed exchange or with a neighboring pass shifted.
+    pub fn add_ground_pass(&mut self, satellite: u16) -> Option<()> {
+        let problem = self.schedule.problem;
+        let pass = *problem.get_limits(satellite).slots.choose(self.random)?;
+        match self.random.random_range(0..4) {
+            0 => {}
+            1 => self.release_nearest_booking(satellite + problem.satellite_count, pass.start_ms)?,
+            side => self.shift_ground_pass(*self.schedule.get_neighbors(satellite, pass.start_ms)[side - 2]?, 0)?,
+        }
+        self.book_ground_pass(pass, 1)
+    }
+
+    fn release_nearest_booking(&mut self, radio: u16, time_ms: u32) -> Option<()> {
+        let neighbors = self.schedule.get_neighbors(radio, time_ms).into_iter().flatten();
+        let nearest = *neighbors.min_by_key(|slot| slot.start_ms.abs_diff(time_ms))?;
+        self.schedule.release_slot(nearest)
+    }
+
+    /// Books a crosslink that the ground pass `pass` relays.
+    fn attach_crosslink(&mut self, pass: Slot) -> Option<()> {
+        let radio = pass.radios[0] + self.schedule.problem.satellite_count;
+        let nearby = get_nearby_slots(self.schedule, radio, pass.start_ms, pass.end_ms - pass.start_ms);
+        let crosslink = *nearby.choose(self.random).filter(|crosslink| crosslink.can_relay(&pass))?;
+        if self.random.random() {
+            self.release_nearest_booking(crosslink.get_other_radio(radio), crosslink.start_ms)?;
+        }
+        self.book_crosslink(crosslink)
+    }
+
+    /// Books a crosslink of `radio` near `time_ms` whose peer is in a ground pass.
+    fn add_relayed_exchange(&mut self, radio: u16, time_ms: u32) -> Option<()> {
+        let radius_ms = TUNING[9] * 60_000 >> self.random.random_range(0..TUNING[10]);
+        let nearby = get_nearby_slots(self.schedule, radio, time_ms, radius_ms);
+        let (head, tail) = nearby.split_at(self.random.random_range(0..=nearby.len()));
+        let crosslink = *tail.iter().chain(head).take(MAX_PROBE_COUNT).find(|crosslink| {
+            let peer = crosslink.get_other_radio(radio) - self.schedule.problem.satellite_count;
+            self.schedule.list_relays(peer, crosslink).next().is_some()
+                && self.schedule.get_changes().first().is_none_or(|(slot, _)| slot.index != crosslink.index)
+        })?;
+        self.book_crosslink(crosslink)
+    }
+
+    /// Books `crosslink`, and releases the crosslinks that are in its way.
+    fn book_crosslink(&mut self, crosslink: Slot) -> Option<()> {
+        for radio in crosslink.radios {
+            while let Some(conflict) = self.schedule.find_conflict(radio, &crosslink) {
+                if conflict.index == crosslink.index {
+                    return None;
+                }
+                self.schedule.release_slot(conflict)?;
+            }
+        }
+        self.schedule.book_slot(crosslink);
+        Some(())
+    }
+}
+
+/// Returns the opportunities of `radio` that start within `radius_ms` of `time_ms`.
+fn get_nearby_slots<'a>(schedule: &Schedule<'a>, radio: u16, time_ms: u32, radius_ms: u32) -> &'a [Slot] {
+    let slots = &schedule.problem.get_limits(radio).slots;
+    let find_index = |time_ms: u32| slots.partition_point(|slot| slot.start_ms < time_ms);
+    &slots[find_index(time_ms.saturating_sub(radius_ms))..find_index(time_ms.saturating_add(radius_ms))]
+}
