@@ -60,6 +60,10 @@ impl ClientArguments {
         self.center
     }
 
+    pub fn is_json(&self) -> bool {
+        self.json
+    }
+
     fn read_profile(&self) -> anyhow::Result<ClientProfile> {
         if let (Some(path), None) = (&self.profile, &self.principal) {
             return Ok(ClientProfile::read_file(path)?);

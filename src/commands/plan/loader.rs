@@ -21,7 +21,7 @@ pub struct PlanOptions {
     #[arg(long, value_parser = parse_timestamp)]
     epoch: Option<Timestamp>,
     #[command(flatten)]
-    name_options: NameOptions,
+    pub name_options: NameOptions,
 }
 
 /// Gives all files of one command the same epoch and names.

@@ -1,12 +1,17 @@
 //! `orbital plan`: tools for contact plans.
 
+mod expedite;
+mod generate;
 mod inspect;
 pub mod loader;
+mod optimize;
+mod planning_options;
 mod predict;
 mod status;
 mod update;
+mod wait_plot;
 
-/// Predict, inspect and change contact plans.
+/// Predict, optimize, inspect and change contact plans.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -16,7 +21,11 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     Inspect(inspect::Arguments),
+    Generate(generate::Arguments),
     Predict(predict::Arguments),
+    Baseline(optimize::BaselineArguments),
+    Optimize(optimize::Arguments),
+    Expedite(Box<expedite::Arguments>),
     Status(status::Arguments),
     Update(update::Arguments),
 }
@@ -25,6 +34,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
         Command::Inspect(arguments) => inspect::run_command(arguments),
         Command::Predict(arguments) => predict::run_command(arguments),
+        Command::Generate(arguments) => generate::run_command(arguments),
+        Command::Baseline(arguments) => optimize::write_baseline(arguments),
+        Command::Optimize(arguments) => optimize::run_command(arguments),
+        Command::Expedite(arguments) => expedite::run_command(*arguments),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Update(arguments) => update::run_command(arguments),
     }

@@ -107,6 +107,13 @@ impl Client {
         self.forecast_subjects(subjects, plan, now).await
     }
 
+    /// Returns the votes that the gateway of a command's center has seen. A routine command counts as final.
+    pub async fn get_command_votes(&self, report: &CommandReport) -> Result<VoteProgress, ClientError> {
+        let location = ForecastSubject::from_report(report, report.logged_at).location;
+        let progress = self.get_vote_progress(location.log.center, location).await?;
+        Ok(VoteProgress { is_final: progress.is_final || report.class == CommandClass::Routine, ..progress })
+    }
+
     async fn forecast_subjects(
         &self,
         requested: Vec<ForecastSubject>,

@@ -31,8 +31,12 @@ pub enum CommandStage {
 impl CommandStage {
     /// Returns whether the command can still run with no other intervention than its approval.
     pub fn is_under_way(self) -> bool {
-        use CommandStage::*;
-        matches!(self, AwaitingApproval | AwaitingRoot | AwaitingUplink | Uplinked | Reported(OutcomeKind::Accepted))
+        self.awaits_delivery() || self == Self::Reported(OutcomeKind::Accepted)
+    }
+
+    /// Returns whether the command is under way, and its target has not confirmed that it has it.
+    pub fn awaits_delivery(self) -> bool {
+        matches!(self, Self::AwaitingApproval | Self::AwaitingRoot | Self::AwaitingUplink | Self::Uplinked)
     }
 }
 

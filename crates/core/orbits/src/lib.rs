@@ -14,7 +14,9 @@ mod omm;
 mod predictor;
 mod station;
 mod tle;
+mod walker;
 
 pub use elements::{ElementSet, Satellite, number_satellites, parse_elements};
 pub use predictor::{GroundPasses, OpportunityOptions, Pass, PredictionError, Predictor, convert_passes};
 pub use station::{Station, parse_stations};
+pub use walker::WalkerFleet;

@@ -1,27 +1,20 @@
 //! The nodes that vote and relay, with dense indexes.
 
 use crate::Pass;
-use orbital_protocol::{MissionTime, NodeId};
+use orbital_protocol::{FastQuorum, MissionTime, NodeId, compute_quorum_size};
+use rand::{RngExt, SeedableRng};
 use std::collections::BTreeSet;
 
 /// Data that a node gets later than this before the end of a pass is assumed not to cross that pass. It covers the
 /// handshake, the transfer of blocks and votes, and the delay from a submission to its block.
-pub const TRANSFER_MARGIN_MS: u64 = 60_000;
+pub(crate) const TRANSFER_MARGIN_MS: u64 = 60_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quorums {
     /// The votes that each of the two phases needs.
     pub two_phase: usize,
     /// The votes that finalize a block in one sweep. `None` if the fast path is off.
     pub fast: Option<usize>,
-}
-
-impl Quorums {
-    /// Returns the default quorums of a committee of `satellite_count`.
-    pub fn from_committee_size(satellite_count: usize) -> Self {
-        let two_phase = 2 * satellite_count / 3 + 1;
-        Self { two_phase, fast: Some((4 * satellite_count + 1).saturating_sub(2 * two_phase).div_ceil(3)) }
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -49,10 +42,12 @@ impl Fleet {
         Self { quorums: Quorums { fast: quorums.fast.filter(|_| has_wan), ..quorums }, satellites, centers, has_wan }
     }
 
-    /// Returns the fleet whose committee is all satellites among `nodes`, with the default quorums.
-    pub fn from_nodes(nodes: &BTreeSet<NodeId>, has_wan: bool) -> Self {
-        let satellite_count = nodes.iter().filter(|node| node.is_satellite()).count();
-        Self::new(nodes, Quorums::from_committee_size(satellite_count), has_wan)
+    /// Returns the fleet whose committee is all satellites among `nodes`.
+    pub fn from_nodes(nodes: &BTreeSet<NodeId>, fast_quorum: FastQuorum, has_wan: bool) -> Self {
+        let member_count = nodes.iter().filter(|node| node.is_satellite()).count();
+        let quorums =
+            Quorums { two_phase: compute_quorum_size(member_count), fast: fast_quorum.compute_size(member_count) };
+        Self::new(nodes, quorums, has_wan)
     }
 
     pub fn get_satellites(&self) -> &[NodeId] {
@@ -76,6 +71,10 @@ impl Fleet {
         Some(self.satellites.len() + if self.has_wan { 0 } else { center_index })
     }
 
+    pub(crate) fn has_nodes(&self, pass: &Pass) -> bool {
+        self.get_index(pass.satellite).and(self.get_index(pass.peer)).is_some()
+    }
+
     /// Returns `None` if `pass` has a node outside the fleet or is no longer than the transfer margin.
     pub(crate) fn create_link(&self, pass: &Pass) -> Option<Link> {
         let nodes = [self.get_index(pass.satellite)? as u16, self.get_index(pass.peer)? as u16];
@@ -92,7 +91,6 @@ impl Link {
     /// Draws whether the pass is missed in `trial`. The draw depends on no other pass, so two plans that share a
     /// pass miss it in the same trials, and their difference has little noise.
     pub fn is_missed(&self, trial: u64, miss_probability: f64) -> bool {
-        use rand::{RngExt, SeedableRng};
         let nodes = u64::from(self.nodes[0]) << 53 | u64::from(self.nodes[1]) << 42;
         let seed = (self.start.0 ^ nodes).wrapping_add(trial.wrapping_mul(0xd134_2543_de82_ef95));
         rand::rngs::SmallRng::seed_from_u64(seed).random::<f64>() < miss_probability

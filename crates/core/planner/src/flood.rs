@@ -41,6 +41,8 @@ pub(crate) struct Origin<'a> {
 pub(crate) struct Arrival {
     pub on_board: MissionTime,
     pub root_final: MissionTime,
+    /// If the passes end before the proof: the prepare and commit votes that the center then holds. Otherwise 0.
+    pub vote_count: usize,
 }
 
 /// Reusable buffers, with the narrowest bit sets that hold the fleet.
@@ -123,15 +125,15 @@ impl<'a, const WORD_COUNT: usize> SizedFlood<'a, WORD_COUNT> {
     fn reset_knowledge(&mut self, center: usize, votes: &CastVotes) {
         self.knowledge.fill(Knowledge::EMPTY);
         self.open_links.iter_mut().for_each(Vec::clear);
-        let known = &mut self.knowledge[center];
-        known.flags = HAS_ANCHOR
+        self.knowledge[center].flags = HAS_ANCHOR
             | if votes.is_prepared { HAS_PREPARE_CERTIFICATE } else { 0 }
             | if votes.is_final { HAS_PROOF } else { 0 };
         for (kind, voters) in
             [(FAST, &votes.fast_voters), (PREPARE, &votes.prepare_voters), (COMMIT, &votes.commit_voters)]
         {
             for satellite in voters.iter().filter_map(|voter| self.fleet.get_satellites().binary_search(voter).ok()) {
-                known.add_vote(kind, satellite);
+                self.knowledge[center].add_vote(kind, satellite);
+                self.knowledge[satellite].flags |= HAS_BLOCK | if kind == COMMIT { HAS_PREPARE_CERTIFICATE } else { 0 };
             }
         }
         self.changed_nodes.clear();
@@ -143,7 +145,7 @@ impl<'a, const WORD_COUNT: usize> SizedFlood<'a, WORD_COUNT> {
     fn apply_protocol(&mut self, node: usize, proposer: usize, center: usize) {
         let (known, quorums) = (&mut self.knowledge[node], self.fleet.quorums);
         let is_satellite = node < self.fleet.get_satellites().len();
-        if node == proposer {
+        if node == proposer && known.flags & HAS_ANCHOR != 0 {
             known.flags |= HAS_BLOCK;
         }
         if is_satellite && known.flags & HAS_BLOCK != 0 {
@@ -200,7 +202,7 @@ fn replay_sized<const WORD_COUNT: usize, Links: Iterator<Item = Link>>(
     origin: &Origin<'_>,
     links: Links,
 ) -> Arrival {
-    let mut arrival = Arrival { on_board: MissionTime::MAX, root_final: MissionTime::MAX };
+    let mut arrival = Arrival { on_board: MissionTime::MAX, root_final: MissionTime::MAX, vote_count: 0 };
     let nodes = [origin.center, origin.votes.pending_proposer.unwrap_or(origin.center)];
     let [Some(center), Some(proposer)] = nodes.map(|node| flood.fleet.get_index(node)) else { return arrival };
     let target = origin.target.and_then(|target| flood.fleet.get_index(target));
@@ -219,7 +221,13 @@ fn replay_sized<const WORD_COUNT: usize, Links: Iterator<Item = Link>>(
                 return Arrival { on_board: now, ..arrival };
             }
         }
-        let Some(link) = links.next() else { return arrival };
+        let Some(link) = links.next() else {
+            let known = &flood.knowledge[center];
+            if known.flags & HAS_PROOF == 0 {
+                arrival.vote_count = known.count_votes(PREPARE) + known.count_votes(COMMIT);
+            }
+            return arrival;
+        };
         now = now.max(link.start);
         flood.open_link(&link);
     }

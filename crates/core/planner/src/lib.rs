@@ -1,9 +1,27 @@
-#![allow(dead_code)]
+//! Chooses the passes that shorten the wait for root finality.
+//!
+//! - [`optimize_plan`] reschedules a whole plan within the budget of a baseline.
+//! - [`expedite_command`] adds a few passes for one urgent command.
+//!
+//! Both give advice. No rule of the protocol depends on their results.
+
+mod baseline;
 mod constraints;
+mod expedite;
 mod fleet;
 mod flood;
-pub mod optimize;
+mod optimize;
 mod pass;
 mod waits;
-pub use fleet::*;
-pub use pass::*;
+
+pub use baseline::create_baseline;
+pub use constraints::{BookingRules, Violation};
+pub use expedite::{
+    Booking, DeliveryEstimate, ExpediteError, ExpediteOptions, ExpediteReport, WaitingCommand, expedite_command,
+};
+pub use fleet::{Fleet, Quorums};
+pub use flood::CastVotes;
+pub use optimize::{OptimizeError, OptimizeOptions, OptimizeReport, optimize_plan};
+pub use orbital_forecast::DEFAULT_MISS_PROBABILITY;
+pub use pass::{Pass, Radio, list_passes};
+pub use waits::{WaitPercentiles, WaitReport};

@@ -1,7 +1,9 @@
 //! Passes, the unit of booking, and the radios that they occupy.
 
+use itertools::Itertools;
 use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_protocol::{MissionTime, NodeId};
+use rayon::slice::ParallelSliceMut;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -67,23 +69,25 @@ pub fn list_passes(plan: &ContactPlan) -> Vec<Pass> {
 
 /// Lists by start the passes that have a contact in each direction. Only these exchange a block for a vote.
 pub(crate) fn list_two_way_passes(contacts: &[Contact]) -> Vec<Pass> {
-    group_contacts(contacts, |directions| directions == [true; 2])
+    group_contacts(contacts, |direction_count| direction_count == 2)
 }
 
-/// Lists the passes whose directions `is_selected` accepts. Contacts between two centers are not passes.
-pub(crate) fn group_contacts(contacts: &[Contact], is_selected: impl Fn([bool; 2]) -> bool) -> Vec<Pass> {
-    let mut directions: BTreeMap<Pass, [bool; 2]> = BTreeMap::new();
-    for contact in contacts {
-        directions.entry(contact.into()).or_default()[usize::from(contact.sender < contact.receiver)] = true;
-    }
-    directions.retain(|pass, directions| pass.satellite.is_satellite() && is_selected(*directions));
-    directions.into_keys().collect()
+/// Lists the passes whose number of directions `is_selected` accepts. Two centers have no pass.
+fn group_contacts(contacts: &[Contact], is_selected: impl Fn(usize) -> bool) -> Vec<Pass> {
+    let mut directions: Vec<(Pass, NodeId)> = contacts.iter().map(|contact| (contact.into(), contact.sender)).collect();
+    directions.par_sort_unstable();
+    let passes = directions.into_iter().dedup().map(|(pass, _)| pass).filter(|pass| pass.satellite.is_satellite());
+    passes
+        .dedup_with_count()
+        .filter(|&(direction_count, _)| is_selected(direction_count))
+        .map(|(_, pass)| pass)
+        .collect()
 }
 
 /// Returns the contacts of `plan` that belong to one of `passes`.
 pub(crate) fn select_contacts(plan: &ContactPlan, passes: impl IntoIterator<Item = Pass>) -> ContactPlan {
     let passes: BTreeSet<Pass> = passes.into_iter().collect();
-    ContactPlan::new(plan.get_contacts().iter().filter(|&contact| passes.contains(&contact.into())).copied())
+    plan.filter_contacts(|contact| passes.contains(&contact.into()))
 }
 
 /// Groups `passes` by radio, in their order.

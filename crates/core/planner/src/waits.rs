@@ -9,7 +9,10 @@ use serde::Serialize;
 use std::ops::Range;
 
 const SUBMISSION_COUNT: u64 = 1000;
-const TRIAL_COUNT: usize = 64;
+/// The trials with misses cover about this many passes in all. A large fleet needs few, because its misses average out.
+const TRIAL_PASS_COUNT: usize = 400_000;
+const MAX_MISS_TRIAL_COUNT: usize = 400;
+const MAX_DEAD_TRIAL_COUNT: usize = 32;
 
 /// Percentiles of the wait. A value is infinite, and `null` in JSON, if the plan ends first.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -27,66 +30,100 @@ pub struct WaitReport {
     pub with_misses: WaitPercentiles,
     /// The percentiles of all trials together, each with another satellite dead.
     pub with_dead_satellite: WaitPercentiles,
+    /// The wait as planned until the target satellite has the command, for the first three quarters of the submissions.
+    pub on_board: WaitPercentiles,
     /// The submission time and the wait as planned, both in seconds, of each sample.
     #[serde(skip)]
     pub samples: Vec<(f64, f64)>,
 }
 
 impl WaitPercentiles {
-    pub(crate) fn from_waits(mut waits_s: Vec<f64>) -> Self {
+    fn from_waits(mut waits_s: Vec<f64>) -> Self {
         waits_s.sort_unstable_by(f64::total_cmp);
         let get_percentile = |percent: usize| waits_s[(waits_s.len() * percent).div_ceil(100) - 1];
         Self { p50_s: get_percentile(50), p99_s: get_percentile(99) }
     }
 }
 
-/// Samples submissions evenly over `period`. `fleet` must have a WAN, so that all centers wait equally long.
-pub(crate) fn measure_waits(
-    fleet: &Fleet,
-    passes: &[Pass],
-    period: &Range<MissionTime>,
-    miss_probability: f64,
-) -> WaitReport {
-    let links = fleet.create_links(passes);
-    let run_trials = |trial_count: usize, is_lost: &(dyn Fn(usize, &Link) -> bool + Sync)| {
+/// Samples submissions evenly over a period. `fleet` must have a WAN, so that all centers wait equally long.
+pub(crate) struct WaitModel<'a> {
+    pub fleet: &'a Fleet,
+    pub submissions: Range<MissionTime>,
+    pub miss_probability: f64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Milestone {
+    RootFinal,
+    OnBoard,
+}
+
+impl WaitModel<'_> {
+    pub fn measure_waits(&self, passes: &[Pass]) -> WaitReport {
+        let links = self.fleet.create_links(passes);
+        let satellite_count = self.fleet.get_satellites().len();
+        let dead_trial_count = satellite_count.min(MAX_DEAD_TRIAL_COUNT);
+        let waits_s: Vec<f64> = self.list_waits(&links, Milestone::RootFinal).collect();
+        let crosslink_count = passes.iter().filter(|pass| pass.is_crosslink()).count();
+        WaitReport {
+            ground_pass_count: passes.len() - crosslink_count,
+            crosslink_count,
+            samples: self
+                .list_submission_times()
+                .map(MissionTime::to_fractional_seconds)
+                .zip(waits_s.clone())
+                .collect(),
+            on_board: WaitPercentiles::from_waits(
+                self.list_waits(&links, Milestone::OnBoard).take(waits_s.len() * 3 / 4).collect(),
+            ),
+            as_planned: WaitPercentiles::from_waits(waits_s),
+            with_misses: self.measure_waits_with_misses(&links),
+            with_dead_satellite: self.run_trials(&links, dead_trial_count, |trial, link| {
+                link.nodes.contains(&((trial * satellite_count / dead_trial_count) as u16))
+            }),
+        }
+    }
+
+    pub fn measure_planned_waits(&self, links: &[Link]) -> WaitPercentiles {
+        WaitPercentiles::from_waits(self.list_waits(links, Milestone::RootFinal).collect())
+    }
+
+    pub fn measure_waits_with_misses(&self, links: &[Link]) -> WaitPercentiles {
+        let trial_count = TRIAL_PASS_COUNT.div_ceil(links.len().max(1)).min(MAX_MISS_TRIAL_COUNT);
+        self.run_trials(links, trial_count, |trial, link| link.is_missed(trial as u64, self.miss_probability))
+    }
+
+    fn run_trials(
+        &self,
+        links: &[Link],
+        trial_count: usize,
+        is_lost: impl Fn(usize, &Link) -> bool + Sync,
+    ) -> WaitPercentiles {
         let waits_s = (0..trial_count).into_par_iter().flat_map_iter(|trial| {
             let remaining: Vec<Link> = links.iter().filter(|link| !is_lost(trial, link)).copied().collect();
-            compute_waits(fleet, &remaining, period)
+            self.list_waits(&remaining, Milestone::RootFinal).collect::<Vec<f64>>()
         });
         WaitPercentiles::from_waits(waits_s.collect())
-    };
-    let satellite_count = fleet.get_satellites().len();
-    let dead_trial_count = satellite_count.min(TRIAL_COUNT);
-    let waits_s = compute_waits(fleet, &links, period);
-    let crosslink_count = passes.iter().filter(|pass| pass.is_crosslink()).count();
-    WaitReport {
-        ground_pass_count: passes.len() - crosslink_count,
-        crosslink_count,
-        samples: list_submission_times(period).map(MissionTime::to_fractional_seconds).zip(waits_s.clone()).collect(),
-        as_planned: WaitPercentiles::from_waits(waits_s),
-        with_misses: run_trials(TRIAL_COUNT, &|trial, link| link.is_missed(trial as u64, miss_probability)),
-        with_dead_satellite: run_trials(dead_trial_count, &|trial, link| {
-            link.nodes.contains(&((trial * satellite_count / dead_trial_count) as u16))
-        }),
     }
-}
 
-fn list_submission_times(period: &Range<MissionTime>) -> impl Iterator<Item = MissionTime> {
-    let length_ms = period.end.get_ms_since(period.start);
-    (0..SUBMISSION_COUNT).map(move |index| period.start.add_ms(length_ms * (2 * index + 1) / (2 * SUBMISSION_COUNT)))
-}
-
-/// Returns the seconds from each sampled submission to its root proof.
-pub(crate) fn compute_waits(fleet: &Fleet, links: &[Link], period: &Range<MissionTime>) -> Vec<f64> {
-    let (mut flood, votes, mut remaining) = (Flood::new(fleet), CastVotes::default(), links);
-    let mut waits_s = Vec::new();
-    for start in list_submission_times(period) {
-        remaining = &remaining[remaining.iter().take_while(|link| link.end <= start).count()..];
-        let origin = Origin { start, center: fleet.get_centers()[0], target: None, votes: &votes };
-        waits_s.push(match flood.replay_command(&origin, remaining.iter().copied()).root_final {
-            MissionTime::MAX => f64::INFINITY,
-            time => time.get_ms_since(start) as f64 / 1000.0,
-        });
+    fn list_submission_times(&self) -> impl Iterator<Item = MissionTime> {
+        let Range { start, end } = self.submissions;
+        (0..SUBMISSION_COUNT)
+            .map(move |index| start.add_ms(end.get_ms_since(start) * (2 * index + 1) / (2 * SUBMISSION_COUNT)))
     }
-    waits_s
+
+    /// Lists the seconds from each sampled submission to `milestone`. The satellites are the targets in turn.
+    fn list_waits(&self, links: &[Link], milestone: Milestone) -> impl Iterator<Item = f64> {
+        let (mut flood, votes, mut remaining) = (Flood::new(self.fleet), CastVotes::default(), links);
+        self.list_submission_times().zip(self.fleet.get_satellites().iter().cycle()).map(move |(start, &target)| {
+            remaining = &remaining[remaining.iter().take_while(|link| link.end <= start).count()..];
+            let target = (milestone == Milestone::OnBoard).then_some(target);
+            let origin = Origin { start, center: self.fleet.get_centers()[0], target, votes: &votes };
+            let arrival = flood.replay_command(&origin, remaining.iter().copied());
+            match if target.is_some() { arrival.on_board } else { arrival.root_final } {
+                MissionTime::MAX => f64::INFINITY,
+                time => time.get_ms_since(start) as f64 / 1000.0,
+            }
+        })
+    }
 }

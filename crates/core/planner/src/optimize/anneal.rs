@@ -4,125 +4,121 @@
 //! penalty instead (an augmented Lagrangian), because a crosslink can hardly move while every radio is at its budget.
 //! The penalty grows until the counts are met.
 
-use super::coverage::Coverage;
+use super::coverage::{Coverage, Criterion};
 use super::moves::Mover;
+use super::problem::Problem;
+use super::repair::repair_schedule;
 use super::schedule::Schedule;
-use super::tune;
+use crate::Pass;
+use crate::waits::WaitModel;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use std::time::{Duration, Instant};
 
-#[derive(Clone)]
+/// The weights of the fast path and of one phase under misses, beside a weight of 1 for the wait as planned. The best
+/// pair depends on the fleet, so the chains take them in turn.
+const WEIGHTS: [[f64; 2]; 6] = [[1.0, 0.5], [0.3, 0.0], [2.0, 1.0], [3.0, 1.0], [1.0, 1.0], [1.0, 0.0]];
+/// The first and the last temperature, per unit of weight.
+const TEMPERATURES: [f64; 2] = [27.0, 1.7];
+/// The first and the last penalty for the square of a radio's excess passes, per unit of weight.
+const PENALTIES: [f64; 2] = [11.0, 22.0];
+/// From this progress on, the penalty also grows by [`FINAL_PENALTY_FACTOR`].
+const FINAL_PHASE_START: f64 = 0.8;
+const FINAL_PENALTY_FACTOR: f64 = 150.0;
+/// One excess pass during the whole search would raise the radio's price by this many penalties.
+const PRICE_RATE: f64 = 130.0;
+/// A greater change in one batch, in penalties, makes the prices oscillate.
+const MAX_PRICE_STEP: f64 = 0.3;
+const CALIBRATION_INTERVAL: f64 = 0.01;
+
+/// The search ends after `move_count` moves or at the time limit. It cools by whichever is further along.
+pub(super) struct Effort {
+    pub move_count: u64,
+    pub start: Instant,
+    pub time_limit: Duration,
+}
+
 pub(super) struct Chain<'a> {
-    pub schedule: Schedule<'a>,
-    pub coverages: Vec<Coverage>,
+    schedule: Schedule<'a>,
+    coverages: Vec<Coverage>,
+    total_weight: f64,
     /// Per satellite radio, the cost of one pass.
     prices: Vec<f64>,
-    pub random: SmallRng,
-    t: [f64; 7],
-    pub trials: Option<super::trials::Trials>,
-    tw: f64,
-    alpha: f64,
-    slack: f64,
-    pub stats: [u64; 3],
+    random: SmallRng,
 }
 
 impl<'a> Chain<'a> {
-    pub fn new(schedule: Schedule<'a>, coverages: Vec<Coverage>, seed: u64) -> Self {
-        let prices = vec![0.0; 2 * usize::from(schedule.problem.satellite_count)];
-        let t = [
-            tune("T0", 60.0),
-            tune("T1", 4.0),
-            tune("K0", 20.0),
-            tune("K1", 40.0),
-            tune("ETA", 0.01),
-            tune("KP", 0.8),
-            tune("KE", 5.0),
+    pub fn new(problem: &'a Problem<'a>, baseline: &[Pass], model: &WaitModel<'_>, index: usize, seed: u64) -> Self {
+        let (satellite_count, quorums) = (usize::from(problem.satellite_count), model.fleet.quorums);
+        let [fast_weight, phase_weight] = WEIGHTS[index % WEIGHTS.len()];
+        let fast_quorum = quorums.fast.unwrap_or(quorums.two_phase);
+        let criteria = [
+            (Criterion::create_as_planned(satellite_count, fast_quorum), 1.0),
+            (Criterion::create_with_misses(satellite_count, fast_quorum, model.miss_probability), fast_weight),
+            (Criterion::create_with_misses(satellite_count, quorums.two_phase, model.miss_probability), phase_weight),
         ];
+        let last_submit_ms = model.submissions.end.get_ms_since(model.submissions.start) as u32;
+        let create_coverage = |(criterion, weight)| Coverage::new(criterion, weight, satellite_count, last_submit_ms);
         Self {
-            schedule,
-            coverages,
-            prices,
-            random: SmallRng::seed_from_u64(seed),
-            t,
-            stats: [0; 3],
-            trials: None,
-            tw: 0.0,
-            alpha: tune("AL", 0.3),
-            slack: tune("SLACK", 40.),
+            schedule: Schedule::new(problem, baseline),
+            coverages: criteria.into_iter().filter(|(_, weight)| *weight > 0.0).map(create_coverage).collect(),
+            total_weight: 1.0 + fast_weight + phase_weight,
+            prices: vec![0.0; 2 * satellite_count],
+            random: SmallRng::seed_from_u64(seed.rotate_left(32) ^ index as u64),
         }
     }
 
-    pub fn calibrate_targets(&mut self) {
-        let exchanges = self.schedule.list_exchanges();
-        for coverage in &mut self.coverages {
-            coverage.calibrate_target(&exchanges);
-        }
-        if let Some(trials) = &mut self.trials {
-            trials.draw_trials(&self.schedule, &mut self.random);
-            let (mut a, mut b) = (0.0, 0.0);
-            for e in exchanges.iter().step_by(5) {
-                let e = [super::coverage::Exchange { sign: -1, ..*e }];
-                for c in &mut self.coverages {
-                    a += c.apply_exchanges(&e);
-                    c.revert_exchanges(&e);
-                }
-                b += trials.apply_exchanges(&e);
-                trials.revert_exchanges(&e);
+    /// Returns the passes of the last schedule. The caller checks that it is feasible.
+    pub fn run_search(&mut self, effort: &Effort, report_progress: &dyn Fn(f64)) -> Vec<Pass> {
+        repair_schedule(&mut self.schedule, &mut self.random);
+        let batch_size = 2 * self.schedule.list_slots().count().max(1) as u64;
+        let (mut progress, mut next_calibration, mut move_count) = (0.0, 0.0, 0);
+        while progress < 1.0 {
+            if progress >= next_calibration {
+                next_calibration = progress + CALIBRATION_INTERVAL;
+                report_progress(progress);
+                let exchanges = self.schedule.list_exchanges();
+                self.coverages.iter_mut().for_each(|coverage| coverage.calibrate_target(&exchanges));
             }
-            self.tw = a / b;
+            move_count += batch_size;
+            let time_share = effort.start.elapsed().div_duration_f64(effort.time_limit);
+            let next_progress = (move_count as f64 / effort.move_count as f64).max(time_share);
+            self.run_batch(batch_size, progress, next_progress - progress);
+            progress = next_progress;
         }
+        repair_schedule(&mut self.schedule, &mut self.random);
+        report_progress(1.0);
+        self.schedule.list_passes()
     }
 
-    /// Tries `move_count` moves at `progress`, which runs from 0 to 1 over the search.
-    pub fn run_batch(&mut self, progress: f64, move_count: u64) {
-        let t = self.t;
-        let temperature = t[0] * (t[1] / t[0]).powf(progress);
-        let penalty = t[2] * (t[3] / t[2]).powf(progress);
-        let step = t[4] * penalty;
-        let penalty = penalty * (t[6] * ((progress - t[5]) / (1.0 - t[5])).max(0.0)).exp();
-        if let Some(trials) = &mut self.trials {
-            trials.draw_trials(&self.schedule, &mut self.random);
-        }
+    fn run_batch(&mut self, move_count: u64, progress: f64, progress_step: f64) {
+        let [temperature, penalty] =
+            [TEMPERATURES, PENALTIES].map(|[first, last]| self.total_weight * first * (last / first).powf(progress));
+        let final_progress = ((progress - FINAL_PHASE_START) / (1.0 - FINAL_PHASE_START)).max(0.0);
+        let raised_penalty = penalty * FINAL_PENALTY_FACTOR.powf(final_progress);
         for _ in 0..move_count {
-            self.try_move(temperature, penalty);
+            self.try_move(temperature, raised_penalty);
         }
-        let problem = self.schedule.problem;
+        let price_step = penalty * (PRICE_RATE * progress_step).min(MAX_PRICE_STEP);
         for (price, radio) in self.prices.iter_mut().zip(0..) {
-            *price +=
-                step * (self.schedule.get_bookings(radio).len() as f64 - problem.get_limits(radio).pass_count as f64);
-            if radio >= problem.satellite_count {
+            *price += price_step * self.schedule.count_excess_passes(radio);
+            if radio >= self.schedule.problem.satellite_count {
                 *price = price.max(0.0);
             }
         }
     }
 
     fn try_move(&mut self, temperature: f64, penalty: f64) {
-        self.stats[0] += 1;
         let outcome = Mover { schedule: &mut self.schedule, random: &mut self.random }.make_random_move();
         if outcome.is_none() || self.schedule.has_long_interval() {
             return self.schedule.revert_changes();
         }
-        let budget = self.compute_budget_change(penalty);
-        let mut cost_change = budget;
+        let mut cost_change = self.compute_budget_change(penalty);
         let exchanges = self.schedule.get_changed_exchanges();
         for coverage in &mut self.coverages {
             cost_change += coverage.apply_exchanges(exchanges);
         }
-        let threshold = -temperature * self.random.random::<f64>().ln();
-        if let Some(trials) = &mut self.trials
-            && cost_change < threshold + self.slack
-        {
-            self.stats[1] += 1;
-            trials.inherit_patterns(self.schedule.get_changes(), &mut self.random);
-            cost_change = budget
-                + self.alpha * (cost_change - budget)
-                + (1.0 - self.alpha) * self.tw * trials.apply_exchanges(exchanges);
-            if cost_change > threshold {
-                trials.revert_exchanges(exchanges);
-            }
-        }
-        if cost_change <= threshold {
-            self.stats[2] += 1;
+        if cost_change <= -temperature * self.random.random::<f64>().ln() {
             return self.schedule.commit_changes();
         }
         for coverage in &mut self.coverages {
@@ -141,8 +137,7 @@ impl<'a> Chain<'a> {
                     continue;
                 }
                 let signs = changes[index..].iter().map(|(slot, sign)| sign * i8::from(slot.radios.contains(&radio)));
-                let excess =
-                    self.schedule.get_bookings(radio).len() as f64 - problem.get_limits(radio).pass_count as f64;
+                let excess = self.schedule.count_excess_passes(radio);
                 // A crosslink radio may stay below its budget, so its cost is constant below the minimum.
                 let min_excess = if radio < problem.satellite_count { f64::MIN } else { -price / (2.0 * penalty) };
                 let compute_cost = |excess: f64| excess.max(min_excess) * (price + penalty * excess.max(min_excess));

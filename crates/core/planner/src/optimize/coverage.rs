@@ -5,8 +5,6 @@
 //! satellites are uncovered than the quorum can spare. Booking a pass therefore changes one range of one array, at a
 //! cost that depends on neither the size of the fleet nor the length of the plan.
 
-use super::problem::SlotIndex;
-use super::tune;
 use std::ops::Range;
 
 const CELL_MS: u32 = 60_000;
@@ -22,8 +20,7 @@ pub(super) struct Exchange {
     pub satellite: u16,
     pub start_ms: u32,
     pub end_ms: u32,
-    /// The ground pass and the crosslink in ascending order, or the ground pass twice.
-    pub slots: [SlotIndex; 2],
+    pub is_relayed: bool,
     /// 1 adds the exchange, and -1 removes it.
     pub sign: i8,
 }
@@ -36,45 +33,46 @@ pub(super) struct Criterion {
     /// A submission with a greater load is late.
     late_load: i16,
     /// The target wait is the least at which no more than this share of the submissions is late.
-    pub late_share: f64,
+    late_share: f64,
     /// The cost is the square of the load above this value, up to `max_slope`, and linear from there.
     free_load: i16,
     max_slope: i16,
-    pub weight: f64,
+    /// Makes the cost of one lost exchange independent of the size of the fleet.
+    scale: f64,
 }
 
 impl Criterion {
-    /// `spare_count` is the number of satellites that the quorum does not need.
-    pub fn create_as_planned(satellite_count: usize, spare_count: usize) -> Self {
-        let (unit, spare_count) = (get_load_unit(satellite_count), spare_count as f64);
-        let width = tune("NW", 1.0) * (spare_count + 1.0).sqrt();
+    /// The load counts the satellites without an exchange.
+    pub fn create_as_planned(satellite_count: usize, quorum: usize) -> Self {
+        let (unit, spare_count) = (get_load_unit(satellite_count), (satellite_count - quorum) as f64);
+        let width = (spare_count + 1.0).sqrt();
         Self {
             satellite_loads: [unit as i16, 0, 0, 0],
             late_load: (unit * spare_count) as i16,
-            late_share: tune("NS", 0.05),
+            late_share: 0.05,
             free_load: (unit * (spare_count + 1.0 - width).max(0.0)) as i16,
-            max_slope: (unit * width * tune("SL", 3.0)) as i16,
-            weight: 2.0 / (unit * unit * width),
+            max_slope: (unit * width * 3.0) as i16,
+            scale: 2.0 / (unit * unit * width),
         }
     }
 
-    /// The load is the logarithm of the Chernoff bound on the probability that more than `spare_count` votes are lost.
-    pub fn create_with_misses(satellite_count: usize, spare_count: usize, miss_probability: f64) -> Self {
-        let (unit, late_count) = (get_load_unit(satellite_count), spare_count as f64 + 1.0);
+    /// The load is the logarithm of the Chernoff bound on the probability that fewer than `quorum` votes arrive.
+    pub fn create_with_misses(satellite_count: usize, quorum: usize, miss_probability: f64) -> Self {
+        let (unit, late_count) = (get_load_unit(satellite_count), (satellite_count - quorum) as f64 + 1.0);
         // A Poisson variable with this mean reaches `late_count` with a probability of about 2%.
         let tolerated_mean = (late_count.sqrt() - 1.0).powi(2).max(0.05);
         let base = late_count / tolerated_mean;
         let compute_load = |risk: f64| (unit * (risk * (base - 1.0)).ln_1p() / base.ln()).round() as i16;
-        let relayed_risk = tune("RR", 1.0) * miss_probability * (2.0 - miss_probability);
+        let relayed_risk = miss_probability * (2.0 - miss_probability);
         let late_load = unit * tolerated_mean * (base - 1.0) / base.ln();
-        let width = tune("MW", 2.0) * unit / base.ln();
+        let width = 2.0 * unit / base.ln();
         Self {
             satellite_loads: [1.0, relayed_risk, miss_probability, relayed_risk * miss_probability].map(compute_load),
             late_load: late_load as i16,
-            late_share: tune("MS", 0.7),
+            late_share: 0.7,
             free_load: (late_load - width).max(0.0) as i16,
-            max_slope: (width * tune("SL", 3.0)) as i16,
-            weight: tune("MWT", 1.0) * 2.0 / (unit * width),
+            max_slope: (width * 3.0) as i16,
+            scale: 2.0 / (unit * width),
         }
     }
 
@@ -99,10 +97,10 @@ struct LoadChunk([i16; LANE_COUNT]);
 struct StrengthChunk([i8; LANE_COUNT]);
 
 /// The loads of one criterion, with one cell per minute of submission time.
-#[derive(Clone)]
 pub(super) struct Coverage {
     criterion: Criterion,
-    pub target_wait_ms: u32,
+    weight: f64,
+    target_wait_ms: u32,
     cell_count: usize,
     loads: Vec<LoadChunk>,
     /// Per satellite and cell, the total strength of the exchanges that cover it.
@@ -111,11 +109,12 @@ pub(super) struct Coverage {
 
 impl Coverage {
     /// Call [`Self::calibrate_target`] before any other method.
-    pub fn new(criterion: Criterion, satellite_count: usize, last_submit_ms: u32) -> Self {
+    pub fn new(criterion: Criterion, weight: f64, satellite_count: usize, last_submit_ms: u32) -> Self {
         let cell_count = (last_submit_ms / CELL_MS) as usize + 1;
         let chunk_count = cell_count.div_ceil(LANE_COUNT);
         Self {
             criterion,
+            weight,
             target_wait_ms: 0,
             cell_count,
             loads: vec![LoadChunk([0; LANE_COUNT]); chunk_count],
@@ -153,7 +152,7 @@ impl Coverage {
 
     /// Returns the change of the cost.
     pub fn apply_exchanges(&mut self, exchanges: &[Exchange]) -> f64 {
-        update_loads::<false>(self, exchanges) as f64 * self.criterion.weight
+        update_loads::<false>(self, exchanges) as f64 * self.criterion.scale * self.weight
     }
 
     pub fn revert_exchanges(&mut self, exchanges: &[Exchange]) {
@@ -182,7 +181,7 @@ fn update_loads<const IS_REVERT: bool>(coverage: &mut Coverage, exchanges: &[Exc
     let mut total_change = 0;
     for exchange in exchanges {
         let cells = coverage.get_covered_cells(exchange);
-        let strength = if exchange.slots[0] == exchange.slots[1] { DIRECT_STRENGTH } else { RELAYED_STRENGTH };
+        let strength = if exchange.is_relayed { RELAYED_STRENGTH } else { DIRECT_STRENGTH };
         let step = i16::from(strength * if IS_REVERT { -exchange.sign } else { exchange.sign });
         let chunks = cells.start / LANE_COUNT..cells.end.div_ceil(LANE_COUNT);
         let row = &mut coverage.strengths[usize::from(exchange.satellite) * coverage.loads.len()..];

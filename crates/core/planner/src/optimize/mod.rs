@@ -1,117 +1,204 @@
+//! Chooses the schedule with the least p99 wait under the budget of a baseline (`journal/pass-optimizer.md`).
+//!
+//! Each core anneals its own chain under a cheap objective, with its own weights. An exact replay of the protocol then
+//! selects the best feasible result. The baseline competes too, so the result is never worse.
+
 mod anneal;
+mod bound;
 mod coverage;
 mod moves;
 mod problem;
+mod repair;
 mod schedule;
-mod trials;
-use crate::constraints::*;
-use crate::pass::*;
-use crate::*;
-use orbital_contact_plan::*;
-pub(crate) fn tune(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+
+use crate::constraints::{BookingRules, Constraints, Violation};
+use crate::pass::{Pass, group_by_radio, list_passes, list_two_way_passes, select_contacts};
+use crate::waits::{WaitModel, WaitReport};
+use crate::{DEFAULT_MISS_PROBABILITY, Fleet};
+use anneal::{Chain, Effort};
+use orbital_contact_plan::ContactPlan;
+use orbital_protocol::{FastQuorum, MissionTime};
+use problem::Problem;
+use rayon::prelude::*;
+use serde::Serialize;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+const HOUR_MS: u64 = 3_600_000;
+/// The search counts milliseconds in 32 bits.
+const MAX_DURATION_DAYS: u64 = 31;
+/// Four times as many moves gain nothing more.
+const MOVES_PER_PASS: u64 = 20_000;
+const MIN_DEFAULT_TIME_LIMIT: Duration = Duration::from_secs(90);
+const MAX_DEFAULT_TIME_LIMIT: Duration = Duration::from_secs(600);
+const DEFAULT_TIME_PER_PASS: Duration = Duration::from_millis(60);
+
+#[derive(Clone, Debug)]
+pub struct OptimizeOptions {
+    pub rules: BookingRules,
+    /// Passes that the result must hold. They count toward the budget, and need not be opportunities.
+    pub fixed: ContactPlan,
+    pub fast_quorum: FastQuorum,
+    pub miss_probability: f64,
+    /// The last submission whose wait counts. `None`: the last one that the baseline finalizes before it ends. An
+    /// earlier time moves passes forward, so later commands wait longer (`journal/pass-optimizer.md`). Set it only
+    /// if no command will follow it.
+    pub last_submit: Option<MissionTime>,
+    /// Limits the search, but not the preparation and the final replays. `None`: 90 s to 10 min, by the plan's size.
+    pub time_limit: Option<Duration>,
+    pub seed: u64,
 }
-static TUNING: std::sync::LazyLock<[u32; 11]> = std::sync::LazyLock::new(|| {
-    let mut t = [
-        ("M0", 40.),
-        ("M1", 5.),
-        ("M2", 5.),
-        ("M3", 2.),
-        ("M4", 20.),
-        ("M5", 20.),
-        ("M6", 3.),
-        ("M7", 5.),
-        ("R0", 150.),
-        ("R1", 120.),
-        ("RS", 2.),
-    ]
-    .map(|(n, d)| tune(n, d) as u32);
-    for i in 1..8 {
-        t[i] += t[i - 1];
+
+impl Default for OptimizeOptions {
+    fn default() -> Self {
+        Self {
+            rules: BookingRules::default(),
+            fixed: ContactPlan::default(),
+            fast_quorum: FastQuorum::High,
+            miss_probability: DEFAULT_MISS_PROBABILITY,
+            last_submit: None,
+            time_limit: None,
+            seed: 0,
+        }
     }
-    t
-});
-pub fn experiment(o: &ContactPlan, b: &ContactPlan) -> ContactPlan {
-    let baseline = list_passes(b);
-    let c = Constraints {
-        rules: Default::default(),
-        opportunities: list_two_way_passes(o.get_contacts()),
-        fixed: vec![],
-        period: MissionTime(0)..MissionTime(96 * 3600000),
-        baseline: group_by_radio(&baseline),
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct OptimizeReport {
+    #[serde(skip)]
+    pub plan: ContactPlan,
+    pub first_submit_s: f64,
+    pub last_submit_s: f64,
+    pub baseline: WaitReport,
+    pub optimized: WaitReport,
+    /// No schedule within the budget has a lower p99 wait as planned.
+    pub lower_bound_p99_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OptimizeError {
+    #[error("the baseline has no ground pass; satellites are the nodes 1 to 1000, and centers those from 1001")]
+    EmptyBaseline,
+    #[error("the opportunities have no pass with a contact in each direction for a satellite of the baseline")]
+    NoOpportunities,
+    #[error("the passes span {duration_h} h, and the limit is {MAX_DURATION_DAYS} days; optimize them in parts")]
+    TooLong { duration_h: u64 },
+    #[error("the last submission, at {last_submit}, is outside the plan, which runs from {start} to {end}")]
+    LastSubmitOutOfRange { last_submit: MissionTime, start: MissionTime, end: MissionTime },
+    #[error("the fixed passes conflict: {0}")]
+    FixedPasses(Violation),
+    #[error("the baseline is not feasible, and no feasible schedule was found: {0}")]
+    Infeasible(Violation),
+}
+
+/// Assumes a WAN between the centers. Calls `report_progress` with the finished share of the search, from 0 to 1.
+pub fn optimize_plan(
+    opportunities: &ContactPlan,
+    baseline: &ContactPlan,
+    options: &OptimizeOptions,
+    report_progress: &(dyn Fn(f64) + Sync),
+) -> Result<OptimizeReport, OptimizeError> {
+    let baseline_passes = list_passes(baseline);
+    if baseline_passes.iter().all(Pass::is_crosslink) {
+        return Err(OptimizeError::EmptyBaseline);
+    }
+    let bookable = opportunities.merge_plan(&options.fixed);
+    let mut nodes = &baseline.collect_nodes() | &options.fixed.collect_nodes();
+    nodes.extend(opportunities.get_contacts().iter().map(|contact| contact.sender).filter(|node| node.is_center()));
+    let fleet = Fleet::from_nodes(&nodes, options.fast_quorum, true);
+    let constraints = create_constraints(&bookable, &baseline_passes, &fleet, options)?;
+    let model = create_wait_model(&fleet, &constraints.period, &baseline_passes, options)?;
+    let problem = Problem::new(&constraints, &fleet);
+
+    let default_time_limit =
+        (DEFAULT_TIME_PER_PASS * baseline_passes.len() as u32).clamp(MIN_DEFAULT_TIME_LIMIT, MAX_DEFAULT_TIME_LIMIT);
+    let effort = Effort {
+        move_count: MOVES_PER_PASS * baseline_passes.len() as u64,
+        start: Instant::now(),
+        time_limit: options.time_limit.unwrap_or(default_time_limit),
     };
-    let fleet = Fleet::from_nodes(&o.collect_nodes(), true);
-    let p = problem::Problem::new(&c, &baseline, &fleet);
-    let n = fleet.get_satellites().len();
-    let k = n - fleet.quorums.fast.unwrap();
-    let last = (tune("LAST", 91.) * 3600000.) as u32;
-    let cov = [coverage::Criterion::create_as_planned(n, k), coverage::Criterion::create_with_misses(n, k, 0.05), {
-        let mut c = coverage::Criterion::create_with_misses(n, tune("HK", 10.) as usize, 0.05);
-        c.weight *= tune("HW", 0.) / tune("MWT", 1.);
-        c.late_share = tune("HS", 0.3);
-        c
-    }]
-    .into_iter()
-    .filter(|c| c.weight > 1e-12)
-    .map(|c| coverage::Coverage::new(c, n, last))
-    .collect();
-    let mut chain = anneal::Chain::new(schedule::Schedule::new(&p, &baseline), cov, tune("SEED", 1.) as u64);
-    let batch = baseline.len() as u64 * 2;
-    let total = (tune("N", 10.) * 1e6) as u64 / batch;
-    for i in 0..total {
-        if i % (total / 100) == 0 {
-            if chain.trials.is_none() && i as f64 / total as f64 > tune("TS", 2.) {
-                chain.trials =
-                    Some(trials::Trials::new(&p.slots, fleet.quorums, last, tune("TP", 0.05), &mut chain.random));
-            }
-            chain.calibrate_targets();
-        }
-        chain.run_batch(i as f64 / total as f64, batch);
-        if (i + 1) % (total / 20) == 0 && tune("V", 0.) > 0. {
-            let viol = |r: std::ops::Range<u16>| {
-                r.map(|r| chain.schedule.get_bookings(r).len().abs_diff(p.get_limits(r).pass_count)).sum::<usize>()
-            };
-            eprintln!(
-                "{:.2} {:.3?} {:?} viol {} {}",
-                i as f64 / total as f64,
-                chain.coverages.iter().map(|c| c.target_wait_ms as f64 / 3.6e6).collect::<Vec<_>>(),
-                std::mem::take(&mut chain.stats),
-                viol(0..n as u16),
-                viol(n as u16..2 * n as u16)
-            );
-        }
+    let run_chain = |chain_index: usize| {
+        let mut chain = Chain::new(&problem, &baseline_passes, &model, chain_index, options.seed);
+        chain.run_search(&effort, if chain_index == 0 { report_progress } else { &|_| {} })
+    };
+    let schedules = rayon::broadcast(|context| run_chain(context.index()));
+    let baseline_waits = model.measure_waits(&baseline_passes);
+    let is_feasible = |passes: &&Vec<Pass>| constraints.check_schedule(passes).is_ok();
+    let best =
+        (Some(&baseline_passes).filter(is_feasible).map(|passes| (passes, baseline_waits.clone())).into_par_iter())
+            .chain(schedules.par_iter().filter(is_feasible).map(|passes| (passes, model.measure_waits(passes))))
+            .min_by(|(_, first), (_, second)| compute_score(first).total_cmp(&compute_score(second)));
+    let Some((passes, optimized)) = best else {
+        return Err(OptimizeError::Infeasible(
+            constraints.check_schedule(&schedules[0]).expect_err("none is feasible"),
+        ));
+    };
+    Ok(OptimizeReport {
+        plan: select_contacts(&bookable, passes.iter().copied()),
+        first_submit_s: model.submissions.start.to_fractional_seconds(),
+        last_submit_s: model.submissions.end.to_fractional_seconds(),
+        baseline: baseline_waits,
+        optimized,
+        lower_bound_p99_s: bound::compute_lower_bound_s(&model, &constraints.opportunities, &baseline_passes),
+    })
+}
+
+fn create_constraints(
+    bookable: &ContactPlan,
+    baseline: &[Pass],
+    fleet: &Fleet,
+    options: &OptimizeOptions,
+) -> Result<Constraints, OptimizeError> {
+    let fixed = list_passes(&options.fixed);
+    let period = infer_period(baseline, &fixed, bookable, &options.rules);
+    let mut opportunities = list_two_way_passes(bookable.get_contacts());
+    opportunities.retain(|pass| period.contains(&pass.start) && fleet.has_nodes(pass));
+    let last_end = opportunities.iter().map(|pass| pass.end).max().ok_or(OptimizeError::NoOpportunities)?;
+    let duration_h = last_end.max(period.end).get_ms_since(period.start) / HOUR_MS;
+    if duration_h > MAX_DURATION_DAYS * 24 {
+        return Err(OptimizeError::TooLong { duration_h });
     }
-    let passes = chain.schedule.list_passes();
-    if let Some(t) = &chain.trials {
-        print!("model {:.3} ", t.p99_wait_ms as f64 / 3.6e6);
-    }
-    let r = crate::waits::measure_waits(&fleet, &passes, &(MissionTime(0)..MissionTime(80 * 3600000)), 0.05);
-    let links = fleet.create_links(&passes);
-    let mut all = vec![];
-    let mut ps: Vec<f64> = (0..300)
-        .map(|t| {
-            let l: Vec<_> = links.iter().filter(|l| !l.is_missed(t, 0.05)).copied().collect();
-            let w = crate::waits::compute_waits(&fleet, &l, &(MissionTime(0)..MissionTime(80 * 3600000)));
-            all.extend(w.clone());
-            crate::waits::WaitPercentiles::from_waits(w).p99_s / 3600.
-        })
-        .collect();
-    ps.sort_by(f64::total_cmp);
-    print!(
-        "pooled {:.3} trial p20 {:.2} med {:.3} p80 {:.2} | ",
-        crate::waits::WaitPercentiles::from_waits(all).p99_s / 3600.,
-        ps[60],
-        ps[150],
-        ps[240]
-    );
-    println!(
-        "{:.3} {:.3} {:.3} {:.3} {} {}",
-        r.as_planned.p50_s / 3600.,
-        r.as_planned.p99_s / 3600.,
-        r.with_misses.p99_s / 3600.,
-        r.with_dead_satellite.p99_s / 3600.,
-        r.crosslink_count,
-        u8::from(c.check_schedule(&passes).is_ok())
-    );
-    select_contacts(o, passes)
+    let constraints =
+        Constraints { rules: options.rules, opportunities, fixed, period, baseline: group_by_radio(baseline) };
+    constraints.check_bookings(&constraints.fixed).map_err(OptimizeError::FixedPasses)?;
+    Ok(constraints)
+}
+
+/// Returns the whole hours that the baseline's budget is for. They reach out to second 0 and to the last opportunity,
+/// unless those are more than the longest interval away from the baseline's passes.
+fn infer_period(baseline: &[Pass], fixed: &[Pass], bookable: &ContactPlan, rules: &BookingRules) -> Range<MissionTime> {
+    let starts_ms = baseline.iter().chain(fixed).map(|pass| pass.start.0);
+    let (first_ms, last_ms) = (starts_ms.clone().min().unwrap_or(0), starts_ms.max().unwrap_or(0));
+    let last_bookable_ms = bookable.get_contacts().last().map_or(0, |contact| contact.start.0).max(last_ms);
+    let reach_ms = rules.max_interval_ms.min(24 * HOUR_MS);
+    let start_ms = if first_ms <= reach_ms { 0 } else { first_ms };
+    let end_ms = if last_bookable_ms - last_ms <= reach_ms { last_bookable_ms } else { last_ms };
+    MissionTime(start_ms / HOUR_MS * HOUR_MS)..MissionTime((end_ms / HOUR_MS + 1) * HOUR_MS)
+}
+
+fn create_wait_model<'a>(
+    fleet: &'a Fleet,
+    period: &Range<MissionTime>,
+    baseline: &[Pass],
+    options: &OptimizeOptions,
+) -> Result<WaitModel<'a>, OptimizeError> {
+    let Range { start, end } = *period;
+    let middle = MissionTime(start.0.midpoint(end.0));
+    let mut model = WaitModel { fleet, submissions: start..middle, miss_probability: options.miss_probability };
+    model.submissions.end = match options.last_submit {
+        Some(last_submit) if start < last_submit && last_submit <= end => last_submit,
+        Some(last_submit) => return Err(OptimizeError::LastSubmitOutOfRange { last_submit, start, end }),
+        None => {
+            let wait_ms = (model.measure_waits_with_misses(&fleet.create_links(baseline)).p99_s * 1000.0) as u64;
+            MissionTime(end.0.saturating_sub(wait_ms)).max(middle)
+        }
+    };
+    Ok(model)
+}
+
+/// Missed passes are the normal case, so their wait weighs most.
+fn compute_score(waits: &WaitReport) -> f64 {
+    let terms = [(waits.with_misses, 4.0), (waits.as_planned, 2.0), (waits.with_dead_satellite, 1.0)];
+    // One infinite term must not hide the others.
+    terms.iter().map(|(waits, weight)| waits.p99_s.min(1e9) * weight).sum()
 }

@@ -2,7 +2,6 @@
 //!
 //! A function that returns `None` has failed part of the way, and its caller reverts the transaction.
 
-use super::TUNING;
 use super::problem::Slot;
 use super::schedule::Schedule;
 use rand::RngExt;
@@ -13,6 +12,9 @@ use rand::seq::IndexedRandom;
 const MAX_DISPLACEMENT_COUNT: usize = 2;
 /// The number of crosslinks that a move examines for one that coincides with a ground pass.
 const MAX_PROBE_COUNT: usize = 24;
+/// A move takes a pass at most this far. Half of the moves take it half as far.
+const GROUND_RADIUS_MS: u32 = 150 * 60_000;
+const CROSSLINK_RADIUS_MS: u32 = 120 * 60_000;
 
 pub(super) struct Mover<'a, 'b> {
     pub schedule: &'a mut Schedule<'b>,
@@ -25,35 +27,34 @@ impl Mover<'_, '_> {
         let satellite = self.random.random_range(0..problem.satellite_count);
         let crosslink_radio = satellite + problem.satellite_count;
         let has_crosslinks = problem.get_limits(crosslink_radio).pass_count > 0;
-        let t = &*TUNING;
-        let draw = self.random.random_range(0..if has_crosslinks { t[7] } else { t[3] });
-        match t.iter().position(|&limit| draw < limit)? {
-            0 => {
+        // The width of each range is the percentage of its move.
+        match self.random.random_range(0..if has_crosslinks { 100 } else { 52 }) {
+            0..40 => {
                 let pass = self.choose_booking(satellite)?;
                 self.shift_ground_pass(pass, MAX_DISPLACEMENT_COUNT)
             }
-            1 => {
+            40..45 => {
                 let pass = self.choose_booking(satellite)?;
                 self.remove_ground_pass(pass)
             }
-            2 => self.add_ground_pass(satellite),
-            3 => {
+            45..50 => self.add_ground_pass(satellite),
+            50..52 => {
                 let pass = self.choose_booking(satellite)?;
                 self.remove_ground_pass(pass)?;
                 self.add_ground_pass(satellite)
             }
-            4 => {
+            52..72 => {
                 let pass = self.choose_booking(satellite)?;
                 self.attach_crosslink(pass)
             }
-            5 => {
+            72..92 => {
                 let crosslink = self.choose_booking(crosslink_radio)?;
                 self.schedule.release_slot(crosslink)?;
                 let is_relay = self.schedule.list_relays(satellite, &crosslink).next().is_some();
                 let radio = if is_relay { crosslink.get_other_radio(crosslink_radio) } else { crosslink_radio };
                 self.add_relayed_exchange(radio, crosslink.start_ms)
             }
-            6 => {
+            92..95 => {
                 let crosslink = self.choose_booking(crosslink_radio)?;
                 self.schedule.release_slot(crosslink)
             }
@@ -77,17 +78,16 @@ impl Mover<'_, '_> {
     }
 
     /// Replaces `pass` by another ground pass of its satellite at about the same time.
-    pub fn shift_ground_pass(&mut self, pass: Slot, displacement_count: usize) -> Option<()> {
+    fn shift_ground_pass(&mut self, pass: Slot, displacement_count: usize) -> Option<()> {
         let satellite = pass.radios[0];
-        let radius_ms = TUNING[8] * 60_000 >> self.random.random_range(0..TUNING[10]);
+        let radius_ms = GROUND_RADIUS_MS >> self.random.random_range(0..2);
         let replacement = *get_nearby_slots(self.schedule, satellite, pass.start_ms, radius_ms).choose(self.random)?;
         if replacement.index == pass.index {
             return None;
         }
         let relayed_radio = self.release_ground_pass(pass)?;
         self.book_ground_pass(replacement, displacement_count)?;
-        let [start_ms, end_ms] = self.schedule.get_interval(satellite, pass.start_ms);
-        if end_ms - start_ms > self.schedule.problem.get_limits(satellite).max_interval_ms {
+        if self.schedule.is_interval_too_long(satellite, pass.start_ms) {
             let neighbor = *self.schedule.get_neighbors(satellite, pass.start_ms)
                 [usize::from(replacement.start_ms < pass.start_ms)]?;
             self.shift_ground_pass(neighbor, displacement_count.checked_sub(2)?)?;
@@ -106,7 +106,7 @@ impl Mover<'_, '_> {
         }
         if let Some(conflict) = self.schedule.find_conflict(pass.radios[1], &pass) {
             self.shift_ground_pass(conflict, displacement_count.checked_sub(1)?)?;
-            if pass.radios.iter().any(|&radio| self.schedule.find_conflict(radio, &pass).is_some()) {
+            if !self.schedule.is_free(&pass) {
                 return None;
             }
         }
@@ -115,7 +115,7 @@ impl Mover<'_, '_> {
     }
 
     /// Releases `pass`, and fills the gap with a relayed exchange or with a neighboring pass.
-    pub fn remove_ground_pass(&mut self, pass: Slot) -> Option<()> {
+    fn remove_ground_pass(&mut self, pass: Slot) -> Option<()> {
         let (satellite, problem) = (pass.radios[0], self.schedule.problem);
         if let Some(radio) = self.release_ground_pass(pass)? {
             self.add_relayed_exchange(radio, pass.start_ms)?;
@@ -128,7 +128,7 @@ impl Mover<'_, '_> {
     }
 
     /// Books any ground pass of `satellite`, in place of a relayed exchange or with a neighboring pass shifted.
-    pub fn add_ground_pass(&mut self, satellite: u16) -> Option<()> {
+    fn add_ground_pass(&mut self, satellite: u16) -> Option<()> {
         let problem = self.schedule.problem;
         let pass = *problem.get_limits(satellite).slots.choose(self.random)?;
         match self.random.random_range(0..4) {
@@ -153,12 +153,12 @@ impl Mover<'_, '_> {
         if self.random.random() {
             self.release_nearest_booking(crosslink.get_other_radio(radio), crosslink.start_ms)?;
         }
-        self.book_crosslink(crosslink)
+        self.schedule.replace_conflicts(crosslink)
     }
 
     /// Books a crosslink of `radio` near `time_ms` whose peer is in a ground pass.
     fn add_relayed_exchange(&mut self, radio: u16, time_ms: u32) -> Option<()> {
-        let radius_ms = TUNING[9] * 60_000 >> self.random.random_range(0..TUNING[10]);
+        let radius_ms = CROSSLINK_RADIUS_MS >> self.random.random_range(0..2);
         let nearby = get_nearby_slots(self.schedule, radio, time_ms, radius_ms);
         let (head, tail) = nearby.split_at(self.random.random_range(0..=nearby.len()));
         let crosslink = *tail.iter().chain(head).take(MAX_PROBE_COUNT).find(|crosslink| {
@@ -166,21 +166,7 @@ impl Mover<'_, '_> {
             self.schedule.list_relays(peer, crosslink).next().is_some()
                 && self.schedule.get_changes().first().is_none_or(|(slot, _)| slot.index != crosslink.index)
         })?;
-        self.book_crosslink(crosslink)
-    }
-
-    /// Books `crosslink`, and releases the crosslinks that are in its way.
-    fn book_crosslink(&mut self, crosslink: Slot) -> Option<()> {
-        for radio in crosslink.radios {
-            while let Some(conflict) = self.schedule.find_conflict(radio, &crosslink) {
-                if conflict.index == crosslink.index {
-                    return None;
-                }
-                self.schedule.release_slot(conflict)?;
-            }
-        }
-        self.schedule.book_slot(crosslink);
-        Some(())
+        self.schedule.replace_conflicts(crosslink)
     }
 }
 

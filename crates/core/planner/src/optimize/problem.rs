@@ -1,12 +1,13 @@
 //! The constraints in the dense form that the search reads.
 
+use super::schedule::Schedule;
 use crate::constraints::Constraints;
 use crate::fleet::{Fleet, TRANSFER_MARGIN_MS};
 use crate::pass::{Pass, Radio};
-use itertools::Itertools;
 use orbital_protocol::MissionTime;
+use std::collections::BTreeMap;
 
-/// An index into [`Problem::slots`].
+/// An index into [`Problem::slots`] and [`Problem::passes`].
 pub(super) type SlotIndex = u32;
 
 /// A pass that a schedule can hold. Times are milliseconds from the start of the plan.
@@ -19,31 +20,23 @@ pub(super) struct Slot {
     pub radios: [u16; 2],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum SlotState {
-    Optional,
-    Fixed,
-    /// A pass of the baseline that is no opportunity. The search removes it and never books it.
-    Withdrawn,
-}
-
 pub(super) struct RadioLimits {
-    /// The passes that the radio can serve, by start.
+    /// The passes that the search may book, by start: those that are not fixed and conflict with no fixed pass.
     pub slots: Vec<Slot>,
     pub pass_count: usize,
     pub min_interval_ms: u32,
     pub max_interval_ms: u32,
 }
 
-pub(super) struct Problem {
-    pub passes: Vec<Pass>,
+pub(super) struct Problem<'a> {
+    pub passes: &'a [Pass],
     pub slots: Vec<Slot>,
-    pub states: Vec<SlotState>,
     /// The satellites' ground radios, then their crosslink radios, then the antennas.
     pub radios: Vec<RadioLimits>,
     pub satellite_count: u16,
-    pub slew_ms: u32,
     pub duration_ms: u32,
+    fixed_flags: Vec<bool>,
+    slew_ms: u32,
 }
 
 impl Slot {
@@ -57,47 +50,42 @@ impl Slot {
     }
 }
 
-impl Problem {
-    pub fn new(constraints: &Constraints, baseline: &[Pass], fleet: &Fleet) -> Self {
-        let (satellites, period) = (fleet.get_satellites(), &constraints.period);
-        let duration_ms = period.end.get_ms_since(period.start);
+impl<'a> Problem<'a> {
+    pub fn new(constraints: &'a Constraints, fleet: &Fleet) -> Self {
+        let Constraints { rules, opportunities, fixed, period, .. } = constraints;
+        let (satellites, duration_ms) = (fleet.get_satellites(), period.end.get_ms_since(period.start));
         let convert_time = |time: MissionTime| time.get_ms_since(period.start) as u32;
         let convert_duration = |value_ms: u64| value_ms.min(duration_ms) as u32;
-        let radio_names: Vec<Radio> = [(satellites, false), (satellites, true), (fleet.get_centers(), false)]
+        let radios: Vec<Radio> = [(satellites, false), (satellites, true), (fleet.get_centers(), false)]
             .into_iter()
             .flat_map(|(nodes, is_crosslink)| nodes.iter().map(move |&node| Radio { node, is_crosslink }))
             .collect();
-        let radio_indexes: std::collections::BTreeMap<Radio, u16> = radio_names.iter().copied().zip(0..).collect();
+        let radio_indexes: BTreeMap<Radio, u16> = radios.iter().copied().zip(0..).collect();
         let create_limits = |&radio: &Radio| RadioLimits {
             slots: Vec::new(),
             pass_count: constraints.get_budget(radio).pass_count,
-            min_interval_ms: if radio.node.is_satellite() {
-                convert_duration(constraints.rules.min_interval_ms)
-            } else {
-                0
-            },
+            min_interval_ms: if radio.node.is_satellite() { convert_duration(rules.min_interval_ms) } else { 0 },
             max_interval_ms: convert_duration(constraints.get_budget(radio).max_interval_ms),
         };
-        let mut problem = Self {
-            passes: constraints.opportunities.iter().merge(baseline).dedup().copied().collect(),
-            slots: Vec::new(),
-            states: Vec::new(),
-            radios: radio_names.iter().map(create_limits).collect(),
-            satellite_count: satellites.len() as u16,
-            slew_ms: convert_duration(constraints.rules.slew_ms),
-            duration_ms: duration_ms as u32,
+        let create_slot = |(pass, index): (&Pass, SlotIndex)| Slot {
+            index,
+            start_ms: convert_time(pass.start),
+            end_ms: convert_time(pass.end),
+            radios: pass.get_radios().map(|radio| radio_indexes[&radio]),
         };
-        for (pass, index) in problem.passes.iter().zip(0..) {
-            let radios = pass.get_radios().map(|radio| radio_indexes[&radio]);
-            let slot = Slot { index, start_ms: convert_time(pass.start), end_ms: convert_time(pass.end), radios };
-            let state = match (constraints.fixed.binary_search(pass), constraints.opportunities.binary_search(pass)) {
-                (Ok(_), _) => SlotState::Fixed,
-                (_, Ok(_)) => SlotState::Optional,
-                _ => SlotState::Withdrawn,
-            };
-            problem.slots.push(slot);
-            problem.states.push(state);
-            for radio in radios.into_iter().filter(|_| state == SlotState::Optional) {
+        let mut problem = Self {
+            passes: opportunities,
+            slots: opportunities.iter().zip(0..).map(create_slot).collect(),
+            radios: radios.iter().map(create_limits).collect(),
+            satellite_count: satellites.len() as u16,
+            duration_ms: duration_ms as u32,
+            fixed_flags: opportunities.iter().map(|pass| fixed.binary_search(pass).is_ok()).collect(),
+            slew_ms: convert_duration(rules.slew_ms),
+        };
+        let fixed_schedule = Schedule::new(&problem, &[]);
+        let optional: Vec<Slot> = problem.slots.iter().filter(|slot| fixed_schedule.is_free(slot)).copied().collect();
+        for slot in optional {
+            for radio in slot.radios {
                 problem.radios[usize::from(radio)].slots.push(slot);
             }
         }
@@ -110,5 +98,14 @@ impl Problem {
 
     pub fn is_crosslink(&self, slot: &Slot) -> bool {
         slot.radios[0] >= self.satellite_count
+    }
+
+    pub fn is_fixed(&self, slot: &Slot) -> bool {
+        self.fixed_flags[slot.index as usize]
+    }
+
+    pub fn has_conflict(&self, radio: u16, earlier: &Slot, later: &Slot) -> bool {
+        later.start_ms - earlier.start_ms < self.get_limits(radio).min_interval_ms
+            || later.start_ms < earlier.end_ms.saturating_add(self.slew_ms)
     }
 }

@@ -1,13 +1,12 @@
 //! A schedule that changes in transactions, and the exchanges that each transaction adds and removes.
 
 use super::coverage::Exchange;
-use super::problem::{Problem, Slot, SlotState};
+use super::problem::{Problem, Slot};
 use crate::Pass;
 use crate::fleet::TRANSFER_MARGIN_MS;
 
-#[derive(Clone)]
 pub(super) struct Schedule<'a> {
-    pub problem: &'a Problem,
+    pub problem: &'a Problem<'a>,
     /// Per radio, its passes by start.
     bookings: Vec<Vec<Slot>>,
     /// The open transaction: each slot with 1 if it was booked, or -1 if it was released.
@@ -16,11 +15,16 @@ pub(super) struct Schedule<'a> {
 }
 
 impl<'a> Schedule<'a> {
-    pub fn new(problem: &'a Problem, passes: &[Pass]) -> Self {
+    /// Books the fixed passes, and each of `passes` that is an opportunity and finds its radios free.
+    pub fn new(problem: &'a Problem<'a>, passes: &[Pass]) -> Self {
         let bookings = vec![Vec::new(); problem.radios.len()];
         let mut schedule = Self { problem, bookings, changes: Vec::new(), exchanges: Vec::new() };
-        for pass in passes {
-            schedule.book_slot(problem.slots[problem.passes.binary_search(pass).expect("the problem has the pass")]);
+        let fixed = problem.slots.iter().filter(|slot| problem.is_fixed(slot));
+        let indexes = passes.iter().filter_map(|pass| problem.passes.binary_search(pass).ok());
+        for slot in fixed.chain(indexes.map(|index| &problem.slots[index])) {
+            if schedule.is_free(slot) {
+                schedule.book_slot(*slot);
+            }
         }
         schedule.commit_changes();
         schedule
@@ -75,23 +79,33 @@ impl<'a> Schedule<'a> {
     /// Returns a booking that keeps `radio` from serving `slot`. A booked slot conflicts with itself.
     pub fn find_conflict(&self, radio: u16, slot: &Slot) -> Option<Slot> {
         let [previous, next] = self.get_neighbors(radio, slot.start_ms);
-        (previous.filter(|previous| self.has_conflict(radio, previous, slot)))
-            .or(next.filter(|next| self.has_conflict(radio, slot, next)))
+        (previous.filter(|previous| self.problem.has_conflict(radio, previous, slot)))
+            .or(next.filter(|next| self.problem.has_conflict(radio, slot, next)))
             .copied()
     }
 
-    fn has_conflict(&self, radio: u16, earlier: &Slot, later: &Slot) -> bool {
-        later.start_ms - earlier.start_ms < self.problem.get_limits(radio).min_interval_ms
-            || later.start_ms < earlier.end_ms.saturating_add(self.problem.slew_ms)
+    pub fn is_free(&self, slot: &Slot) -> bool {
+        slot.radios.iter().all(|&radio| self.find_conflict(radio, slot).is_none())
     }
 
-    /// Lists the bookings that are withdrawn or in conflict. Only a baseline brings them.
-    pub fn list_invalid_slots(&self) -> Vec<Slot> {
-        let is_withdrawn = |slot: &&Slot| self.problem.states[slot.index as usize] == SlotState::Withdrawn;
-        let conflicts = (self.bookings.iter().zip(0..)).flat_map(|(slots, radio)| {
-            slots.windows(2).filter(move |pair| self.has_conflict(radio, &pair[0], &pair[1])).flatten()
-        });
-        self.list_slots().filter(is_withdrawn).chain(conflicts).copied().collect()
+    /// Returns the passes of `radio` minus its budget.
+    pub fn count_excess_passes(&self, radio: u16) -> f64 {
+        self.get_bookings(radio).len() as f64 - self.problem.get_limits(radio).pass_count as f64
+    }
+
+    /// Books `slot` and releases the passes in its way. Returns `None` if one is fixed, or if `slot` is booked already.
+    #[must_use]
+    pub fn replace_conflicts(&mut self, slot: Slot) -> Option<()> {
+        for radio in slot.radios {
+            while let Some(conflict) = self.find_conflict(radio, &slot) {
+                if conflict.index == slot.index {
+                    return None;
+                }
+                self.release_slot(conflict)?;
+            }
+        }
+        self.book_slot(slot);
+        Some(())
     }
 
     /// The caller resolves conflicts first.
@@ -102,7 +116,7 @@ impl<'a> Schedule<'a> {
     /// Returns `None` if the booked `slot` is fixed.
     #[must_use]
     pub fn release_slot(&mut self, slot: Slot) -> Option<()> {
-        if self.problem.states[slot.index as usize] == SlotState::Fixed {
+        if self.problem.is_fixed(&slot) {
             return None;
         }
         self.record_change(slot, -1);
@@ -112,16 +126,14 @@ impl<'a> Schedule<'a> {
     /// Returns whether the open transaction leaves a satellite too long without a ground pass.
     pub fn has_long_interval(&self) -> bool {
         let mut released = self.changes.iter().filter(|(slot, sign)| *sign < 0 && !self.problem.is_crosslink(slot));
-        released.any(|(slot, _)| {
-            let [start_ms, end_ms] = self.get_interval(slot.radios[0], slot.start_ms);
-            end_ms - start_ms > self.problem.get_limits(slot.radios[0]).max_interval_ms
-        })
+        released.any(|(slot, _)| self.is_interval_too_long(slot.radios[0], slot.start_ms))
     }
 
-    /// Returns the starts of the bookings of `radio` around `time_ms`, or the limits of the plan.
-    pub fn get_interval(&self, radio: u16, time_ms: u32) -> [u32; 2] {
-        let [previous, next] = self.get_neighbors(radio, time_ms);
-        [previous.map_or(0, |slot| slot.start_ms), next.map_or(self.problem.duration_ms, |slot| slot.start_ms)]
+    /// Tests the interval around `time_ms` between two ground passes of `satellite`, or to a limit of the plan.
+    pub fn is_interval_too_long(&self, satellite: u16, time_ms: u32) -> bool {
+        let [previous, next] = self.get_neighbors(satellite, time_ms).map(|slot| slot.map(|slot| slot.start_ms));
+        next.unwrap_or(self.problem.duration_ms) - previous.unwrap_or(0)
+            > self.problem.get_limits(satellite).max_interval_ms
     }
 
     pub fn commit_changes(&mut self) {
@@ -162,7 +174,7 @@ impl<'a> Schedule<'a> {
             satellite,
             start_ms: slot.start_ms.max(relay.start_ms),
             end_ms: slot.end_ms.min(relay.end_ms) - TRANSFER_MARGIN_MS as u32,
-            slots: [slot.index.min(relay.index), slot.index.max(relay.index)],
+            is_relayed: relay.index != slot.index,
             sign,
         };
         if self.problem.is_crosslink(slot) {

@@ -1,0 +1,149 @@
+use super::*;
+use itertools::Itertools;
+use orbital_planner::{
+    BookingRules, CastVotes, ExpediteError, ExpediteOptions, ExpediteReport, Fleet, Pass, WaitingCommand,
+    create_baseline, expedite_command, list_passes,
+};
+use rand::{RngExt, SeedableRng};
+
+const TARGET: NodeId = NodeId(3);
+
+struct Problem {
+    plan: ContactPlan,
+    opportunities: ContactPlan,
+    command: WaitingCommand,
+}
+
+impl Problem {
+    fn new(plan: ContactPlan, opportunities: ContactPlan, now: MissionTime) -> Self {
+        let fleet =
+            Fleet::from_nodes(&(&plan.collect_nodes() | &opportunities.collect_nodes()), FastQuorum::High, true);
+        let command = WaitingCommand { fleet, now, center: CENTER, target: TARGET, votes: CastVotes::default() };
+        Self { plan, opportunities, command }
+    }
+
+    fn from_seed(seed: u16) -> Self {
+        let opportunities = predict_opportunities(seed);
+        let plan = create_baseline(&opportunities, &BookingRules::default(), seed.into());
+        Self::new(plan, opportunities, MissionTime((3 + u64::from(seed)) * HOUR_MS))
+    }
+
+    fn expedite_command(&self, options: ExpediteOptions) -> ExpediteReport {
+        expedite_command(&self.plan, &self.opportunities, &self.command, &options).unwrap()
+    }
+}
+
+/// Returns a pass of 8 minutes with the only center for each start in minutes and satellite number.
+fn create_plan(passes: impl IntoIterator<Item = (u64, u16)>) -> ContactPlan {
+    ContactPlan::new(passes.into_iter().flat_map(|(minute, satellite)| {
+        let [start, end] = [minute, minute + 8].map(|minute| MissionTime(minute * MINUTE_MS));
+        let directions = [(NodeId(satellite), CENTER), (CENTER, NodeId(satellite))];
+        directions.map(|(sender, receiver)| Contact { start, end, sender, receiver, bytes_per_s: 2000 })
+    }))
+}
+
+#[test]
+fn book_free_ground_passes_that_deliver_at_reported_time() {
+    for (seed, max_pass_count) in [(0, 24), (1, 3), (2, 8), (3, 24)] {
+        let problem = Problem::from_seed(seed);
+        let report = problem.expedite_command(ExpediteOptions { max_pass_count, ..Default::default() });
+        let (plan, now) = (report.extend_plan(&problem.plan, &problem.opportunities), problem.command.now);
+        assert!(contains_plan(&plan, &problem.plan) && contains_plan(&problem.opportunities, &plan));
+        assert!(!has_busy_radio(&plan), "seed {seed}");
+        assert!(report.bookings.len() <= max_pass_count);
+        for booking in &report.bookings {
+            assert!(!booking.pass.is_crosslink() && booking.pass.start >= now.add_ms(15 * MINUTE_MS));
+            assert!(booking.mean_gain_ms > 0, "seed {seed}: {booking:?}");
+        }
+        for (plan, estimate) in [(&problem.plan, report.without_bookings), (&plan, report.with_bookings)] {
+            let expected = compute_arrivals(plan, now, TARGET).map(|time| Some(time.unwrap().add_ms(MINUTE_MS)));
+            assert_eq!([estimate.root_final, estimate.on_board], expected, "seed {seed}");
+        }
+        assert!(report.earliest_on_board <= report.with_bookings.on_board);
+        assert!(report.with_bookings.on_board < report.without_bookings.on_board, "seed {seed}");
+    }
+}
+
+#[test]
+fn match_exhaustive_search_in_arrival_and_pass_count() {
+    for seed in 0..6 {
+        let mut random = rand::rngs::SmallRng::seed_from_u64(seed);
+        let planned: Vec<(u64, u16)> = (1..30).map(|hour| (hour * 60, hour as u16 % 7 + 1)).collect();
+        let offered: Vec<(u64, u16)> = (1..19).map(|index| (index * 20 + 10, random.random_range(1..=7))).collect();
+        let rank_selection = |selection: Vec<&(u64, u16)>| {
+            let plan = create_plan(planned.iter().chain(selection.iter().copied()).copied());
+            (compute_arrivals(&plan, MissionTime::ZERO, TARGET)[1].unwrap().add_ms(MINUTE_MS), selection.len())
+        };
+        let expected = (0..=4).flat_map(|count| offered.iter().combinations(count)).map(rank_selection).min().unwrap();
+        let problem = Problem::new(create_plan(planned), create_plan(offered), MissionTime::ZERO);
+        let report = problem.expedite_command(ExpediteOptions {
+            max_pass_count: 4,
+            miss_probability: 0.0,
+            ..Default::default()
+        });
+        assert_eq!((report.with_bookings.on_board.unwrap(), report.bookings.len()), expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn book_fewer_passes_for_later_deadline() {
+    let problem = Problem::from_seed(2);
+    let options = ExpediteOptions { miss_probability: 0.0, ..Default::default() };
+    let soonest = problem.expedite_command(options);
+    let [earliest, planned] =
+        [soonest.with_bookings, soonest.without_bookings].map(|estimate| estimate.on_board.unwrap());
+    let [impossible, tight, relaxed, met] = [earliest.0 - 1, earliest.0, planned.0 - 1, planned.0]
+        .map(|time_ms| problem.expedite_command(ExpediteOptions { deadline: Some(MissionTime(time_ms)), ..options }));
+    assert_eq!([&impossible, &tight, &relaxed, &met].map(ExpediteReport::meets_deadline), [false, true, true, true]);
+    assert_eq!(impossible.with_bookings.deadline_probability, 0.0);
+    assert!(met.bookings.is_empty() && (1..tight.bookings.len()).contains(&relaxed.bookings.len()));
+}
+
+#[test]
+fn meet_deadline_with_reported_probability() {
+    let problem = Problem::from_seed(1);
+    let deadline = problem.command.now.add_ms(6 * HOUR_MS);
+    let report = problem.expedite_command(ExpediteOptions {
+        deadline: Some(deadline),
+        miss_probability: 0.15,
+        confidence: 0.75,
+        ..Default::default()
+    });
+    let plan = report.extend_plan(&problem.plan, &problem.opportunities);
+    let mut random = rand::rngs::SmallRng::seed_from_u64(0);
+    let mut timely_count = 0;
+    for _ in 0..2000 {
+        let missed: Vec<Pass> = list_passes(&plan).into_iter().filter(|_| random.random_bool(0.15)).collect();
+        let actual =
+            ContactPlan::new(plan.get_contacts().iter().copied().filter(|contact| !missed.contains(&contact.into())));
+        let [_, on_board] = compute_arrivals(&actual, problem.command.now, TARGET);
+        timely_count += i32::from(on_board.is_some_and(|time| time.add_ms(MINUTE_MS) <= deadline));
+    }
+    let probability = report.with_bookings.deadline_probability;
+    assert!(probability >= 0.75 && report.without_bookings.deadline_probability < 0.75, "{report:?}");
+    assert!((f64::from(timely_count) / 2000.0 - probability).abs() < 0.04, "{timely_count} and {probability}");
+}
+
+#[test]
+fn book_only_missing_voters_of_live_command() {
+    let offered = (0..14).map(|index| (20 + index * 10, index as u16 % 7 + 1));
+    let mut problem = Problem::new(ContactPlan::default(), create_plan(offered), MissionTime::ZERO);
+    let list_satellites = |problem: &Problem| {
+        let report = problem.expedite_command(ExpediteOptions { miss_probability: 0.0, ..Default::default() });
+        report.bookings.iter().map(|booking| booking.pass.satellite.0).collect_vec()
+    };
+    assert_eq!(list_satellites(&problem).len(), 7);
+    let voters = [1, 4, 5, 6, 7].map(NodeId).to_vec();
+    problem.command.votes = CastVotes { fast_voters: voters.clone(), prepare_voters: voters, ..Default::default() };
+    assert_eq!(list_satellites(&problem), [2, 3]);
+    problem.command.votes.is_final = true;
+    assert_eq!(list_satellites(&problem), [3]);
+}
+
+#[test]
+fn reject_unknown_target() {
+    let Problem { plan, opportunities, command } = Problem::from_seed(1);
+    let result =
+        expedite_command(&plan, &opportunities, &WaitingCommand { target: NodeId(99), ..command }, &Default::default());
+    assert_eq!(result, Err(ExpediteError::UnknownSatellite(NodeId(99))));
+}

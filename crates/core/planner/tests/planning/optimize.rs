@@ -1,0 +1,133 @@
+use super::*;
+use orbital_planner::{
+    BookingRules, OptimizeError, OptimizeOptions, OptimizeReport, Pass, Violation, create_baseline, list_passes,
+    optimize_plan,
+};
+
+fn create_problem(seed: u16) -> (ContactPlan, ContactPlan) {
+    let opportunities = predict_opportunities(seed);
+    let baseline = create_baseline(&opportunities, &BookingRules::default(), seed.into());
+    (opportunities, baseline)
+}
+
+fn run_optimizer(
+    opportunities: &ContactPlan,
+    baseline: &ContactPlan,
+    options: &OptimizeOptions,
+) -> Result<OptimizeReport, OptimizeError> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    pool.install(|| optimize_plan(opportunities, baseline, options, &|_| {}))
+}
+
+fn create_short_options() -> OptimizeOptions {
+    OptimizeOptions { time_limit: Some(Duration::from_millis(100)), ..Default::default() }
+}
+
+fn select_passes(plan: &ContactPlan, is_selected: impl Fn(usize) -> bool) -> ContactPlan {
+    let passes = list_passes(plan);
+    let contacts = plan.get_contacts().iter().copied();
+    ContactPlan::new(contacts.filter(|contact| is_selected(passes.binary_search(&Pass::from(contact)).unwrap())))
+}
+
+fn find_violation(plan: &ContactPlan, opportunities: &ContactPlan, baseline: &ContactPlan) -> Option<&'static str> {
+    let compute_longest_interval = |contacts: &[Contact]| {
+        let times: Vec<u64> =
+            [0].into_iter().chain(contacts.iter().map(|contact| contact.start.0)).chain([DURATION_MS]).collect();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+    };
+    let (groups, budgets) = (group_by_radio(plan), group_by_radio(baseline));
+    let mut checks = vec![(!contains_plan(opportunities, plan), "opportunity"), (has_busy_radio(plan), "slew")];
+    for radio @ (_, is_crosslink) in groups.keys().chain(budgets.keys()).filter(|radio| radio.0.is_satellite()) {
+        let [contacts, budget] = [&groups, &budgets].map(|groups| groups.get(radio).cloned().unwrap_or_default());
+        let max_interval_ms = compute_longest_interval(&budget).max(6 * HOUR_MS);
+        checks.extend([
+            (contacts.windows(2).any(|pair| pair[1].start.0 - pair[0].start.0 < 90 * MINUTE_MS), "least interval"),
+            (!is_crosslink && compute_longest_interval(&contacts) > max_interval_ms, "longest interval"),
+            (contacts.len() > budget.len() || (!is_crosslink && contacts.len() < budget.len()), "count"),
+        ]);
+    }
+    checks.into_iter().find_map(|(is_violated, name)| is_violated.then_some(name))
+}
+
+#[test]
+fn find_each_violation_in_checker() {
+    let (opportunities, baseline) = create_problem(0);
+    let dense = create_baseline(&opportunities, &BookingRules { min_interval_ms: 0, ..Default::default() }, 0);
+    assert_eq!(find_violation(&baseline, &opportunities, &baseline), None);
+    assert_eq!(find_violation(&opportunities, &baseline, &baseline), Some("opportunity"));
+    assert_eq!(find_violation(&opportunities, &opportunities, &baseline), Some("slew"));
+    assert_eq!(find_violation(&dense, &opportunities, &dense), Some("least interval"));
+    assert_eq!(find_violation(&ContactPlan::default(), &opportunities, &baseline), Some("longest interval"));
+    assert_eq!(find_violation(&baseline, &opportunities, &select_passes(&baseline, |index| index > 0)), Some("count"));
+}
+
+#[test]
+fn shorten_wait_within_budget_and_above_lower_bound() {
+    for seed in [0, 3] {
+        let (opportunities, baseline) = create_problem(seed);
+        let options = OptimizeOptions { time_limit: Some(Duration::MAX), ..Default::default() };
+        let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
+        assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None);
+        let (before, after) = (&report.baseline, &report.optimized);
+        assert!(after.as_planned.p99_s < 0.9 * before.as_planned.p99_s, "seed {seed}: {:?}", after.as_planned);
+        assert!(after.with_misses.p99_s < before.with_misses.p99_s, "seed {seed}: {:?}", after.with_misses);
+        assert!((0.4..=1.0).contains(&(report.lower_bound_p99_s / after.as_planned.p99_s)), "seed {seed}");
+        for &(submit_s, wait_s) in after.samples.iter().step_by(7) {
+            let submit = MissionTime::from_fractional_seconds(submit_s);
+            let [expected, _] = compute_arrivals(&report.plan, submit, NodeId(1));
+            assert_eq!(
+                expected.map_or(f64::INFINITY, |time| time.to_fractional_seconds().round()),
+                (submit_s + wait_s).round()
+            );
+        }
+    }
+}
+
+#[test]
+fn return_feasible_plan_at_any_time_limit() {
+    for (seed, time_limit_ms) in [(1, 0), (2, 1), (4, 10), (5, 100)] {
+        let (opportunities, baseline) = create_problem(seed);
+        let options = OptimizeOptions { time_limit: Some(Duration::from_millis(time_limit_ms)), ..Default::default() };
+        let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
+        assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn keep_fixed_passes_that_baseline_lacks() {
+    for seed in 0..4 {
+        let (opportunities, baseline) = create_problem(seed);
+        let fixed =
+            select_passes(&create_baseline(&opportunities, &BookingRules::default(), 99), |index| index % 12 == 0);
+        assert!(!contains_plan(&baseline, &fixed));
+        let options = OptimizeOptions { fixed, ..create_short_options() };
+        let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
+        assert!(contains_plan(&report.plan, &options.fixed), "seed {seed}");
+        assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn replace_baseline_passes_that_are_no_longer_offered() {
+    let (opportunities, baseline) = create_problem(2);
+    let delay_contact = |contact: &Contact| Contact { start: contact.start.add_ms(2000), ..*contact };
+    let opportunities = ContactPlan::new(opportunities.get_contacts().iter().map(delay_contact));
+    let report = run_optimizer(&opportunities, &baseline, &create_short_options()).unwrap();
+    assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None);
+}
+
+#[test]
+fn name_cause_of_unsolvable_problem() {
+    let ((opportunities, baseline), empty) = (create_problem(1), ContactPlan::default());
+    let get_error = |opportunities, baseline, fixed: &ContactPlan| {
+        let options = OptimizeOptions { fixed: fixed.clone(), ..create_short_options() };
+        run_optimizer(opportunities, baseline, &options).unwrap_err()
+    };
+    assert_eq!(get_error(&opportunities, &empty, &empty), OptimizeError::EmptyBaseline);
+    assert_eq!(get_error(&empty, &baseline, &empty), OptimizeError::NoOpportunities);
+    let error = get_error(&opportunities, &baseline, &opportunities);
+    assert!(matches!(error, OptimizeError::FixedPasses(Violation::RadioConflict { .. })), "{error}");
+    let too_few = select_passes(&baseline, |index| index > 0);
+    let error = get_error(&too_few, &baseline, &empty);
+    assert!(matches!(error, OptimizeError::Infeasible(Violation::WrongPassCount { .. })), "{error}");
+}

@@ -1,0 +1,69 @@
+//! The options that `optimize`, `baseline` and `expedite` share.
+
+use orbital_planner::{BookingRules, DEFAULT_MISS_PROBABILITY};
+use orbital_protocol::{FastQuorum, MissionTime, NodeId};
+use std::collections::BTreeSet;
+
+#[derive(clap::Args)]
+pub struct RuleArguments {
+    /// The least time between the starts of two passes of a satellite's radio.
+    #[arg(long, default_value_t = BookingRules::default().min_interval_ms / 1000)]
+    min_interval_s: u64,
+    /// The greatest time between a satellite's ground passes, unless it has a greater one in the baseline.
+    #[arg(long, default_value_t = BookingRules::default().max_interval_ms / 1000)]
+    max_interval_s: u64,
+    #[command(flatten)]
+    slew: SlewArgument,
+}
+
+#[derive(clap::Args)]
+pub struct SlewArgument {
+    /// The time that an antenna or a radio needs between two passes.
+    #[arg(long, default_value_t = BookingRules::default().slew_ms / 1000)]
+    slew_s: u64,
+}
+
+#[derive(clap::Args)]
+pub struct ModelArguments {
+    /// The share of booked passes that do not occur.
+    #[arg(long, default_value_t = DEFAULT_MISS_PROBABILITY, value_parser = parse_probability)]
+    pub miss_probability: f64,
+    /// The fleet's fast quorum: off, high, medium, low, or its number of votes.
+    #[arg(long, default_value = "high")]
+    fast_quorum: String,
+}
+
+impl RuleArguments {
+    pub fn to_rules(&self) -> BookingRules {
+        BookingRules {
+            slew_ms: self.slew.get_slew_ms(),
+            min_interval_ms: self.min_interval_s.saturating_mul(1000),
+            max_interval_ms: self.max_interval_s.saturating_mul(1000),
+        }
+    }
+}
+
+impl SlewArgument {
+    pub fn get_slew_ms(&self) -> u64 {
+        self.slew_s.saturating_mul(1000)
+    }
+}
+
+impl ModelArguments {
+    /// The committee is all satellites among `nodes`.
+    pub fn parse_fast_quorum(&self, nodes: &BTreeSet<NodeId>) -> anyhow::Result<FastQuorum> {
+        Ok(FastQuorum::parse_setting(&self.fast_quorum, nodes.iter().filter(|node| node.is_satellite()).count())?)
+    }
+}
+
+pub fn parse_probability(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|value| (0.0..1.0).contains(value))
+        .ok_or("expected at least 0 and less than 1, as in 0.05")
+}
+
+pub fn parse_mission_seconds(text: &str) -> Result<MissionTime, &'static str> {
+    let time_s = text.parse().ok().filter(|time_s| (0.0..1e12).contains(time_s));
+    time_s.map(MissionTime::from_fractional_seconds).ok_or("expected seconds from the plan's epoch, 0 or more")
+}
