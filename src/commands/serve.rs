@@ -22,9 +22,13 @@ pub struct Arguments {
     /// The certificate's PEM private key.
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    /// The passes that can be booked. The console then shows what they would gain for a waiting command.
+    #[arg(long, value_name = "FILE")]
+    opportunities: Option<PathBuf>,
 }
 
-pub fn run_command(Arguments { profile, cluster, listen, tls_certificate, tls_key }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { profile, cluster, listen, tls_certificate, tls_key, opportunities } = arguments;
     orbital_config::initialize_logging();
     let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key });
     let profile = match profile {
@@ -34,6 +38,9 @@ pub fn run_command(Arguments { profile, cluster, listen, tls_certificate, tls_ke
     let options = ServerOptions { profile, listen, tls };
     tokio::runtime::Runtime::new()?.block_on(async {
         let server = Server::bind(options).await?;
+        if let Some(path) = opportunities {
+            server.offer_expediting(path)?;
+        }
         println!("Serving on {}", server.get_url());
         Ok(server.serve_requests().await?)
     })

@@ -43,6 +43,25 @@ paths:
             application/json:
               schema: { type: object, required: [principal, name, key, roles, genesis_hash, mission_start_unix_ms, clock_origin_unix_ms, clock_speed] }
         default: { $ref: "#/components/responses/Error" }
+  /v1/commands/{id}/expediting:
+    parameters: [{ $ref: "#/components/parameters/Command" }]
+    get:
+      operationId: getExpeditingGain
+      summary: When a waiting command would be on board with up to 24 extra ground passes, if no pass is missed.
+      description: The code is `not-found` without `orbital serve --opportunities`, and `too-late` if the command no longer waits.
+      responses:
+        "200":
+          description: Unproven advice. A time is null if it is more than four days ahead.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [pass_count, planned_on_board_at_ms, expedited_on_board_at_ms]
+                properties:
+                  pass_count: { type: integer }
+                  planned_on_board_at_ms: { type: [integer, "null"] }
+                  expedited_on_board_at_ms: { type: [integer, "null"] }
+        default: { $ref: "#/components/responses/Error" }
   /v1/commands/{id}:
     parameters: [{ $ref: "#/components/parameters/Command" }]
     get:

@@ -91,6 +91,21 @@ impl Channel {
         }
     }
 
+    /// Follows `plan` from `now` on. A pass in progress continues if `plan` has it too.
+    pub fn replace_plan(&mut self, now: MissionTime, plan: &ContactPlan) {
+        self.advance_time(now);
+        self.rate_changes = compute_rate_changes(plan);
+        let mut rates: BTreeMap<Direction, u32> = self.links.keys().map(|&direction| (direction, 0)).collect();
+        while let Some((_, direction, bytes_per_s)) = self.rate_changes.pop_front_if(|change| change.0 <= now) {
+            rates.insert(direction, bytes_per_s);
+        }
+        for (direction, bytes_per_s) in rates {
+            if self.links.get(&direction).map_or(0, |link| link.bytes_per_s) != bytes_per_s {
+                self.change_rate(now, direction, bytes_per_s);
+            }
+        }
+    }
+
     /// Queues a datagram at the sender's modem, which drops it if the carrier is down or its queue is full.
     /// `now` must not decrease between calls.
     pub fn send_datagram(&mut self, now: MissionTime, sender: NodeId, receiver: NodeId, datagram: Vec<u8>) {

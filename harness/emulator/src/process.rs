@@ -10,8 +10,8 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
-use std::path::Path;
-use std::time::{Duration, Instant};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
 
 const PASS_FILE_NAME: &str = "passes.csv";
 /// Every node's status is repeated at this wall-clock interval, which repairs a lost packet.
@@ -22,6 +22,8 @@ const SOCKET_BUFFER_SIZE: usize = 4 << 20;
 
 pub struct Emulator {
     channel: Channel,
+    plan_path: PathBuf,
+    plan_version: Option<(SystemTime, u64)>,
     clock: MissionClock,
     /// The greatest time read from the clock.
     now: MissionTime,
@@ -42,6 +44,8 @@ impl Emulator {
         let pass_file = (fs::create_dir_all(&config.data_directory).and_then(|()| File::create(&pass_path)))
             .with_context(|| format!("cannot create {}", pass_path.display()))?;
         Ok(Self {
+            plan_path: config.plan.clone(),
+            plan_version: read_file_version(&config.plan),
             channel: Channel::new(&read_contact_plan(&config.plan)?, config.link, config.seed),
             clock: MissionClock::new(ClockConfig::read_file(&config.clock)?, 0),
             now: MissionTime(0),
@@ -77,8 +81,22 @@ impl Emulator {
         if self.next_status_time <= Instant::now() {
             self.next_status_time = Instant::now() + STATUS_INTERVAL;
             self.addresses.keys().for_each(|&node| self.send_status(node));
+            self.reload_changed_plan();
         }
         Ok(())
+    }
+
+    /// An edit of the plan file stands for a booking or a cancellation at a station.
+    fn reload_changed_plan(&mut self) {
+        let version = read_file_version(&self.plan_path);
+        if version == self.plan_version {
+            return;
+        }
+        self.plan_version = version;
+        match read_contact_plan(&self.plan_path) {
+            Ok(plan) => self.channel.replace_plan(self.now, &plan),
+            Err(error) => tracing::warn!(%error, "keeping the previous plan"),
+        }
     }
 
     /// Uses `poll` because a socket's read timeout is rounded up to a scheduler tick, which is seconds of mission time.
@@ -123,6 +141,12 @@ impl Emulator {
             tracing::debug!(%address, %error, "cannot send a packet");
         }
     }
+}
+
+/// Returns the modification time and the size.
+fn read_file_version(path: &Path) -> Option<(SystemTime, u64)> {
+    let metadata = fs::metadata(path).ok()?;
+    Some((metadata.modified().ok()?, metadata.len()))
 }
 
 /// Reads the passes that the emulator with this data directory has completed.

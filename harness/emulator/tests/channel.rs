@@ -61,6 +61,21 @@ fn merge_overlapping_contacts_into_one_pass() {
 }
 
 #[test]
+fn keep_end_and_add_passes_when_plan_is_replaced() {
+    let [old_plan, new_plan] = ["+0 +10 1 3", "+20 +30 1 4"]
+        .map(|contact| ContactPlan::parse(&format!("a contact +0 +10 1 2 100\na contact {contact} 100")).unwrap());
+    let mut channel = Channel::new(&old_plan, LinkConditions::default(), 1);
+    channel.replace_plan(MissionTime(4000), &new_plan);
+    let passes: Vec<_> = std::iter::from_fn(|| channel.poll_event(MissionTime(99_000)))
+        .filter_map(|event| match event {
+            ChannelEvent::PassEnded(record) => Some((record.receiver, record.start_ms, record.end_ms)),
+            _ => None,
+        })
+        .collect();
+    assert_eq!(passes, [(3, 0, 4000), (2, 0, 10_000), (4, 20_000, 30_000)]);
+}
+
+#[test]
 fn drop_datagrams_beyond_queue_limit() {
     let events = run_channel("a contact +0 +1000 1 2 100", LinkConditions::default(), &[(0, 100); 500]);
     assert_eq!(collect_arrivals(&events).len(), 31);

@@ -34,6 +34,15 @@ impl<Forecast: Copy> ForecastCache<Forecast> {
         key: ForecastKey,
         compute_forecast: impl Future<Output = Option<Forecast>>,
     ) -> Option<Forecast> {
+        self.try_get_forecast(key, async { compute_forecast.await.ok_or(()) }).await.ok()
+    }
+
+    /// Does the same for a computation that can fail. An error is not kept.
+    pub async fn try_get_forecast<Error>(
+        &self,
+        key: ForecastKey,
+        compute_forecast: impl Future<Output = Result<Forecast, Error>>,
+    ) -> Result<Forecast, Error> {
         let cell = {
             let mut forecasts = self.forecasts.lock();
             if forecasts.0.elapsed() >= self.max_age {
@@ -41,7 +50,7 @@ impl<Forecast: Copy> ForecastCache<Forecast> {
             }
             Arc::clone(forecasts.1.entry(key).or_default())
         };
-        cell.get_or_try_init(|| async { compute_forecast.await.ok_or(()) }).await.ok().copied()
+        cell.get_or_try_init(|| compute_forecast).await.copied()
     }
 }
 

@@ -77,13 +77,17 @@ impl Server {
             Vec::from_iter(profile.validators.iter().map(|validator| validator.center).collect::<BTreeSet<_>>());
         let client = Client::from_profile(&profile)?;
         let heads = HeadTracker::new(client.clone(), &centers, profile.data_directory.clone());
+        let max_forecast_age = clock.convert_to_wall_duration(MAX_FORECAST_AGE).max(MIN_FORECAST_INTERVAL);
         let state = ServerState {
             commands: client.follow_commands_with_limit(MAX_COMMAND_SHARE_BYTES),
             utc: orbital_config::UtcScale::from_genesis(client.get_session().get_genesis()),
             dictionaries: Default::default(),
             client,
             clock,
-            forecasts: ForecastCache::new(clock.convert_to_wall_duration(MAX_FORECAST_AGE).max(MIN_FORECAST_INTERVAL)),
+            forecasts: ForecastCache::new(max_forecast_age),
+            opportunity_path: Default::default(),
+            expediting_gains: ForecastCache::new(max_forecast_age),
+            expediting_permits: Semaphore::new(1),
             home_center: profile.center,
             heads,
             centers,
@@ -96,6 +100,14 @@ impl Server {
             subscription_permits: Arc::new(Semaphore::new(MAX_SUBSCRIPTION_COUNT)),
         };
         Ok(Self { state: Arc::new(state), listener, address, tls })
+    }
+
+    /// Makes the server tell what the passes in the file at `path` would gain for a waiting command. It reads the file
+    /// for each answer, so the file may be replaced. Only the first call has an effect.
+    pub fn offer_expediting(&self, path: PathBuf) -> Result<(), ServerError> {
+        routes::expediting::read_opportunities(&self.state, &path)?;
+        self.state.opportunity_path.get_or_init(|| path);
+        Ok(())
     }
 
     pub fn get_url(&self) -> String {

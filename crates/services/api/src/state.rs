@@ -6,6 +6,7 @@ use crate::{
     freshness::HeadTracker,
     indexer::Indexer,
     overview::{FleetReport, Overview},
+    routes::expediting::ExpeditingGain,
 };
 use orbital_client::{Client, CommandFollower, CommandProgress};
 use orbital_config::{MissionClock, UtcScale};
@@ -17,7 +18,7 @@ use std::collections::BTreeSet;
 use std::{
     collections::{HashMap, hash_map},
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 use tokio::sync::{Semaphore, watch};
 
@@ -38,6 +39,9 @@ pub(crate) struct ServerState {
     pub commands: CommandFollower,
     pub history_permits: Semaphore,
     pub forecasts: ForecastCache<CommandProgress>,
+    pub opportunity_path: OnceLock<PathBuf>,
+    pub expediting_gains: ForecastCache<ExpeditingGain>,
+    pub expediting_permits: Semaphore,
     pub request_permits: Semaphore,
     pub subscription_permits: Arc<Semaphore>,
 }

@@ -69,8 +69,14 @@ pub(super) async fn get_command_detail(
     State(state): SharedState,
     Path(id): Path<CommandId>,
 ) -> ApiResult<Json<CommandDetail>> {
+    let report = read_report(&state, id).await?;
+    let (votes, body) = tokio::join!(fetch_votes(&state, &report), describe_command(&state, report.clone()));
+    Ok(Json(CommandDetail { body, order_hex: codec::encode(&report.command.order), votes }))
+}
+
+pub(super) async fn read_report(state: &ServerState, id: CommandId) -> ApiResult<CommandReport> {
     let unread_centers = UnreadLog::list_centers(&state.commands.read_logs(READ_TIMEOUT).await);
-    let Some(mut report) = find_report(&state, id, &unread_centers).await? else {
+    let Some(mut report) = find_report(state, id, &unread_centers).await? else {
         return Err(match unread_centers.first() {
             None => ApiError::from_not_found(format!("no center has logged command {id}")),
             Some(center) => ApiError::from_temporary_failure(format!(
@@ -79,8 +85,7 @@ pub(super) async fn get_command_detail(
         });
     };
     report.apply_time(state.clock.get_time());
-    let (votes, body) = tokio::join!(fetch_votes(&state, &report), describe_command(&state, report.clone()));
-    Ok(Json(CommandDetail { body, order_hex: codec::encode(&report.command.order), votes }))
+    Ok(report)
 }
 
 /// After an eviction the server's catalog may lack entries about the command, so the validators are asked instead.

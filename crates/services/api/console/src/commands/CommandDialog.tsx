@@ -12,6 +12,7 @@ import { Panel } from "../ui/Panel";
 import { Status } from "../ui/Status";
 import { Time } from "../ui/Time";
 import { CampaignPanel } from "./Campaigns";
+import { EXPEDITABLE_STAGES, ExpeditingGain } from "./ExpeditingGain";
 import {
   CommandLink,
   expectsForecast,
@@ -68,6 +69,7 @@ function CommandPanel({ id }: { id: string }): VNode {
           )}
           <h3>Progress</h3>
           <Progress command={command} />
+          {EXPEDITABLE_STAGES.includes(command.stage) && <ExpeditingGain id={id} />}
           {command.stage === "awaiting-root" && <MissingVotes votes={command.votes} />}
         </>
       )}
