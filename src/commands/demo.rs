@@ -4,14 +4,14 @@ use orbital_testbed::{DemoOptions, run_demo};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
-/// Start a full local cluster and take a burn from submission to execution, under telemetry load.
+/// Plan passes from TLEs, fly them on a full local cluster under load, and expedite a burn to execution.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Where to write genesis.json and the burn's root-final proof.json.
+    /// Where to write genesis.json, the burn's root-final proof.json, the TLEs and the plans.
     #[arg(long)]
     output_directory: Option<PathBuf>,
     /// Mission seconds per wall second.
-    #[arg(long, default_value_t = 360.0)]
+    #[arg(long, default_value_t = 240.0)]
     speed: f64,
     /// Telemetry entries per second and center. Default: 625 per core, up to 20,000.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]

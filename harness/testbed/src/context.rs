@@ -19,6 +19,7 @@ pub(crate) struct Context {
     pub profile: ClientProfile,
     /// The principals that write to the two branches of a fork.
     pub branch_principals: [PrincipalId; 2],
+    pub planner: PrincipalId,
     pub observer: Mutex<Observer>,
     pub operators: Mutex<Operators>,
     /// Per log, the followed entries that were read as orphaned.

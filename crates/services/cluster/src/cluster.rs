@@ -96,6 +96,11 @@ impl Cluster {
     }
 
     /// Returns the client profile of the principal with `name`, such as `operator-1`.
+    /// Returns the file of the passes that really occur. The link emulator follows its changes.
+    pub fn get_actual_plan_path(&self) -> PathBuf {
+        self.get_directory().join(ACTUAL_PLAN_FILE)
+    }
+
     pub fn get_profile_path(&self, name: &str) -> PathBuf {
         self.directory.join("clients").join(name).join("profile.toml")
     }

@@ -1,34 +1,43 @@
-//! `orbital demo`: one burn from submission to execution, on a full local cluster under telemetry load.
+//! `orbital demo`: from TLEs to an optimized plan, and one urgent burn from submission to execution on that plan, on a
+//! full local cluster under telemetry load.
+
+mod planning;
 
 use crate::run::format_clock;
 use crate::{RunOptions, Testbed};
 use anyhow::{Context, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
 use orbital_api::{Server, ServerOptions};
-use orbital_config::{ClientProfile, ConfigFile, read_genesis, read_text, write_text};
+use orbital_config::{ClientProfile, ConfigFile, LinkConditions, format_duration, read_genesis, read_text, write_text};
+use orbital_contact_plan::ContactPlan;
+use orbital_orbits::WalkerFleet;
 use orbital_protocol::{
     CommandId, Entry, EntryProof, EntryStatus, FleetSpec, KeyOwner, MissionTime, NodeId, OutcomeKind, RootVerifier,
     SignedCommand, StandardScheme,
 };
-use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
-use orbital_scenario::{CommandKind, EntryKey, FleetSize, Scenario, ScenarioCommand, Subject};
+use orbital_scenario::{CommandKind, EntryKey, FleetSize, GroundNetwork, Scenario, ScenarioCommand, Subject};
 use orbital_workload::Workload;
+use planning::{DemoPasses, expedite_burn, plan_passes};
 use std::cell::Cell;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-const FLEET: FleetSize = FleetSize { satellite_count: 31, center_count: 6 };
-/// The burn needs about 10 hours. The rest is for a machine so slow that it misses passes.
-const PLAN_DURATION_S: f64 = 3.0 * 86_400.0;
-/// With the console the cluster stays up until the plan ends: 6 hours at the default speed.
-const CONSOLE_PLAN_DURATION_S: f64 = 90.0 * 86_400.0;
+const FLEET: FleetSize = FleetSize {
+    satellite_count: WalkerFleet::DEFAULT.satellite_count,
+    center_count: WalkerFleet::DEFAULT.station_count,
+};
+/// The burn runs after about 5 hours. The rest is for a machine so slow that it misses passes.
+const PLAN_DURATION: Duration = Duration::from_secs(3 * 86_400);
+/// With the console the cluster stays up until the plan ends: 3 hours at the default speed.
+const CONSOLE_PLAN_DURATION: Duration = Duration::from_secs(30 * 86_400);
 /// Entries per second and center with the console: about 0.4 GB of disk per hour.
 const CONSOLE_RATE: u32 = 50;
 const TOKEN_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
+/// By this time a quorum has certified the start of each gateway, so the fast path is open.
 const BURN: ScenarioCommand =
-    ScenarioCommand::new(MissionTime::from_seconds(600), NodeId::FIRST_CENTER, NodeId(7), CommandKind::Burn);
+    ScenarioCommand::new(MissionTime::from_seconds(3 * 3600), NodeId::FIRST_CENTER, NodeId(7), CommandKind::Burn);
 /// Entries per second and center: today's load on a machine with 32 cores, and less in proportion on a smaller one.
 const FULL_RATE: usize = 20_000;
 const FULL_RATE_CORE_COUNT: usize = 32;
@@ -81,7 +90,9 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     let terminal = Terminal { status_line: ProgressBar::new_spinner(), last_print_time: Cell::new(Instant::now()) };
     let has_console = options.console_address.is_some();
     let workload = create_workload(options.rate.or(has_console.then_some(CONSOLE_RATE)))?;
-    let scenario = create_scenario(if has_console { CONSOLE_PLAN_DURATION_S } else { PLAN_DURATION_S });
+    let duration = if has_console { CONSOLE_PLAN_DURATION } else { PLAN_DURATION };
+    let DemoPasses { opportunities, plan } = plan_passes(duration, options.output_directory.as_deref(), &terminal)?;
+    let scenario = create_scenario(plan, duration);
     terminal.print_line(&format!(
         "Starting 31 satellites, 6 centers of 7 validators and a gateway each, and the link emulator.\n\
          Each center takes {} telemetry digests per second. Mission time (T+hours:minutes) runs {} times faster.",
@@ -95,20 +106,25 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
         testbed.get_time(),
         &format!("{} processes are running", testbed.get_cluster().get_process_ids().len()),
     );
-    let console_url = options.console_address.map(|address| start_console(&testbed, address)).transpose()?;
+    let console_url =
+        options.console_address.map(|address| start_console(&testbed, &opportunities, address)).transpose()?;
     if let Some(url) = &console_url {
         terminal.print_line(&format!("Console: {url}"));
     }
 
     let (command, key) = submit_burn(&mut testbed, &terminal)?;
+    expedite_burn(&mut testbed, opportunities, command, &terminal)?;
     let center = testbed.centers[&BURN.center].clone();
     let follow_entry = async move { center.follow_entry(key).await };
-    let answer = testbed
-        .run_operation(follow_entry, |testbed| terminal.show_status(testbed, "21 satellites must vote twice"))?;
+    let answer =
+        testbed.run_operation(follow_entry, |testbed| terminal.show_status(testbed, "the satellites are voting"))?;
     ensure!(answer.entry.status == EntryStatus::RootFinal, "the burn is {}, expected root-final", answer.entry.status);
-    let wait_h = testbed.get_time().get_ms_since(BURN.submit_time) as f64 / 3.6e6;
-    let height = answer.proof.root_record.head.header.height;
-    terminal.print_stage(testbed.get_time(), &format!("root-final in block {height}, {wait_h:.1} h after submission"));
+    let format_wait = |time: MissionTime| format_duration(time.get_ms_since(BURN.submit_time));
+    let (height, final_time) = (answer.proof.root_record.head.header.height, testbed.get_time());
+    terminal.print_stage(
+        final_time,
+        &format!("root-final in block {height}, {} after submission", format_wait(final_time)),
+    );
 
     let center = testbed.centers[&BURN.center].clone();
     let wait_for_outcome = async move { center.wait_for_outcome(command).await };
@@ -119,7 +135,11 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     };
     terminal.print_stage(
         outcome.time,
-        &format!("executed: satellite {} verified the proof and ran the burn", BURN.satellite),
+        &format!(
+            "executed: satellite {} verified the proof and ran the burn, {} after submission",
+            BURN.satellite,
+            format_wait(outcome.time)
+        ),
     );
     terminal.print_stage(testbed.get_time(), "logged: the satellite's signed report is in the ground ledger");
 
@@ -162,9 +182,12 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
 }
 
 /// Starts the HTTP server, and returns the console's URL with an auditor's token.
-fn start_console(testbed: &Testbed, listen: SocketAddr) -> anyhow::Result<String> {
+fn start_console(testbed: &Testbed, opportunities: &ContactPlan, listen: SocketAddr) -> anyhow::Result<String> {
     let profile = ClientProfile::read_file(&testbed.get_cluster().get_profile_path("relay"))?;
     let server = testbed.runtime.block_on(Server::bind(ServerOptions { profile, listen, tls: None }))?;
+    let opportunity_path = testbed.get_cluster().get_directory().join("opportunities.ionrc");
+    write_text(&opportunity_path, &opportunities.format_ionrc())?;
+    server.offer_expediting(opportunity_path)?;
     let signer = testbed.context.fleet.create_signer(KeyOwner::Principal(FleetSpec::AUDITOR));
     let context = testbed.get_client(BURN.center).get_session().get_context();
     let expiry_unix_s = (orbital_config::get_unix_time() + TOKEN_LIFETIME).as_secs();
@@ -178,16 +201,18 @@ fn start_console(testbed: &Testbed, listen: SocketAddr) -> anyhow::Result<String
     Ok(url)
 }
 
-fn create_scenario(duration_s: f64) -> Scenario {
-    let options = GeneratorOptions {
-        shape: PlanShape::Random,
+fn create_scenario(plan: ContactPlan, duration: Duration) -> Scenario {
+    Scenario {
         fleet: FLEET,
-        duration_s,
-        command_count: 0,
-        has_wan: true,
+        duration: MissionTime::ZERO + duration,
         seed: 1,
-    };
-    Scenario { commands: vec![BURN], ..generate_scenario(&options) }
+        actual: plan.clone(),
+        plan,
+        commands: vec![BURN],
+        link: LinkConditions { delay_ms: 20, loss: 0.02, bit_error_rate: 1e-6 },
+        ground: GroundNetwork { wan: true, wan_delay_ms: 60 },
+        faults: Vec::new(),
+    }
 }
 
 fn create_workload(rate: Option<u32>) -> anyhow::Result<Workload> {
@@ -202,7 +227,10 @@ fn create_workload(rate: Option<u32>) -> anyhow::Result<Workload> {
 
 /// Logs the burn as its operator, and again with the approver's signature.
 fn submit_burn(testbed: &mut Testbed, terminal: &Terminal) -> anyhow::Result<(CommandId, EntryKey)> {
-    testbed.run_until(|testbed| testbed.get_time() >= BURN.submit_time)?;
+    testbed.run_until(|testbed| {
+        terminal.show_status(testbed, &format!("a conjunction warning comes at {}", format_clock(BURN.submit_time)));
+        testbed.get_time() >= BURN.submit_time
+    })?;
     let (context, center) = (testbed.context.clone(), testbed.centers[&BURN.center].clone());
     let mut command = SignedCommand::create_unsigned(context.scenario.create_order(0, 0).0);
     let mut log_command = |operator, subject| {
@@ -217,7 +245,7 @@ fn submit_burn(testbed: &mut Testbed, terminal: &Terminal) -> anyhow::Result<(Co
         result.map(|(key, latency)| (key, latency, testbed.get_time()))
     };
     let (_, _, time) = log_command(FleetSpec::FIRST_OPERATOR, Subject::Probe)?;
-    terminal.print_stage(time, &format!("submitted: operator-1 orders a burn of satellite {}", BURN.satellite));
+    terminal.print_stage(time, &format!("submitted: operator-1 orders an urgent burn of satellite {}", BURN.satellite));
     let (key, latency, time) = log_command(FleetSpec::SECOND_OPERATOR, Subject::Command(0))?;
     let text = format!(
         "ground-final in {latency:.1?}: operator-2 approves it, as entry {} of center {}",
