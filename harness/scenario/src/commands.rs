@@ -186,7 +186,7 @@ mod tests {
         for (row, expected) in [
             ("soon,1001,1,burn", "line 3: submit_s `soon`"),
             ("-1,1001,1,burn", "line 3: submit_s is -1"),
-            ("NaN,1001,1,burn", "line 3: submit_s `NaN` is not a number"),
+            ("NaN,1001,1,burn", "line 3: submit_s is NaN"),
             ("1,1007,1,burn", "line 3: center 1007 is outside"),
             ("1,1001,32,burn", "line 3: satellite 32 is outside"),
             ("1,1001,1,dock", "line 3: kind `dock`"),
