@@ -242,6 +242,25 @@ fn keep_fast_lock_through_eviction() {
 }
 
 #[test]
+fn extend_highest_endorsed_block_that_can_have_fast_votes() {
+    let mut fixture = Fixture::start(FastQuorum::High, NodeId(1002));
+    let keys = fixture.forge.create_signer(NodeId(1099)).get_node_keys();
+    let change = fixture.add_endorsed_operation(GovernanceAction::SetGateway { center: PEER, keys });
+    // The new set of gateways endorses a higher block, but the change is not certified.
+    let higher = fixture.add_block(Some(&change), 0);
+    let message = fixture.forge.fleet.context.compute_message(&EndorsementStatement(higher.get_id()));
+    let mut shares = fixture.forge.sign_as_gateways(message);
+    shares[0].1 = fixture.forge.create_signer(NodeId(1099)).sign_bls(&message);
+    deliver(&mut fixture.replica, fixture.forge.aggregate_endorsement(&higher, &shares));
+    let expected = fixture.add_endorsed_block(None, 1);
+    fixture.enter_view(create_view(1));
+    assert_eq!(
+        (fixture.replica.get_tip().id, fixture.replica.get_status().invalid_message_count),
+        (expected.get_id(), 0)
+    );
+}
+
+#[test]
 fn complain_earlier_if_view_misses_fast_lock() {
     let find_complaint_hour = |is_locked: bool| {
         let mut fixture = Fixture::start_satellite();
