@@ -247,10 +247,18 @@ fn extend_highest_endorsed_block_that_can_have_fast_votes() {
     let keys = fixture.forge.create_signer(NodeId(1099)).get_node_keys();
     let change = fixture.add_endorsed_operation(GovernanceAction::SetGateway { center: PEER, keys });
     // The new set of gateways endorses a higher block, but the change is not certified.
-    let higher = fixture.add_block(Some(&change), 0);
-    let message = fixture.forge.fleet.context.compute_message(&EndorsementStatement(higher.get_id()));
-    let mut shares = fixture.forge.sign_as_gateways(message);
-    shares[0].1 = fixture.forge.create_signer(NodeId(1099)).sign_bls(&message);
+    let (forge, context) = (&fixture.forge, &fixture.forge.fleet.context);
+    let sign_message = |message| {
+        let mut shares = forge.sign_as_gateways(message);
+        shares[0].1 = forge.create_signer(NodeId(1099)).sign_bls(&message);
+        shares
+    };
+    let higher = forge.build_child(&change, 0, 0);
+    let block = higher.block.clone().unwrap();
+    let shares = sign_message(block.compute_message(context));
+    let authorization = Authorization::aggregate(context, &change.state.registry, &shares).unwrap();
+    deliver(&mut fixture.replica, Message::Block(Arc::new(SignedBlock { block, authorization })));
+    let shares = sign_message(context.compute_message(&EndorsementStatement(higher.get_id())));
     deliver(&mut fixture.replica, fixture.forge.aggregate_endorsement(&higher, &shares));
     let expected = fixture.add_endorsed_block(None, 1);
     fixture.enter_view(create_view(1));

@@ -1,73 +1,34 @@
 //! The search over the global states of one tree.
 //!
-//! The satellites that keep their disks differ only in their keys, so one memoized automaton stands for each of them,
-//! and a global state is a sorted triple of automaton states.
+//! The satellites that keep their disks differ only in their keys, so one automaton stands for each of them, and a
+//! global state is a sorted triple. Three reductions keep the search small. They rest on the facts that satellites
+//! influence each other only through signatures, and that a signature, once made, stays available.
 //!
-//! Two reductions keep the search small. Both rest on the fact that a signature, once made, stays available.
-//! - The satellites enter each view together. A step in one view depends only on signatures from that view and earlier
-//!   ones, so the steps of any execution can be sorted by view. A wipe or a new epoch returns a satellite to the first
-//!   view, so trees with either are searched without this reduction. Only they cover a release that reaches a
-//!   satellite whose view is lower than that of the denials.
+//! - The satellites enter each view together. A vote in one view depends only on votes from that view and earlier
+//!   ones, so the steps of any execution can be sorted by view. Trees with a wipe or a new epoch are searched without
+//!   this reduction, and only they cover a release that reaches a satellite whose view is below that of the denials.
 //! - A *silent* step, which signs nothing new, is postponed until it enables a signature of the same satellite. Blocks
 //!   and certificates of a view can still be delivered in later ones.
+//! - For safety alone, one *group* holds all states that a satellite can be in after a sequence of signatures (the
+//!   powerset construction). Resumption needs the replicas themselves, so then each group has one state.
 
-use super::{COMMITTEE_KINDS, REJOIN_KINDS, resumption::check_resumption, shape::BlockKind, tree::*};
-use crate::forge::*;
-use orbital_protocol::*;
-use orbital_root::*;
+use super::{
+    REJOIN_KINDS,
+    automaton::{Action, Automaton, LocalState},
+    resumption::check_resumption,
+    tree::*,
+};
+use orbital_protocol::Phase;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     rc::Rc,
-    sync::Arc,
 };
 
-/// These bound the memory of one tree's search to about 2 GB.
-const MAX_LOCAL_STATE_COUNT: usize = 100_000;
+/// Bounds the memory of one tree's search.
 const MAX_GLOBAL_STATE_COUNT: usize = 5_000_000;
 
-#[derive(Debug, Clone, PartialEq, Eq)]
-enum Action {
-    EnterView {
-        committee_epoch: u32,
-        view_number: u16,
-    },
-    Restart,
-    /// Has an effect only on [`WIPED_SATELLITE`], and only once.
-    Wipe,
-    /// A justification is the signer count of the parent's certificate, and reports with their signers.
-    Propose {
-        block: usize,
-        justification: Option<(usize, Vec<(Report, NodeId)>)>,
-    },
-    Certify {
-        block: usize,
-        signer_count: usize,
-    },
-    /// Presents votes of any phase as a proof of finality.
-    Finalize {
-        phase: Phase,
-        block: usize,
-        signer_count: usize,
-    },
-    Endorse {
-        block: usize,
-    },
-    Release {
-        block: usize,
-        signer_count: usize,
-    },
-}
-
-/// Everything that one satellite has ever signed.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct History {
-    node: NodeId,
-    /// Per phase, a bit for each block that a vote counts for.
-    supported_blocks: [u32; 3],
-    denied_blocks: u32,
-    reports: BTreeSet<Report>,
-    is_wiped: bool,
-}
+/// The index of each satellite's group.
+type GlobalState = [u32; 3];
 
 /// Resumption runs the whole fleet from every state, and takes most of the time.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,19 +45,31 @@ pub struct Coverage {
     pub final_blocks: BTreeSet<usize>,
 }
 
-struct LocalState {
-    replica: Replica,
-    disk: Option<Arc<DurableState>>,
-    history: History,
-    history_index: u32,
-    final_block: usize,
-    /// The next state, by action.
-    transitions: Vec<Option<u32>>,
+/// Gives each distinct set of states or actions an index.
+#[derive(Default)]
+struct SetTable {
+    sets: Vec<Rc<[u32]>>,
+    indexes: HashMap<Rc<[u32]>, u32>,
+}
+
+impl SetTable {
+    fn intern_set(&mut self, members: impl IntoIterator<Item = u32>) -> u32 {
+        let set: Rc<[u32]> = BTreeSet::from_iter(members).into_iter().collect();
+        *self.indexes.entry(Rc::clone(&set)).or_insert_with(|| {
+            self.sets.push(set);
+            self.sets.len() as u32 - 1
+        })
+    }
+
+    fn get_set(&self, index: u32) -> Rc<[u32]> {
+        Rc::clone(&self.sets[index as usize])
+    }
 }
 
 /// What one satellite can do with silent steps and one signature.
 struct Expansion {
-    /// None of them follows from an earlier one by silent steps.
+    /// The group that stands for the expanded one in a global state.
+    representative: u32,
     successors: Vec<u32>,
     final_blocks: BTreeSet<usize>,
 }
@@ -104,18 +77,14 @@ struct Expansion {
 pub struct Model<'a> {
     tree: &'a ModelTree<'a>,
     properties: Properties,
-    states: Vec<LocalState>,
-    state_indexes: BTreeMap<(Hash, History), u32>,
-    /// The first state with each history.
-    history_indexes: BTreeMap<History, u32>,
-    actions: Vec<Action>,
-    /// The actions that are possible, by the histories of the three satellites and the view.
-    enabled_actions: HashMap<([u32; 3], u16), Rc<[u32]>>,
-    /// By state and possible actions.
-    expansions: HashMap<(u32, Rc<[u32]>), Rc<Expansion>>,
-    resumed_states: HashSet<[u32; 3]>,
-    /// The status after a restart, by the hash of the disk.
-    restart_statuses: HashMap<Hash, Status>,
+    automaton: Automaton<'a>,
+    groups: SetTable,
+    action_sets: SetTable,
+    /// The set of possible actions, by the histories of the three satellites and the view.
+    enabled_actions: HashMap<([u32; 3], u16), u32>,
+    /// The expansions, by group and set of possible actions.
+    expansions: HashMap<(u32, u32), Rc<Expansion>>,
+    resumed_states: HashSet<GlobalState>,
 }
 
 impl<'a> Model<'a> {
@@ -123,14 +92,12 @@ impl<'a> Model<'a> {
         Self {
             tree,
             properties,
-            states: Vec::new(),
-            state_indexes: BTreeMap::new(),
-            history_indexes: BTreeMap::new(),
-            actions: Vec::new(),
+            automaton: Automaton::new(tree),
+            groups: SetTable::default(),
+            action_sets: SetTable::default(),
             enabled_actions: HashMap::new(),
             expansions: HashMap::new(),
             resumed_states: HashSet::new(),
-            restart_statuses: HashMap::new(),
         }
     }
 
@@ -138,300 +105,125 @@ impl<'a> Model<'a> {
     pub fn explore_states(mut self) -> Coverage {
         let shape = &self.tree.shape;
         let last_node = if shape.has_any_kind(REJOIN_KINDS) { WIPED_SATELLITE } else { INTACT_SATELLITE };
-        let initial = [INTACT_SATELLITE, INTACT_SATELLITE, last_node].map(|node| self.intern_initial_state(node));
+        let initial = [INTACT_SATELLITE, INTACT_SATELLITE, last_node]
+            .map(|node| self.groups.intern_set([self.automaton.intern_initial_state(node)]));
         let max_view_number = shape.0.iter().map(|spec| spec.view_number).max().unwrap();
-        let (mut visited, mut state_count) = (BTreeSet::from([initial]), 0);
-        if self.has_joint_view_changes() {
+        let mut states = BTreeSet::from([initial]);
+        let mut state_count = 0;
+        if shape.has_joint_view_changes() {
             for view_number in 1..=max_view_number {
-                let action = self.intern_action(Action::EnterView { committee_epoch: 0, view_number });
-                let enter_view = |global: [u32; 3]| sort_states(global.map(|index| self.apply_action(index, action)));
-                visited = visited.into_iter().map(enter_view).collect();
-                self.visit_successors(&mut visited, view_number);
-                state_count += visited.len();
+                let starts =
+                    states.into_iter().map(|global| global.map(|group| self.enter_view(group, view_number))).collect();
+                states = self.visit_states(starts, view_number);
+                state_count += states.len();
             }
         } else {
-            self.visit_successors(&mut visited, max_view_number);
-            state_count = visited.len();
+            state_count = self.visit_states(vec![initial], max_view_number).len();
         }
-        let final_blocks = self.states.iter().map(|state| state.final_block).collect();
-        let mut certificates = self.states.iter().flat_map(|state| &state.replica.get_snapshot().head.certificate);
-        let has_fast_head = certificates.any(|certificate| certificate.phase == Phase::Fast);
-        Coverage { state_count, resumption_count: self.resumed_states.len(), has_fast_head, final_blocks }
+        let states = &self.automaton.states;
+        let mut certificates = states.iter().flat_map(|state| &state.replica.get_snapshot().head.certificate);
+        Coverage {
+            state_count,
+            resumption_count: self.resumed_states.len(),
+            has_fast_head: certificates.any(|certificate| certificate.phase == Phase::Fast),
+            final_blocks: states.iter().map(|state| state.final_block).collect(),
+        }
     }
 
-    fn has_joint_view_changes(&self) -> bool {
-        !self.tree.shape.has_any_kind(REJOIN_KINDS) && !self.tree.shape.has_any_kind(COMMITTEE_KINDS)
+    fn enter_view(&mut self, group: u32, view_number: u16) -> u32 {
+        let action = self.automaton.intern_action(Action::EnterView { committee_epoch: 0, view_number });
+        let states = self.groups.get_set(group);
+        self.groups.intern_set(states.iter().map(|&state| self.automaton.apply_action(state, action)))
     }
 
-    /// Checks the states that are reachable from `visited` with the blocks up to `view_number`, and adds them to `visited`.
-    fn visit_successors(&mut self, visited: &mut BTreeSet<[u32; 3]>, view_number: u16) {
-        let mut stack: Vec<_> = visited.iter().copied().collect();
+    /// Checks and returns the states that are reachable from those of `stack` with the blocks up to `view_number`.
+    fn visit_states(&mut self, mut stack: Vec<GlobalState>, view_number: u16) -> BTreeSet<GlobalState> {
+        let mut visited = BTreeSet::new();
         while let Some(global) = stack.pop() {
-            assert!(
-                visited.len() <= MAX_GLOBAL_STATE_COUNT && self.states.len() <= MAX_LOCAL_STATE_COUNT,
-                "shape {:?} exceeds the limit with {} global and {} local states",
-                self.tree.shape,
-                visited.len(),
-                self.states.len()
-            );
             let actions = self.get_enabled_actions(global, view_number);
-            let expansions = global.map(|state| self.expand_state(state, &actions));
+            let mut expansions = global.map(|group| self.expand_group(group, actions));
+            expansions.sort_by_key(|expansion| expansion.representative);
+            let global = expansions.each_ref().map(|expansion| expansion.representative);
+            let is_new = visited.insert(global);
+            if !is_new {
+                continue;
+            }
+            let shape = &self.tree.shape;
+            assert!(visited.len() <= MAX_GLOBAL_STATE_COUNT, "shape {shape:?} exceeds {MAX_GLOBAL_STATE_COUNT} states");
             self.check_finality(global, &expansions);
             self.check_resumption(global);
             for (index, expansion) in expansions.iter().enumerate() {
-                for next in expansion.successors.iter().map(|&state| replace_state(global, index, state)) {
-                    if visited.insert(next) {
-                        stack.push(next);
-                    }
+                for &successor in &expansion.successors {
+                    let mut next = global;
+                    next[index] = successor;
+                    stack.push(next);
                 }
             }
         }
+        visited
     }
 
-    fn intern_initial_state(&mut self, node: NodeId) -> u32 {
-        let history = History {
-            node,
-            supported_blocks: Default::default(),
-            denied_blocks: 0,
-            reports: BTreeSet::new(),
-            is_wiped: false,
-        };
-        self.intern_state(self.tree.forge.start_node(node, StoredState::Provisioned), None, history)
+    /// Returns a state of each group. All states of a group have the same history.
+    fn get_states(&self, global: GlobalState) -> [&LocalState; 3] {
+        global.map(|group| self.automaton.get_state(self.groups.get_set(group)[0]))
     }
 
-    fn intern_state(&mut self, mut replica: Replica, disk: Option<Arc<DurableState>>, mut history: History) -> u32 {
-        let (tree, disk) = (self.tree, replica.take_durable_state().or(disk));
-        for phase in Phase::ALL {
-            // The adversary delivers no single votes, so every vote is the replica's own.
-            for vote in replica.list_newest_votes(phase).map(|vote| vote.statement.block) {
-                let ancestry = tree.shape.list_ancestry(tree.find_block(vote));
-                let blocks = ancestry.filter(|&block| {
-                    let header = &tree.blocks[block].header;
-                    (header.committee_epoch, header.view) == (vote.committee_epoch, vote.view)
-                });
-                history.supported_blocks[phase as usize] |= blocks.map(|block| 1 << block).sum::<u32>();
-            }
+    fn get_enabled_actions(&mut self, global: GlobalState, view_number: u16) -> u32 {
+        let key = (self.get_states(global).map(|state| state.history_index), view_number);
+        if let Some(&actions) = self.enabled_actions.get(&key) {
+            return actions;
         }
-        let mut messages = list_messages(&replica);
-        for message in &mut messages {
-            match message {
-                // Which valid justification a block arrived with has no effect on later steps.
-                Message::Block(signed) => Arc::make_mut(signed).block.justification = None,
-                Message::Reports(reports) => history.reports.extend(reports.iter().map(|signed| signed.report)),
-                Message::Denials(denials) => history.denied_blocks |= 1 << tree.find_block(denials.block),
-                _ => {}
-            }
-        }
-        let restart_replica = |disk: Arc<DurableState>| {
-            let entry = self.restart_statuses.entry(Hash::compute(&codec::encode(&disk)));
-            entry
-                .or_insert_with(|| tree.forge.start_node(history.node, StoredState::Restored(disk)).get_status())
-                .clone()
-        };
-        let Status { standing, fast_lock_height, .. } = replica.get_status();
-        let statuses = format!("{standing:?} {fast_lock_height} {:?}", disk.clone().map(restart_replica));
-        let key = (Hash::compute(&codec::encode(&(messages, statuses))), history.clone());
-        let final_block = tree.find_block(replica.get_snapshot().head.header.compute_id());
-        *self.state_indexes.entry(key).or_insert_with(|| {
-            let history_index = *self.history_indexes.entry(history.clone()).or_insert(self.states.len() as u32);
-            self.states.push(LocalState {
-                replica,
-                disk,
-                history,
-                history_index,
-                final_block,
-                transitions: Vec::new(),
-            });
-            self.states.len() as u32 - 1
-        })
-    }
-
-    fn apply_action(&mut self, state_index: u32, action_index: u32) -> u32 {
-        if let Some(&Some(next)) = self.states[state_index as usize].transitions.get(action_index as usize) {
-            return next;
-        }
-        let (tree, state) = (self.tree, &self.states[state_index as usize]);
-        let (mut replica, mut disk, mut history) = (state.replica.clone(), state.disk.clone(), state.history.clone());
-        let node = history.node;
-        match self.actions[action_index as usize].clone() {
-            Action::Restart => {
-                replica =
-                    tree.forge.start_node(node, disk.clone().map_or(StoredState::Provisioned, StoredState::Restored));
-            }
-            Action::Wipe if node == WIPED_SATELLITE && !history.is_wiped => {
-                (replica, disk, history.is_wiped) = (tree.forge.start_node(node, StoredState::Lost), None, true);
-            }
-            Action::Wipe => {}
-            Action::EnterView { committee_epoch, view_number } => {
-                deliver(&mut replica, tree.certify_view(committee_epoch, tree.get_view(view_number)))
-            }
-            Action::Propose { block, justification } => {
-                let justification = justification.map(|(signer_count, reports)| {
-                    self.create_justification(tree.shape.0[block - 1].parent, node, signer_count, &reports)
-                });
-                deliver(&mut replica, tree.forge.sign_block(&tree.blocks[block], justification));
-            }
-            Action::Certify { block, signer_count } => {
-                let certificate = tree.certify_block(Phase::Prepare, block, node, signer_count);
-                deliver(&mut replica, Message::Certificate(Arc::new(certificate)));
-            }
-            Action::Finalize { phase, block, signer_count } => {
-                deliver(&mut replica, tree.create_jump(phase, block, node, signer_count))
-            }
-            Action::Endorse { block } => deliver(&mut replica, tree.forge.endorse_block(&tree.blocks[block])),
-            Action::Release { block, signer_count } => {
-                deliver(&mut replica, tree.release_block(block, node, signer_count))
-            }
-        }
-        // A refused message leads back to the interned state, which has not kept it for later.
-        let next = self.intern_state(replica, disk, history);
-        let transitions = &mut self.states[state_index as usize].transitions;
-        transitions.resize(self.actions.len(), None);
-        transitions[action_index as usize] = Some(next);
-        next
-    }
-
-    /// The report of [`WIPED_SATELLITE`] keeps its signer, because it names an incarnation.
-    fn create_justification(
-        &self,
-        base: usize,
-        receiver: NodeId,
-        signer_count: usize,
-        reports: &[(Report, NodeId)],
-    ) -> Justification {
-        let mut aliases = list_other_satellites(WIPED_SATELLITE);
-        let mut signed_reports = Vec::new();
-        for &(report, node) in reports {
-            let signer = if node == WIPED_SATELLITE { node } else { aliases.next().unwrap() };
-            let signature = self.tree.sign_statement(report.committee_epoch, signer, &report);
-            signed_reports.push(SignedReport { report, signer, signature });
-        }
-        signed_reports.sort_by_key(|signed| signed.signer);
-        let is_epoch_base = base == 0 || self.tree.blocks[base].header.committee_epoch != reports[0].0.committee_epoch;
-        let certificate =
-            (!is_epoch_base).then(|| self.tree.certify_block(Phase::Prepare, base, receiver, signer_count));
-        Justification::aggregate(&self.tree.forge.fleet.context, certificate, &signed_reports).unwrap()
-    }
-
-    fn list_actions(&self, histories: [&History; 3], current_view_number: u16) -> Vec<Action> {
-        let count_signers = |phase: Phase, block: usize| {
-            let honest = histories.iter().filter(|history| history.supported_blocks[phase as usize] >> block & 1 == 1);
-            honest.count() + 1
-        };
-        let count_preparers = |block| count_signers(Phase::Prepare, block).min(QUORUM_SIZE);
-        let committee = self.tree.get_committee();
-        let (shape, is_wiped) = (&self.tree.shape, histories.iter().any(|history| history.is_wiped));
-        let mut actions = vec![Action::Restart, Action::Wipe];
-        for (spec, block) in shape.0.iter().zip(1..).filter(|(spec, _)| spec.view_number <= current_view_number) {
-            let BlockHeader { committee_epoch, view, .. } = self.tree.blocks[block].header;
-            if !self.has_joint_view_changes() {
-                actions.push(Action::EnterView { committee_epoch, view_number: spec.view_number });
-            }
-            if !is_wiped && shape.has_ancestor(block, BlockKind::Rejoin) {
-                continue;
-            }
-            actions.push(Action::Propose { block, justification: None });
-            actions.push(Action::Certify { block, signer_count: count_preparers(block) });
-            let finalize_block = |phase, quorum_size: usize| Action::Finalize {
-                phase,
-                block,
-                signer_count: count_signers(phase, block).min(quorum_size),
-            };
-            actions.push(finalize_block(Phase::Commit, QUORUM_SIZE));
-            if let Some((fast_size, release_size)) =
-                committee.get_certificate_size(Phase::Fast).zip(committee.get_release_size())
-            {
-                actions.extend([Phase::Fast, Phase::Prepare].map(|phase| finalize_block(phase, fast_size)));
-                let denial_count = histories.iter().filter(|history| history.denied_blocks >> block & 1 == 1).count();
-                actions.push(Action::Release { block, signer_count: release_size.min(denial_count + 1) });
-                actions.push(Action::Endorse { block });
-                continue;
-            }
-            // The Byzantine satellite reports genesis. The lowest honest reports are the easiest to satisfy, but which
-            // incarnation of a wiped satellite counts is for the replica to decide.
-            let byzantine_report = Report { committee_epoch, view, lock: Position::default(), incarnation: 0 };
-            for incarnation in 0..=2 * u32::from(shape.has_any_kind(REJOIN_KINDS)) {
-                let find_lowest = |history: &History| {
-                    let report = history.reports.iter().find(|report| {
-                        (report.committee_epoch, report.view) == (committee_epoch, view)
-                            && (history.node != WIPED_SATELLITE || report.incarnation == incarnation)
-                    });
-                    Some((*report?, history.node))
-                };
-                let mut reports: Vec<_> = histories
-                    .into_iter()
-                    .filter_map(find_lowest)
-                    .chain([(byzantine_report, INTACT_SATELLITE)])
-                    .collect();
-                reports.sort();
-                for count in 1..=reports.len().min(QUORUM_SIZE) {
-                    let justification = Some((count_preparers(spec.parent), reports[..count].to_vec()));
-                    actions.push(Action::Propose { block, justification });
-                }
-            }
-        }
+        let actions = self.automaton.list_actions(self.get_states(global).map(|state| &state.history), view_number);
+        let actions =
+            self.action_sets.intern_set(actions.into_iter().map(|action| self.automaton.intern_action(action)));
+        self.enabled_actions.insert(key, actions);
         actions
     }
 
-    fn intern_action(&mut self, action: Action) -> u32 {
-        let index = self.actions.iter().position(|known| *known == action).unwrap_or_else(|| {
-            self.actions.push(action);
-            self.actions.len() - 1
-        });
-        index as u32
-    }
-
-    fn get_enabled_actions(&mut self, global: [u32; 3], view_number: u16) -> Rc<[u32]> {
-        let key = (global.map(|index| self.states[index as usize].history_index), view_number);
-        if !self.enabled_actions.contains_key(&key) {
-            let actions = self.list_actions(global.map(|index| &self.states[index as usize].history), view_number);
-            let actions: BTreeSet<_> = actions.into_iter().map(|action| self.intern_action(action)).collect();
-            self.enabled_actions.insert(key, actions.into_iter().collect());
+    fn expand_group(&mut self, group: u32, action_set: u32) -> Rc<Expansion> {
+        if let Some(expansion) = self.expansions.get(&(group, action_set)) {
+            return Rc::clone(expansion);
         }
-        Rc::clone(&self.enabled_actions[&key])
+        let actions = self.action_sets.get_set(action_set);
+        let (silent_states, signed_states) =
+            self.automaton.list_reachable_states(&self.groups.get_set(group), &actions);
+        let find_final_block = |&state: &u32| self.tree.find_chain_block(self.automaton.get_state(state).final_block);
+        let final_blocks = silent_states.iter().map(find_final_block).collect();
+        let (representative, successors) = match self.properties {
+            Properties::Safety => (self.groups.intern_set(silent_states), self.group_by_history(signed_states)),
+            Properties::SafetyAndResumption => (group, self.select_earliest_states(signed_states, &actions)),
+        };
+        let expansion = Rc::new(Expansion { representative, successors, final_blocks });
+        self.expansions.insert((group, action_set), Rc::clone(&expansion));
+        expansion
     }
 
-    /// Returns the states that silent steps reach from `start`, and those one signature further, nearest first.
-    fn list_reachable_states(&mut self, start: u32, actions: &[u32]) -> (Vec<u32>, Vec<u32>) {
-        let (mut silent, mut signed, mut seen) = (vec![start], Vec::new(), HashSet::from([start]));
-        let mut index = 0;
-        while let Some(&state) = silent.get(index) {
-            index += 1;
-            for &action in actions {
-                let next = self.apply_action(state, action);
-                let is_silent = self.states[next as usize].history_index == self.states[start as usize].history_index;
-                if next != state && seen.insert(next) {
-                    if is_silent { silent.push(next) } else { signed.push(next) }
-                }
+    fn group_by_history(&mut self, states: Vec<u32>) -> Vec<u32> {
+        let mut groups: BTreeMap<u32, Vec<u32>> = BTreeMap::new();
+        for state in states {
+            groups.entry(self.automaton.get_state(state).history_index).or_default().push(state);
+        }
+        groups.into_values().map(|states| self.groups.intern_set(states)).collect()
+    }
+
+    /// Returns a group for each of `states` that no earlier one reaches by silent steps.
+    fn select_earliest_states(&mut self, states: Vec<u32>, actions: &[u32]) -> Vec<u32> {
+        let (mut covered, mut groups) = (HashSet::new(), Vec::new());
+        for state in states {
+            if !covered.contains(&state) {
+                covered.extend(self.automaton.list_reachable_states(&[state], actions).0);
+                groups.push(self.groups.intern_set([state]));
             }
         }
-        (silent, signed)
+        groups
     }
 
-    fn expand_state(&mut self, state: u32, actions: &Rc<[u32]>) -> Rc<Expansion> {
-        let key = (state, Rc::clone(actions));
-        if !self.expansions.contains_key(&key) {
-            let (silent_states, mut successors) = self.list_reachable_states(state, actions);
-            let mut covered = HashSet::new();
-            successors.retain(|&successor| {
-                let is_new = !covered.contains(&successor);
-                if is_new {
-                    covered.extend(self.list_reachable_states(successor, actions).0);
-                }
-                is_new
-            });
-            let find_final_block = |&state: &u32| self.tree.find_chain_block(self.states[state as usize].final_block);
-            let final_blocks = silent_states.iter().map(find_final_block).collect();
-            self.expansions.insert(key.clone(), Rc::new(Expansion { successors, final_blocks }));
-        }
-        Rc::clone(&self.expansions[&key])
-    }
-
-    fn check_resumption(&mut self, global: [u32; 3]) {
-        if self.properties == Properties::Safety || !self.resumed_states.insert(global) {
+    fn check_resumption(&mut self, global: GlobalState) {
+        if self.properties == Properties::Safety || self.resumed_states.contains(&global) {
             return;
         }
-        let states = global.map(|index| &self.states[index as usize]);
+        self.resumed_states.insert(global);
+        let states = self.get_states(global);
         let replicas = states.iter().map(|state| (state.history.node, state.replica.clone())).collect();
         if let Err(statuses) = check_resumption(self.tree, replicas) {
             panic!(
@@ -444,7 +236,7 @@ impl<'a> Model<'a> {
     }
 
     /// A block's index is greater than those of its ancestors.
-    fn check_finality(&self, global: [u32; 3], expansions: &[Rc<Expansion>; 3]) {
+    fn check_finality(&self, global: GlobalState, expansions: &[Rc<Expansion>; 3]) {
         let final_blocks = || expansions.iter().flat_map(|expansion| &expansion.final_blocks).copied();
         let highest = final_blocks().max().unwrap();
         for block in final_blocks() {
@@ -452,18 +244,8 @@ impl<'a> Model<'a> {
                 self.tree.shape.list_ancestry(highest).any(|ancestor| ancestor == block),
                 "blocks {block} and {highest} of shape {:?} conflict and can both be final; histories: {:?}",
                 self.tree.shape,
-                global.map(|index| &self.states[index as usize].history),
+                self.get_states(global).map(|state| &state.history),
             );
         }
     }
-}
-
-fn sort_states(mut global: [u32; 3]) -> [u32; 3] {
-    global.sort_unstable();
-    global
-}
-
-fn replace_state(mut global: [u32; 3], index: usize, state: u32) -> [u32; 3] {
-    global[index] = state;
-    sort_states(global)
 }

@@ -45,6 +45,11 @@ impl Shape {
         self.0.iter().any(|spec| kinds.contains(&spec.kind))
     }
 
+    /// A wipe or a new epoch returns a satellite to the first view, so the satellites cannot enter each view together.
+    pub fn has_joint_view_changes(&self) -> bool {
+        self.0.iter().all(|spec| spec.kind == BlockKind::Plain)
+    }
+
     /// Views may decrease along a chain, which a replica must refuse. Such a block cannot be executed, so `rules.rs`
     /// tests that instead.
     fn list_extensions(&self, max_view_number: u16, kinds: &[BlockKind]) -> Vec<Self> {

@@ -1,0 +1,313 @@
+//! One production replica as a memoized automaton, and the actions with which the adversary drives it.
+
+use super::{REJOIN_KINDS, shape::BlockKind, tree::*};
+use crate::forge::*;
+use orbital_protocol::*;
+use orbital_root::*;
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    sync::Arc,
+};
+
+/// Bounds the memory of one automaton to about 2 GB.
+const MAX_STATE_COUNT: usize = 100_000;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    EnterView {
+        committee_epoch: u32,
+        view_number: u16,
+    },
+    Restart,
+    /// Has an effect only on [`WIPED_SATELLITE`], and only once.
+    Wipe,
+    /// A justification is the signer count of the parent's certificate, and reports with their signers.
+    Propose {
+        block: usize,
+        justification: Option<(usize, Vec<(Report, NodeId)>)>,
+    },
+    Certify {
+        block: usize,
+        signer_count: usize,
+    },
+    /// Presents votes of any phase as a proof of finality.
+    Finalize {
+        phase: Phase,
+        block: usize,
+        signer_count: usize,
+    },
+    Endorse {
+        block: usize,
+    },
+    Release {
+        block: usize,
+        signer_count: usize,
+    },
+}
+
+/// Everything that one satellite has ever signed.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct History {
+    pub node: NodeId,
+    /// Per phase, a bit for each block that a vote counts for.
+    supported_blocks: [u32; 3],
+    denied_blocks: u32,
+    reports: BTreeSet<Report>,
+    is_wiped: bool,
+}
+
+pub struct LocalState {
+    pub replica: Replica,
+    disk: Option<Arc<DurableState>>,
+    pub history: History,
+    pub history_index: u32,
+    pub final_block: usize,
+    /// The next state, by action.
+    transitions: Vec<Option<u32>>,
+}
+
+pub struct Automaton<'a> {
+    tree: &'a ModelTree<'a>,
+    pub states: Vec<LocalState>,
+    state_indexes: BTreeMap<(Hash, History), u32>,
+    /// The first state with each history.
+    history_indexes: BTreeMap<History, u32>,
+    actions: Vec<Action>,
+    /// The status after a restart, by the hash of the disk.
+    restart_statuses: HashMap<Hash, Status>,
+}
+
+impl<'a> Automaton<'a> {
+    pub fn new(tree: &'a ModelTree<'a>) -> Self {
+        Self {
+            tree,
+            states: Vec::new(),
+            state_indexes: BTreeMap::new(),
+            history_indexes: BTreeMap::new(),
+            actions: Vec::new(),
+            restart_statuses: HashMap::new(),
+        }
+    }
+
+    pub fn get_state(&self, index: u32) -> &LocalState {
+        &self.states[index as usize]
+    }
+
+    pub fn intern_initial_state(&mut self, node: NodeId) -> u32 {
+        let history = History {
+            node,
+            supported_blocks: Default::default(),
+            denied_blocks: 0,
+            reports: BTreeSet::new(),
+            is_wiped: false,
+        };
+        self.intern_state(self.tree.forge.start_node(node, StoredState::Provisioned), None, history)
+    }
+
+    fn intern_state(&mut self, mut replica: Replica, disk: Option<Arc<DurableState>>, mut history: History) -> u32 {
+        let (tree, disk) = (self.tree, replica.take_durable_state().or(disk));
+        for phase in Phase::ALL {
+            // The adversary delivers no single votes, so every vote is the replica's own.
+            for vote in replica.list_newest_votes(phase).map(|vote| vote.statement.block) {
+                let ancestry = tree.shape.list_ancestry(tree.find_block(vote));
+                let blocks = ancestry.filter(|&block| {
+                    let header = &tree.blocks[block].header;
+                    (header.committee_epoch, header.view) == (vote.committee_epoch, vote.view)
+                });
+                history.supported_blocks[phase as usize] |= blocks.map(|block| 1 << block).sum::<u32>();
+            }
+        }
+        let mut messages = list_messages(&replica);
+        for message in &mut messages {
+            match message {
+                // Which valid justification a block arrived with has no effect on later steps.
+                Message::Block(signed) => Arc::make_mut(signed).block.justification = None,
+                Message::Reports(reports) => history.reports.extend(reports.iter().map(|signed| signed.report)),
+                Message::Denials(denials) => history.denied_blocks |= 1 << tree.find_block(denials.block),
+                _ => {}
+            }
+        }
+        let restart_replica = |disk: Arc<DurableState>| {
+            let entry = self.restart_statuses.entry(Hash::compute(&codec::encode(&disk)));
+            entry
+                .or_insert_with(|| tree.forge.start_node(history.node, StoredState::Restored(disk)).get_status())
+                .clone()
+        };
+        let Status { standing, fast_lock_height, .. } = replica.get_status();
+        let statuses = format!("{standing:?} {fast_lock_height} {:?}", disk.clone().map(restart_replica));
+        let key = (Hash::compute(&codec::encode(&(messages, statuses))), history.clone());
+        let final_block = tree.find_block(replica.get_snapshot().head.header.compute_id());
+        assert!(self.states.len() < MAX_STATE_COUNT, "shape {:?} exceeds {MAX_STATE_COUNT} local states", tree.shape);
+        *self.state_indexes.entry(key).or_insert_with(|| {
+            let history_index = *self.history_indexes.entry(history.clone()).or_insert(self.states.len() as u32);
+            self.states.push(LocalState {
+                replica,
+                disk,
+                history,
+                history_index,
+                final_block,
+                transitions: Vec::new(),
+            });
+            self.states.len() as u32 - 1
+        })
+    }
+
+    pub fn apply_action(&mut self, state_index: u32, action_index: u32) -> u32 {
+        if let Some(&Some(next)) = self.states[state_index as usize].transitions.get(action_index as usize) {
+            return next;
+        }
+        let (tree, state) = (self.tree, &self.states[state_index as usize]);
+        let (mut replica, mut disk, mut history) = (state.replica.clone(), state.disk.clone(), state.history.clone());
+        let node = history.node;
+        let action = self.actions[action_index as usize].clone();
+        let shows_in_status =
+            matches!(action, Action::Propose { .. } | Action::Certify { .. } | Action::Finalize { .. });
+        match action {
+            Action::Restart => {
+                replica =
+                    tree.forge.start_node(node, disk.clone().map_or(StoredState::Provisioned, StoredState::Restored));
+            }
+            Action::Wipe if node == WIPED_SATELLITE && !history.is_wiped => {
+                (replica, disk, history.is_wiped) = (tree.forge.start_node(node, StoredState::Lost), None, true);
+            }
+            Action::Wipe => {}
+            Action::EnterView { committee_epoch, view_number } => {
+                deliver(&mut replica, tree.certify_view(committee_epoch, tree.get_view(view_number)))
+            }
+            Action::Propose { block, justification } => {
+                let justification = justification.map(|(signer_count, reports)| {
+                    self.create_justification(tree.shape.0[block - 1].parent, node, signer_count, &reports)
+                });
+                deliver(&mut replica, tree.forge.sign_block(&tree.blocks[block], justification));
+            }
+            Action::Certify { block, signer_count } => {
+                let certificate = tree.certify_block(Phase::Prepare, block, node, signer_count);
+                deliver(&mut replica, Message::Certificate(Arc::new(certificate)));
+            }
+            Action::Finalize { phase, block, signer_count } => {
+                deliver(&mut replica, tree.create_jump(phase, block, node, signer_count))
+            }
+            Action::Endorse { block } => deliver(&mut replica, tree.forge.endorse_block(&tree.blocks[block])),
+            Action::Release { block, signer_count } => {
+                deliver(&mut replica, tree.release_block(block, node, signer_count))
+            }
+        }
+        // A refused message leads back to the interned state, which has not kept it for later.
+        let get_status = |replica: &Replica| Status { invalid_message_count: 0, ..replica.get_status() };
+        let is_refused = shows_in_status && get_status(&replica) == get_status(&state.replica);
+        let next = if is_refused { state_index } else { self.intern_state(replica, disk, history) };
+        let transitions = &mut self.states[state_index as usize].transitions;
+        transitions.resize(self.actions.len(), None);
+        transitions[action_index as usize] = Some(next);
+        next
+    }
+
+    /// The report of [`WIPED_SATELLITE`] keeps its signer, because it names an incarnation.
+    fn create_justification(
+        &self,
+        base: usize,
+        receiver: NodeId,
+        signer_count: usize,
+        reports: &[(Report, NodeId)],
+    ) -> Justification {
+        let mut aliases = list_other_satellites(WIPED_SATELLITE);
+        let mut signed_reports = Vec::new();
+        for &(report, node) in reports {
+            let signer = if node == WIPED_SATELLITE { node } else { aliases.next().unwrap() };
+            let signature = self.tree.sign_statement(report.committee_epoch, signer, &report);
+            signed_reports.push(SignedReport { report, signer, signature });
+        }
+        signed_reports.sort_by_key(|signed| signed.signer);
+        let is_epoch_base = base == 0 || self.tree.blocks[base].header.committee_epoch != reports[0].0.committee_epoch;
+        let certificate =
+            (!is_epoch_base).then(|| self.tree.certify_block(Phase::Prepare, base, receiver, signer_count));
+        Justification::aggregate(&self.tree.forge.fleet.context, certificate, &signed_reports).unwrap()
+    }
+
+    pub fn list_actions(&self, histories: [&History; 3], current_view_number: u16) -> Vec<Action> {
+        let count_signers = |phase: Phase, block: usize| {
+            let honest = histories.iter().filter(|history| history.supported_blocks[phase as usize] >> block & 1 == 1);
+            honest.count() + 1
+        };
+        let count_preparers = |block| count_signers(Phase::Prepare, block).min(QUORUM_SIZE);
+        let committee = self.tree.get_committee();
+        let (shape, is_wiped) = (&self.tree.shape, histories.iter().any(|history| history.is_wiped));
+        let mut actions = vec![Action::Restart, Action::Wipe];
+        for (spec, block) in shape.0.iter().zip(1..).filter(|(spec, _)| spec.view_number <= current_view_number) {
+            let BlockHeader { committee_epoch, view, .. } = self.tree.blocks[block].header;
+            if !shape.has_joint_view_changes() {
+                actions.push(Action::EnterView { committee_epoch, view_number: spec.view_number });
+            }
+            if !is_wiped && shape.has_ancestor(block, BlockKind::Rejoin) {
+                continue;
+            }
+            actions.push(Action::Propose { block, justification: None });
+            actions.push(Action::Certify { block, signer_count: count_preparers(block) });
+            let finalize_block = |phase, quorum_size: usize| Action::Finalize {
+                phase,
+                block,
+                signer_count: count_signers(phase, block).min(quorum_size),
+            };
+            actions.push(finalize_block(Phase::Commit, QUORUM_SIZE));
+            if let Some((fast_size, release_size)) =
+                committee.get_certificate_size(Phase::Fast).zip(committee.get_release_size())
+            {
+                actions.extend([Phase::Fast, Phase::Prepare].map(|phase| finalize_block(phase, fast_size)));
+                let denial_count = histories.iter().filter(|history| history.denied_blocks >> block & 1 == 1).count();
+                actions.push(Action::Release { block, signer_count: release_size.min(denial_count + 1) });
+                actions.push(Action::Endorse { block });
+                continue;
+            }
+            // The Byzantine satellite reports genesis. The lowest honest reports are the easiest to satisfy, but which
+            // incarnation of a wiped satellite counts is for the replica to decide.
+            let byzantine_report = Report { committee_epoch, view, lock: Position::default(), incarnation: 0 };
+            for incarnation in 0..=2 * u32::from(shape.has_any_kind(REJOIN_KINDS)) {
+                let find_lowest = |history: &History| {
+                    let report = history.reports.iter().find(|report| {
+                        (report.committee_epoch, report.view) == (committee_epoch, view)
+                            && (history.node != WIPED_SATELLITE || report.incarnation == incarnation)
+                    });
+                    Some((*report?, history.node))
+                };
+                let mut reports: Vec<_> = histories
+                    .into_iter()
+                    .filter_map(find_lowest)
+                    .chain([(byzantine_report, INTACT_SATELLITE)])
+                    .collect();
+                reports.sort();
+                for count in 1..=reports.len().min(QUORUM_SIZE) {
+                    let justification = Some((count_preparers(spec.parent), reports[..count].to_vec()));
+                    actions.push(Action::Propose { block, justification });
+                }
+            }
+        }
+        actions
+    }
+
+    pub fn intern_action(&mut self, action: Action) -> u32 {
+        let index = self.actions.iter().position(|known| *known == action).unwrap_or_else(|| {
+            self.actions.push(action);
+            self.actions.len() - 1
+        });
+        index as u32
+    }
+
+    /// Returns the states that silent steps reach from `starts`, which share one history, and the states one signature
+    /// further. Both lists have the nearest state first.
+    pub fn list_reachable_states(&mut self, starts: &[u32], actions: &[u32]) -> (Vec<u32>, Vec<u32>) {
+        let (mut silent, mut signed) = (starts.to_vec(), Vec::new());
+        let mut seen: HashSet<u32> = starts.iter().copied().collect();
+        let mut index = 0;
+        while let Some(&state) = silent.get(index) {
+            index += 1;
+            for &action in actions {
+                let next = self.apply_action(state, action);
+                let is_silent = self.get_state(next).history_index == self.get_state(state).history_index;
+                if next != state && seen.insert(next) {
+                    if is_silent { silent.push(next) } else { signed.push(next) }
+                }
+            }
+        }
+        (silent, signed)
+    }
+}
