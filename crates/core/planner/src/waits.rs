@@ -1,9 +1,9 @@
 //! The wait for root finality that a schedule allows: as planned, with missed passes, and with a dead satellite.
 
 use crate::Pass;
-use crate::fleet::{Fleet, Link};
+use crate::fleet::{Fleet, Link, Quorums};
 use crate::flood::{CastVotes, Flood, Origin};
-use orbital_protocol::MissionTime;
+use orbital_protocol::{MissionTime, NodeId};
 use rayon::prelude::*;
 use serde::Serialize;
 use std::ops::Range;
@@ -50,6 +50,8 @@ pub(crate) struct WaitModel<'a> {
     pub fleet: &'a Fleet,
     pub submissions: Range<MissionTime>,
     pub miss_probability: f64,
+    /// The gateways start with the period, so they endorse no block before a quorum has voted once.
+    pub is_cold_start: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,7 +65,7 @@ impl WaitModel<'_> {
         let links = self.fleet.create_links(passes);
         let satellite_count = self.fleet.get_satellites().len();
         let dead_trial_count = satellite_count.min(MAX_DEAD_TRIAL_COUNT);
-        let waits_s: Vec<f64> = self.list_waits(&links, Milestone::RootFinal).collect();
+        let waits_s: Vec<f64> = self.list_waits(&links, Milestone::RootFinal);
         let crosslink_count = passes.iter().filter(|pass| pass.is_crosslink()).count();
         WaitReport {
             ground_pass_count: passes.len() - crosslink_count,
@@ -74,7 +76,7 @@ impl WaitModel<'_> {
                 .zip(waits_s.clone())
                 .collect(),
             on_board: WaitPercentiles::from_waits(
-                self.list_waits(&links, Milestone::OnBoard).take(waits_s.len() * 3 / 4).collect(),
+                self.list_waits(&links, Milestone::OnBoard)[..waits_s.len() * 3 / 4].to_vec(),
             ),
             as_planned: WaitPercentiles::from_waits(waits_s),
             with_misses: self.measure_waits_with_misses(&links),
@@ -85,7 +87,7 @@ impl WaitModel<'_> {
     }
 
     pub fn measure_planned_waits(&self, links: &[Link]) -> WaitPercentiles {
-        WaitPercentiles::from_waits(self.list_waits(links, Milestone::RootFinal).collect())
+        WaitPercentiles::from_waits(self.list_waits(links, Milestone::RootFinal))
     }
 
     pub fn measure_waits_with_misses(&self, links: &[Link]) -> WaitPercentiles {
@@ -101,7 +103,7 @@ impl WaitModel<'_> {
     ) -> WaitPercentiles {
         let waits_s = (0..trial_count).into_par_iter().flat_map_iter(|trial| {
             let remaining: Vec<Link> = links.iter().filter(|link| !is_lost(trial, link)).copied().collect();
-            self.list_waits(&remaining, Milestone::RootFinal).collect::<Vec<f64>>()
+            self.list_waits(&remaining, Milestone::RootFinal)
         });
         WaitPercentiles::from_waits(waits_s.collect())
     }
@@ -112,18 +114,33 @@ impl WaitModel<'_> {
             .map(move |index| start.add_ms(end.get_ms_since(start) * (2 * index + 1) / (2 * SUBMISSION_COUNT)))
     }
 
-    /// Lists the seconds from each sampled submission to `milestone`. The satellites are the targets in turn.
-    fn list_waits(&self, links: &[Link], milestone: Milestone) -> impl Iterator<Item = f64> {
-        let (mut flood, votes, mut remaining) = (Flood::new(self.fleet), CastVotes::default(), links);
-        self.list_submission_times().zip(self.fleet.get_satellites().iter().cycle()).map(move |(start, &target)| {
+    /// Returns the seconds from each sampled submission to `milestone`. The satellites are the targets in turn.
+    fn list_waits(&self, links: &[Link], milestone: Milestone) -> Vec<f64> {
+        let votes = CastVotes::default();
+        let replay_command = |flood: &mut Flood<'_>, start, target: Option<NodeId>, links: &[Link]| {
+            let origin = Origin { start, center: self.fleet.get_centers()[0], target, votes: &votes };
+            let arrival = flood.replay_command(&origin, links.iter().copied());
+            if target.is_some() { arrival.on_board } else { arrival.root_final }
+        };
+        let [one_sweep_fleet, two_phase_fleet] = [Some(self.fleet.quorums.two_phase), None].map(|fast| {
+            let mut fleet = self.fleet.clone();
+            fleet.quorums = Quorums { fast, ..fleet.quorums };
+            fleet
+        });
+        let fast_path_start = match self.is_cold_start {
+            true => replay_command(&mut Flood::new(&one_sweep_fleet), self.submissions.start, None, links),
+            false => self.submissions.start,
+        };
+        let (mut flood, mut remaining) = (Flood::new(self.fleet), links);
+        let compute_wait = |(start, &target): (MissionTime, &NodeId)| {
             remaining = &remaining[remaining.iter().take_while(|link| link.end <= start).count()..];
             let target = (milestone == Milestone::OnBoard).then_some(target);
-            let origin = Origin { start, center: self.fleet.get_centers()[0], target, votes: &votes };
-            let arrival = flood.replay_command(&origin, remaining.iter().copied());
-            match if target.is_some() { arrival.on_board } else { arrival.root_final } {
-                MissionTime::MAX => f64::INFINITY,
-                time => time.get_ms_since(start) as f64 / 1000.0,
+            let mut time = replay_command(&mut flood, start.max(fast_path_start), target, remaining);
+            if start < fast_path_start {
+                time = time.min(replay_command(&mut Flood::new(&two_phase_fleet), start, target, remaining));
             }
-        })
+            if time == MissionTime::MAX { f64::INFINITY } else { time.get_ms_since(start) as f64 / 1000.0 }
+        };
+        self.list_submission_times().zip(self.fleet.get_satellites().iter().cycle()).map(compute_wait).collect()
     }
 }

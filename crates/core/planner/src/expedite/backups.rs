@@ -1,6 +1,6 @@
 //! Adds passes that gain nothing as planned, but keep the command on time when other passes are missed.
 
-use super::search::{Search, Selection};
+use super::search::{Search, Selection, remove_candidate};
 use itertools::Itertools;
 use orbital_protocol::MissionTime;
 use rand::SeedableRng;
@@ -40,7 +40,7 @@ impl Search<'_> {
             let mut current = self.add_backups(selection, latest_arrival, is_sufficient);
             loop {
                 let smaller = (current.selection.par_iter())
-                    .map(|removed| current.selection.iter().copied().filter(|other| other != removed).collect())
+                    .map(|&removed| remove_candidate(&current.selection, removed))
                     .filter(|selection| self.replay_selection(selection).on_board <= latest_arrival);
                 match self.find_cheapest_selection(smaller, latest_arrival).filter(is_sufficient) {
                     Some(assessment) => current = assessment,

@@ -13,7 +13,7 @@ use crate::{BookingRules, DEFAULT_MISS_PROBABILITY};
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};
 use rayon::prelude::*;
-use search::{Search, Selection};
+use search::{Search, Selection, remove_candidate};
 use serde::Serialize;
 use std::ops::Range;
 
@@ -104,9 +104,9 @@ pub struct DeliveryEstimate {
 pub struct Booking {
     #[serde(flatten)]
     pub pass: Pass,
-    /// How much later the command is on board with all bookings but this one. It is 0 for a backup pass.
+    /// How much later the command is on board without this booking and the backups. It is 0 for a backup.
     pub gain_ms: u64,
-    /// The mean of `gain_ms` with missed passes.
+    /// How much later it is on average without this booking alone, with missed passes.
     pub mean_gain_ms: u64,
 }
 
@@ -192,9 +192,16 @@ fn create_report(search: &Search<'_>, selection: &Selection) -> ExpediteReport {
         trials.iter().map(|trial| search.get_wait_ms(trial.on_board)).sum::<u64>() / trials.len() as u64
     };
     let mean_wait_ms = compute_mean_wait_ms(selection);
+    let mut essential = selection.clone();
+    for &candidate in selection.iter().rev() {
+        let others = remove_candidate(&essential, candidate);
+        if search.replay_selection(&others).on_board == arrival.on_board {
+            essential = others;
+        }
+    }
     let create_booking = |&candidate: &usize| {
-        let others = selection.iter().copied().filter(|&other| other != candidate).collect();
-        let wait_ms = search.get_wait_ms(search.replay_selection(&others).on_board);
+        let others = remove_candidate(selection, candidate);
+        let wait_ms = search.get_wait_ms(search.replay_selection(&remove_candidate(&essential, candidate)).on_board);
         Booking {
             pass: search.candidates[candidate].0,
             gain_ms: wait_ms.saturating_sub(search.get_wait_ms(arrival.on_board)),

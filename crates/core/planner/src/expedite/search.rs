@@ -20,6 +20,10 @@ const MOVE_COUNT: u32 = 30_000;
 /// Sorted indexes into [`Search::candidates`].
 pub(super) type Selection = Vec<usize>;
 
+pub(super) fn remove_candidate(selection: &Selection, candidate: usize) -> Selection {
+    selection.iter().copied().filter(|&other| other != candidate).collect()
+}
+
 pub(super) struct Search<'a> {
     pub command: &'a WaitingCommand,
     pub options: &'a ExpediteOptions,

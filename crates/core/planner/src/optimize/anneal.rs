@@ -41,6 +41,9 @@ pub(super) struct Effort {
 pub(super) struct Chain<'a> {
     schedule: Schedule<'a>,
     coverages: Vec<Coverage>,
+    /// The two-phase quorum, if the plan begins with a cold start.
+    cold_start_quorum: Option<usize>,
+    cold_start_coverage: Option<Coverage>,
     total_weight: f64,
     /// Per satellite radio, the cost of one pass.
     prices: Vec<f64>,
@@ -62,6 +65,8 @@ impl<'a> Chain<'a> {
         Self {
             schedule: Schedule::new(problem, baseline),
             coverages: criteria.into_iter().filter(|(_, weight)| *weight > 0.0).map(create_coverage).collect(),
+            cold_start_quorum: model.is_cold_start.then_some(quorums.two_phase),
+            cold_start_coverage: None,
             total_weight: 1.0 + fast_weight + phase_weight,
             prices: vec![0.0; 2 * satellite_count],
             random: SmallRng::seed_from_u64(seed.rotate_left(32) ^ index as u64),
@@ -77,8 +82,7 @@ impl<'a> Chain<'a> {
             if progress >= next_calibration {
                 next_calibration = progress + CALIBRATION_INTERVAL;
                 report_progress(progress);
-                let exchanges = self.schedule.list_exchanges();
-                self.coverages.iter_mut().for_each(|coverage| coverage.calibrate_target(&exchanges));
+                self.calibrate_targets();
             }
             move_count += batch_size;
             let time_share = effort.start.elapsed().div_duration_f64(effort.time_limit);
@@ -89,6 +93,13 @@ impl<'a> Chain<'a> {
         repair_schedule(&mut self.schedule, &mut self.random);
         report_progress(1.0);
         self.schedule.list_passes()
+    }
+
+    fn calibrate_targets(&mut self) {
+        let exchanges = self.schedule.list_exchanges();
+        self.coverages.iter_mut().for_each(|coverage| coverage.calibrate_target(&exchanges));
+        let create_coverage = |quorum| self.coverages[0].create_cold_start(quorum, 2.0 * self.total_weight, &exchanges);
+        self.cold_start_coverage = self.cold_start_quorum.map(create_coverage);
     }
 
     fn run_batch(&mut self, move_count: u64, progress: f64, progress_step: f64) {
@@ -115,13 +126,13 @@ impl<'a> Chain<'a> {
         }
         let mut cost_change = self.compute_budget_change(penalty);
         let exchanges = self.schedule.get_changed_exchanges();
-        for coverage in &mut self.coverages {
+        for coverage in self.coverages.iter_mut().chain(&mut self.cold_start_coverage) {
             cost_change += coverage.apply_exchanges(exchanges);
         }
         if cost_change <= -temperature * self.random.random::<f64>().ln() {
             return self.schedule.commit_changes();
         }
-        for coverage in &mut self.coverages {
+        for coverage in self.coverages.iter_mut().chain(&mut self.cold_start_coverage) {
             coverage.revert_exchanges(exchanges);
         }
         self.schedule.revert_changes();

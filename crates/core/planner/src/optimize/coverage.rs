@@ -12,6 +12,8 @@ const LANE_COUNT: usize = 32;
 /// The strength of an exchange is roughly proportional to the negative logarithm of its probability of failure.
 const DIRECT_STRENGTH: i8 = 3;
 const RELAYED_STRENGTH: i8 = 2;
+/// Each phase may take a little more than half of the wait, because concurrent passes serve both.
+const COLD_START_PHASE_SHARE: f64 = 0.53;
 const MAX_WAIT_MS: u32 = 48 * 3_600_000;
 
 /// Times are milliseconds from the start of the plan.
@@ -136,6 +138,15 @@ impl Coverage {
             }
         }
         self.rebuild_loads(exchanges, low_ms);
+    }
+
+    /// Returns the coverage of a cold start, in which two phases of `quorum` votes must fit this coverage's target wait.
+    pub fn create_cold_start(&self, quorum: usize, weight: f64, exchanges: &[Exchange]) -> Self {
+        let satellite_count = self.strengths.len() / self.loads.len();
+        let criterion = Criterion::create_as_planned(satellite_count, quorum);
+        let mut coverage = Self::new(criterion, weight, satellite_count, self.target_wait_ms);
+        coverage.rebuild_loads(exchanges, (f64::from(self.target_wait_ms) * COLD_START_PHASE_SHARE) as u32);
+        coverage
     }
 
     fn rebuild_loads(&mut self, exchanges: &[Exchange], target_wait_ms: u32) {

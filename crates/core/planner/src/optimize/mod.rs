@@ -40,6 +40,10 @@ pub struct OptimizeOptions {
     pub fixed: ContactPlan,
     pub fast_quorum: FastQuorum,
     pub miss_probability: f64,
+    /// Otherwise a plan that begins at second 0 is taken for a mission's first, whose first commands have no fast path
+    /// and get more passes. That costs the others about 2% (`journal/pass-optimizer.md`), and omitting it at a real
+    /// start costs the first commands 50%. Set it if the gateways are already running at second 0.
+    pub is_fleet_running: bool,
     /// The last submission whose wait counts. `None`: the last one that the baseline finalizes before it ends. An
     /// earlier time moves passes forward, so later commands wait longer (`journal/pass-optimizer.md`). Set it only
     /// if no command will follow it.
@@ -56,6 +60,7 @@ impl Default for OptimizeOptions {
             fixed: ContactPlan::default(),
             fast_quorum: FastQuorum::High,
             miss_probability: DEFAULT_MISS_PROBABILITY,
+            is_fleet_running: false,
             last_submit: None,
             time_limit: None,
             seed: 0,
@@ -184,7 +189,9 @@ fn create_wait_model<'a>(
 ) -> Result<WaitModel<'a>, OptimizeError> {
     let Range { start, end } = *period;
     let middle = MissionTime(start.0.midpoint(end.0));
-    let mut model = WaitModel { fleet, submissions: start..middle, miss_probability: options.miss_probability };
+    let is_cold_start = start == MissionTime::ZERO && !options.is_fleet_running && fleet.quorums.fast.is_some();
+    let mut model =
+        WaitModel { fleet, submissions: start..middle, miss_probability: options.miss_probability, is_cold_start };
     model.submissions.end = match options.last_submit {
         Some(last_submit) if start < last_submit && last_submit <= end => last_submit,
         Some(last_submit) => return Err(OptimizeError::LastSubmitOutOfRange { last_submit, start, end }),

@@ -50,7 +50,7 @@ fn book_free_ground_passes_that_deliver_at_reported_time() {
         let (plan, now) = (report.extend_plan(&problem.plan, &problem.opportunities), problem.command.now);
         assert!(contains_plan(&plan, &problem.plan) && contains_plan(&problem.opportunities, &plan));
         assert!(!has_busy_radio(&plan), "seed {seed}");
-        assert!(report.bookings.len() <= max_pass_count);
+        assert!(report.bookings.len() <= max_pass_count && report.bookings.iter().any(|booking| booking.gain_ms > 0));
         for booking in &report.bookings {
             assert!(!booking.pass.is_crosslink() && booking.pass.start >= now.add_ms(15 * MINUTE_MS));
             assert!(booking.mean_gain_ms > 0, "seed {seed}: {booking:?}");

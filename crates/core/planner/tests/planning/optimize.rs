@@ -65,7 +65,7 @@ fn find_each_violation_in_checker() {
 fn shorten_wait_within_budget_and_above_lower_bound() {
     for seed in [0, 3] {
         let (opportunities, baseline) = create_problem(seed);
-        let options = OptimizeOptions { time_limit: Some(Duration::MAX), ..Default::default() };
+        let options = OptimizeOptions { time_limit: Some(Duration::MAX), is_fleet_running: true, ..Default::default() };
         let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
         assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None);
         let (before, after) = (&report.baseline, &report.optimized);
@@ -81,6 +81,18 @@ fn shorten_wait_within_budget_and_above_lower_bound() {
             );
         }
     }
+}
+
+#[test]
+fn shorten_two_phases_of_first_commands_after_cold_start() {
+    let (opportunities, baseline) = create_problem(2);
+    let [cold, running] = [false, true].map(|is_fleet_running| {
+        let options = OptimizeOptions { time_limit: Some(Duration::MAX), is_fleet_running, ..Default::default() };
+        let plan = run_optimizer(&opportunities, &baseline, &options).unwrap().plan;
+        let topology = Topology::new(&plan, (1..=16).map(NodeId), (1001..=1006).map(NodeId), true);
+        topology.compute_quorum_time(CENTER, CENTER, MissionTime(30 * MINUTE_MS), 11, 2).unwrap()
+    });
+    assert!(cold < running, "{cold} and {running}");
 }
 
 #[test]
