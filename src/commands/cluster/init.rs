@@ -6,7 +6,7 @@ use crate::commands::plan::loader::NameOptions;
 use anyhow::Context;
 use orbital_cluster::{ClusterOptions, create_cluster};
 use orbital_config::{ClockConfig, LinkConditions, MissionClock};
-use orbital_contact_plan::{ContactPlan, parse_timestamp};
+use orbital_contact_plan::{ContactPlan, UtcScale, parse_timestamp};
 use orbital_protocol::NodeId;
 use orbital_protocol::{FastQuorum, Hash, MAX_CENTER_COUNT, Role, RoutineRule};
 use std::net::IpAddr;
@@ -109,7 +109,7 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     let mission_start_unix_ms =
         mission_start_unix_ms.or(arguments.mission_start_unix_ms).filter(|&time_ms| time_ms > 0);
     clock.origin_unix_ms = mission_start_unix_ms.unwrap_or(clock.origin_unix_ms);
-    let mut loader = arguments.name_options.create_fleet_loader(clock.origin_unix_ms)?;
+    let mut loader = arguments.name_options.create_fleet_loader(UtcScale::new(clock.origin_unix_ms))?;
     let plan = arguments.plan.as_deref().map_or_else(|| generate_plan(&arguments), |path| loader.read_plan(path))?;
     if arguments.plan.is_some() {
         let satellites = Vec::from_iter((1..=satellite_count).map(NodeId));

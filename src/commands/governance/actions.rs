@@ -127,8 +127,7 @@ impl ActionArguments {
             Self::CloseEpoch { id, epoch } => GovernanceAction::CloseEpoch { log: LogId { center: id, epoch } },
             Self::SetHazardTable { ref file } => return super::hazard_file::read_hazard_actions(file, registry),
             Self::SetContactPlan { ref file, ref name_options } => {
-                let mut loader =
-                    name_options.create_fleet_loader(session.profile.read_clock()?.get_origin_unix_ms())?;
+                let mut loader = name_options.create_fleet_loader(session.utc)?;
                 upload_plan(session, registry, &loader.read_plan(file)?).await?
             }
             Self::SetDictionary { ref files } => {

@@ -107,10 +107,7 @@ fn read_offline_request(arguments: &Arguments) -> anyhow::Result<Request> {
 
 async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments: &Arguments) -> anyhow::Result<()> {
     let client = &session.client;
-    let mut loader = arguments
-        .plan_options
-        .name_options
-        .create_fleet_loader(client.get_session().get_genesis().mission_start_unix_ms)?;
+    let mut loader = arguments.plan_options.name_options.create_fleet_loader(session.utc)?;
     let (opportunities, plan) = (loader.read_plan(&arguments.opportunities)?, client.get_contact_plan().await?);
     let mut report = client.get_command_report(session.center, id).await?;
     let now = session.get_time()?;

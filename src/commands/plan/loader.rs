@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use jiff::Timestamp;
 use orbital_config::{read_text, write_text};
-use orbital_contact_plan::{ContactPlan, NodeNames, PlanContext, PlanFile, parse_timestamp};
+use orbital_contact_plan::{ContactPlan, MissionTime, NodeNames, PlanContext, PlanFile, UtcScale, parse_timestamp};
 use std::path::{Path, PathBuf};
 
 const DAY_MS: u64 = 86_400_000;
@@ -34,9 +34,9 @@ pub struct PlanLoader {
 }
 
 impl NameOptions {
-    /// Returns the loader for the plans of a fleet whose mission starts at `mission_start_unix_ms`.
-    pub fn create_fleet_loader(&self, mission_start_unix_ms: u64) -> anyhow::Result<PlanLoader> {
-        let epoch = Timestamp::from_millisecond(mission_start_unix_ms.try_into()?)?;
+    /// Returns the loader for the plans of a fleet with the time scale `utc`.
+    pub fn create_fleet_loader(&self, utc: UtcScale) -> anyhow::Result<PlanLoader> {
+        let epoch = utc.to_timestamp(MissionTime::ZERO).context("the mission starts after the year 9999")?;
         Ok(PlanLoader::new(PlanContext { epoch: Some(epoch), names: self.read_names()? }))
     }
 

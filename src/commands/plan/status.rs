@@ -21,10 +21,9 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.client.run_session(async |session| {
         let (plan, now) = (session.client.get_fleet_plan().await?, session.get_time()?);
-        let origin_unix_ms = session.profile.read_clock()?.get_origin_unix_ms();
         let remaining = plan.current.select_unfinished_contacts(now);
         if let Some(path) = &arguments.output {
-            arguments.name_options.create_fleet_loader(origin_unix_ms)?.write_plan(path, &remaining)?;
+            arguments.name_options.create_fleet_loader(session.utc)?.write_plan(path, &remaining)?;
         }
         let registry = &session.client.get_session().get_head().state.registry;
         let ends_at = plan.current.compute_quorum_end(&registry.committee);
@@ -33,7 +32,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             "base_plan": registry.contact_plan.digest, "change_count": change_count, "remaining_pass_count": pass_count,
             "ends_at": ends_at, "is_ending": is_ending(ends_at, now),
         });
-        let end = describe_plan_end(UtcScale::new(origin_unix_ms), ends_at, now);
+        let end = describe_plan_end(session.utc, ends_at, now);
         session.print_result(
             &result,
             format!("{pass_count} passes remain, under {change_count} changes by planners.\n{end}"),

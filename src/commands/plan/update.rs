@@ -4,7 +4,7 @@ use super::loader::NameOptions;
 use super::status::describe_plan_end;
 use crate::commands::client_session::{ClientArguments, ClientSession};
 use anyhow::{bail, ensure};
-use orbital_contact_plan::{Contact, ContactPlan, UtcScale};
+use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_orders::{TimeArgument, parse_time};
 use orbital_protocol::{MissionTime, Role};
 use std::path::PathBuf;
@@ -43,7 +43,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::Result<()> {
     let (client, now) = (&session.client, session.get_time()?);
-    let utc = UtcScale::new(session.profile.read_clock()?.get_origin_unix_ms());
     let (plan, registry) = (client.get_fleet_plan().await?, &client.get_session().get_head().state.registry);
     let previous = plan.current.select_unfinished_contacts(now);
     let target = read_target(session, arguments, &previous, now)?.select_unfinished_contacts(now);
@@ -80,7 +79,7 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
         (false, true) => format!("Not logged: {summary}."),
         (false, false) => format!("Logged, and in use on the ground: {summary}."),
     };
-    session.print_result(&result, format!("{effect}\n{}", describe_plan_end(utc, ends_at, now)))
+    session.print_result(&result, format!("{effect}\n{}", describe_plan_end(session.utc, ends_at, now)))
 }
 
 fn read_target(
@@ -89,9 +88,8 @@ fn read_target(
     previous: &ContactPlan,
     now: MissionTime,
 ) -> anyhow::Result<ContactPlan> {
-    let clock = session.profile.read_clock()?;
-    let utc = UtcScale::new(clock.get_origin_unix_ms());
-    let mut loader = arguments.name_options.create_fleet_loader(clock.get_origin_unix_ms())?;
+    let utc = session.utc;
+    let mut loader = arguments.name_options.create_fleet_loader(session.utc)?;
     let mut target = previous.clone();
     if let Some(path) = &arguments.file {
         target = loader.read_plan(path)?;

@@ -35,16 +35,16 @@ impl RandomRun {
         }
     }
 
-    /// Fails unless the honest satellites of the committee hold the same plan changes.
+    /// Fails unless the honest gateways and satellites of the committee hold the same plan changes.
     pub(super) fn check_plan_agreement(&self, simulation: &Simulation) -> anyhow::Result<()> {
         let mut holders: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        let satellites = self.scenario.fleet.get_satellites();
-        for satellite in satellites.filter(|&node| self.scenario.is_node_honest(node) && !self.is_retired(node)) {
-            if let Some(changes) = simulation.get_relay(satellite).map(|relay| relay.get_plans().get_changes()) {
-                holders.entry((changes.list_changes().len(), changes.compute_digest())).or_default().push(satellite);
+        let nodes = self.scenario.fleet.get_satellites().chain(self.scenario.fleet.get_centers());
+        for node in nodes.filter(|&node| self.scenario.is_node_honest(node) && !self.is_retired(node)) {
+            if let Some(changes) = simulation.get_relay(node).map(|relay| relay.get_plans().get_changes()) {
+                holders.entry((changes.list_changes().len(), changes.compute_digest())).or_default().push(node);
             }
         }
-        ensure!(holders.len() <= 1, "satellites hold different plan changes: {holders:?}");
+        ensure!(holders.len() <= 1, "nodes hold different plan changes: {holders:?}");
         Ok(())
     }
 }
