@@ -36,11 +36,18 @@ impl Replica {
             && matches!(self.list_rival_branches()[..], [branch] if !self.tree.is_on_tip_chain(&branch.lock))
     }
 
-    /// Like [`Self::list_endorsed_branches`], but empty in the usual case that the tip's chain holds every endorsed block.
+    /// Like [`Self::list_endorsed_branches`], but empty in the usual case that the highest endorsement of the tip's chain
+    /// covers every fast lock.
     pub(super) fn list_rival_branches(&self) -> Vec<EndorsedBranch> {
         let has_rival = self.tree.has_branches()
             && self.fast_evidence.endorsements.keys().any(|block| !self.tree.is_on_tip_chain(block));
-        if has_rival { self.list_endorsed_branches() } else { Vec::new() }
+        let certified = self.get_justified_base();
+        let highest = self.list_tip_endorsements().next().and_then(|block| self.tree.get_node(&block.hash));
+        // Other nodes do not extend an endorsed block that allows no fast vote, so they also need a lower endorsement.
+        let may_be_unvotable = highest.is_some_and(|node| {
+            node.id.view != certified.id.view || node.state.registry.get_hash() != certified.state.registry.get_hash()
+        });
+        if has_rival || may_be_unvotable { self.list_endorsed_branches() } else { Vec::new() }
     }
 
     /// Releases what the evidence allows, and denies the contested blocks that this satellite is not locked on.

@@ -269,6 +269,15 @@ fn extend_highest_endorsed_block_that_can_have_fast_votes() {
 }
 
 #[test]
+fn relay_endorsement_of_fast_lock_below_higher_endorsement() {
+    let mut fixture = Fixture::start_satellite();
+    let locked = fixture.add_endorsed_block(None, 0);
+    fixture.enter_view(SECOND_TERM);
+    fixture.add_endorsed_block(Some(&locked), 0);
+    assert!(list_messages(&fixture.replica).contains(&fixture.forge.endorse_block(&locked)));
+}
+
+#[test]
 fn complain_earlier_if_view_misses_fast_lock() {
     let find_complaint_hour = |is_locked: bool| {
         let mut fixture = Fixture::start_satellite();

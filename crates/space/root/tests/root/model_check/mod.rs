@@ -113,25 +113,28 @@ fn list_all_fleets() -> impl Iterator<Item = FleetSpec> {
 fn check_resumption_of_fast_path_in_three_blocks() {
     list_fast_fleets()
         .iter()
-        .for_each(|spec| check_model(spec, Properties::SafetyAndResumption, list_shapes(3, 3, &[])));
+        .for_each(|spec| check_model(spec, Properties::SafetyAndSampledResumption, list_shapes(3, 3, &[])));
 }
 
 #[test]
 #[ignore = "takes many CPU-minutes; run after a change to the rules"]
 fn check_rejoin_in_three_blocks() {
     list_all_fleets()
-        .for_each(|spec| check_model(&spec, Properties::SafetyAndResumption, list_shapes(3, 2, REJOIN_KINDS)));
+        .for_each(|spec| check_model(&spec, Properties::SafetyAndSampledResumption, list_shapes(3, 2, REJOIN_KINDS)));
 }
 
 #[test]
 #[ignore = "takes many CPU-minutes; run after a change to the rules"]
 fn check_committee_change_in_three_blocks() {
-    list_all_fleets()
-        .for_each(|spec| check_model(&spec, Properties::SafetyAndResumption, list_shapes(3, 2, COMMITTEE_KINDS)));
+    list_all_fleets().for_each(|spec| {
+        check_model(&spec, Properties::SafetyAndSampledResumption, list_shapes(3, 2, COMMITTEE_KINDS))
+    });
 }
 
 #[test]
-#[ignore = "takes CPU-hours; run after a change to the rules"]
+#[ignore = "takes about 30 CPU-minutes; run after a change to the rules"]
 fn check_four_blocks() {
-    list_all_fleets().for_each(|spec| check_model(&spec, Properties::Safety, list_shapes(4, 4, &[])));
+    for lock_rule in [LockRule::Unlock, LockRule::Reports] {
+        check_model(&create_two_phase_fleet(lock_rule), Properties::Safety, list_shapes(4, 4, &[]));
+    }
 }

@@ -32,9 +32,9 @@ struct Participant {
 
 /// Checks that a new anchor becomes final, and that every satellite then votes. Returns all statuses otherwise.
 pub fn check_resumption(tree: &ModelTree<'_>, mut replicas: Vec<(NodeId, Replica)>) -> Result<(), Vec<Status>> {
-    // A rejoining satellite counts toward `f`, so the Byzantine satellite follows the protocol in its stead.
+    // A rejoining satellite counts toward `f`, so the Byzantine satellite copies an intact one instead.
     if replicas.iter().any(|(_, replica)| !replica.is_voting()) {
-        replicas.push((INTACT_SATELLITE, tree.forge.start_voter(StoredState::Provisioned)));
+        replicas.push(replicas.iter().find(|(node, _)| *node == INTACT_SATELLITE).unwrap().clone());
     }
     let mut aliases = list_other_satellites(WIPED_SATELLITE);
     let mut satellites = Vec::new();

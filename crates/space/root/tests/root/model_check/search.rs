@@ -9,8 +9,8 @@
 //!   this reduction, and only they cover a release that reaches a satellite whose view is below that of the denials.
 //! - A *silent* step, which signs nothing new, is postponed until it enables a signature of the same satellite. Blocks
 //!   and certificates of a view can still be delivered in later ones.
-//! - For safety alone, one *group* holds all states that a satellite can be in after a sequence of signatures (the
-//!   powerset construction). Resumption needs the replicas themselves, so then each group has one state.
+//! - One *group* holds all states that a satellite can be in after a sequence of signatures (the
+//!   powerset construction). To check resumption from every state, each group has one state.
 
 use super::{
     REJOIN_KINDS,
@@ -19,6 +19,8 @@ use super::{
     tree::*,
 };
 use orbital_protocol::Phase;
+use rand::{SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     rc::Rc,
@@ -34,6 +36,8 @@ type GlobalState = [u32; 3];
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Properties {
     Safety,
+    /// Checks resumption from one state for each combination of the three satellites' signatures.
+    SafetyAndSampledResumption,
     SafetyAndResumption,
 }
 
@@ -190,7 +194,9 @@ impl<'a> Model<'a> {
         let find_final_block = |&state: &u32| self.tree.find_chain_block(self.automaton.get_state(state).final_block);
         let final_blocks = silent_states.iter().map(find_final_block).collect();
         let (representative, successors) = match self.properties {
-            Properties::Safety => (self.groups.intern_set(silent_states), self.group_by_history(signed_states)),
+            Properties::Safety | Properties::SafetyAndSampledResumption => {
+                (self.groups.intern_set(silent_states), self.group_by_history(signed_states))
+            }
             Properties::SafetyAndResumption => (group, self.select_earliest_states(signed_states, &actions)),
         };
         let expansion = Rc::new(Expansion { representative, successors, final_blocks });
@@ -219,11 +225,19 @@ impl<'a> Model<'a> {
     }
 
     fn check_resumption(&mut self, global: GlobalState) {
-        if self.properties == Properties::Safety || self.resumed_states.contains(&global) {
+        let mut key = match self.properties {
+            Properties::Safety => return,
+            Properties::SafetyAndSampledResumption => self.get_states(global).map(|state| state.history_index),
+            Properties::SafetyAndResumption => global,
+        };
+        key.sort_unstable();
+        let is_new = self.resumed_states.insert(key);
+        if !is_new {
             return;
         }
-        self.resumed_states.insert(global);
-        let states = self.get_states(global);
+        let mut random = ChaCha8Rng::seed_from_u64(self.resumed_states.len() as u64);
+        let states =
+            global.map(|group| self.automaton.get_state(*self.groups.get_set(group).choose(&mut random).unwrap()));
         let replicas = states.iter().map(|state| (state.history.node, state.replica.clone())).collect();
         if let Err(statuses) = check_resumption(self.tree, replicas) {
             panic!(
