@@ -36,7 +36,7 @@ pub type FleetConfigurator = Arc<dyn Fn(&mut FleetSpec) + Send + Sync>;
 
 #[derive(Clone)]
 pub struct SimulationOptions {
-    /// The rate at which each center's log grows.
+    /// The rate at which each center's log grows. At 0 it has no filler, and its operators subscribe to it.
     pub entries_per_s: u64,
     pub byzantine_behavior: ByzantineBehavior,
     /// Whether the flight software has a counter that survives the loss of the disk.

@@ -147,6 +147,11 @@ impl Simulation {
         self.space.lost_votes.count_faulty_satellites(readmission)
     }
 
+    /// Lists the positions of the subscribers that have not left a closed log whose successor exists.
+    pub fn list_stalled_subscribers(&self) -> Vec<EntryLocation> {
+        self.ground.list_stalled_subscribers()
+    }
+
     pub fn get_operators(&self) -> &Operators {
         &self.ground.operators
     }

@@ -189,8 +189,10 @@ impl Client {
             remaining_indexes.by_ref().take(initial_count).map(|index| run_attempt(index, Duration::ZERO)).collect();
         let mut tally = Tally { answers: BTreeMap::new(), failures: BTreeMap::new() };
         loop {
-            let hedge_delay = deadline.saturating_sub(self.get_time()).min(timeouts.failover + query.server_wait);
-            let finished = self.limit_time(hedge_delay, attempts.by_ref().chain(pending()).next()).await.flatten();
+            let hedge_delay =
+                if remaining_indexes.len() > 0 { timeouts.failover + query.server_wait } else { Duration::MAX };
+            let timeout = deadline.saturating_sub(self.get_time()).min(hedge_delay);
+            let finished = self.limit_time(timeout, attempts.by_ref().chain(pending()).next()).await.flatten();
             let mut is_progress = false;
             match finished {
                 Some((index, _, Ok((_, answer)))) if query.agreement == Agreement::One => {

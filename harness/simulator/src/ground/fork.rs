@@ -154,6 +154,12 @@ impl Ground {
         first.branch == second.branch || (is_revealed && !first.is_faulty && !second.is_faulty)
     }
 
+    /// Tests whether the clients of `branch` reach `validator`.
+    pub(super) fn can_serve_branch(&self, validator: &Validator, branch: Branch) -> bool {
+        validator.branch == branch
+            || self.forks.get(&validator.id.log).is_none_or(|fork| fork.is_revealed && !validator.is_faulty)
+    }
+
     pub(super) fn can_reach_gateway(&self, validator: &Validator, gateway: NodeId) -> bool {
         let gateways = &self.options.fork.gateways[validator.branch as usize];
         self.forks.get(&validator.id.log).is_none_or(|fork| fork.is_revealed)

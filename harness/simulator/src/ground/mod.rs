@@ -8,28 +8,31 @@ mod network;
 mod operators;
 mod probes;
 mod reader;
+mod submissions;
+mod subscriber;
 mod transfers;
 mod validator;
 
-pub(crate) use client::{Item, Origin};
 pub use fork::ForkOptions;
+pub(crate) use submissions::{Item, Origin};
 pub use validator::Branch;
 
 use crate::context::Context;
 use crate::{DiskState, SimulationOptions};
 use anyhow::Context as _;
-use client::{Image, Session, SessionId};
+use client::{ClientEvent, ClientId, ClientProcess};
 use fork::Fork;
 use orbital_protocol::*;
 use orbital_scenario::{Operators, ScheduledSubmission};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use submissions::Image;
 use validator::{Disk, Input, InstanceId, Output, Validator, create_backup};
 
 /// Where a validator sends its answers.
 #[derive(Clone, Copy)]
 pub(crate) enum ConnectionId {
-    Session(SessionId),
+    Client(ClientId, u64),
     /// Asks for the submission whose entries end at `end_index`.
     Probe {
         log: LogId,
@@ -46,10 +49,8 @@ pub(crate) enum GroundEvent {
         center: NodeId,
         item: Box<Item>,
     },
-    SessionTimeout {
-        session: SessionId,
-        attempt_count: u64,
-    },
+    SubmissionReviewDue,
+    Client(ClientId, ClientEvent),
     ValidatorTimeout(InstanceId),
     IsolationEnded(InstanceId),
     PeerConnectionsChanged,
@@ -92,7 +93,12 @@ pub(crate) struct Ground {
     /// The newest head that each center's clients have verified.
     client_heads: BTreeMap<NodeId, Arc<RootSnapshot>>,
     client_verifier: RootVerifier,
-    sessions: BTreeMap<SessionId, Session>,
+    clients: BTreeMap<ClientId, ClientProcess>,
+    client_connection_count: u64,
+    /// Since when a client has waited for a center that has a quorum.
+    stall_starts: BTreeMap<(ClientId, NodeId), MissionTime>,
+    /// The items to submit again, with their preferred center.
+    failed_items: Vec<(NodeId, Item)>,
     pub operators: Operators,
     images: Vec<Image>,
     forks: BTreeMap<LogId, Fork>,
@@ -112,7 +118,10 @@ impl Ground {
             gateway_connections: BTreeSet::new(),
             client_heads: context.scenario.fleet.get_centers().map(|center| (center, Arc::clone(&genesis))).collect(),
             client_verifier: context.keys.create_verifier(),
-            sessions: BTreeMap::new(),
+            clients: BTreeMap::new(),
+            client_connection_count: 0,
+            stall_starts: BTreeMap::new(),
+            failed_items: Vec::new(),
             operators: Operators::default(),
             images: Vec::new(),
             forks: BTreeMap::new(),
@@ -128,6 +137,7 @@ impl Ground {
             context.schedule_at(submission.time, GroundEvent::SubmissionDue(submission));
         }
         context.schedule_after(0, GroundEvent::HoldReviewDue);
+        context.schedule_after(0, GroundEvent::SubmissionReviewDue);
         fork::schedule_forks(context);
         ground
     }
@@ -141,9 +151,8 @@ impl Ground {
             GroundEvent::SubmissionDue(submission) => self.submit_scheduled(context, submission),
             GroundEvent::HoldReviewDue => self.answer_holds(context),
             GroundEvent::LogRequest { center, item } => self.submit_item(context, center, Branch::First, *item),
-            GroundEvent::SessionTimeout { session, attempt_count } => {
-                self.retry_session(context, session, attempt_count)
-            }
+            GroundEvent::SubmissionReviewDue => self.review_submissions(context),
+            GroundEvent::Client(id, event) => self.handle_client_event(context, id, event),
             GroundEvent::ValidatorTimeout(id) => match self.get_validator(id).timer.take_expiry(context.now) {
                 true => self.deliver_input(context, id, Input::Timeout),
                 false => Ok(()),
@@ -163,7 +172,7 @@ impl Ground {
             }
             GroundEvent::PeerConnectionsChanged => {
                 self.update_peer_connections(context)?;
-                self.resume_sessions(context)
+                self.update_client_connections(context)
             }
             GroundEvent::SourceReplyDue(request) => self.deliver_source_reply(context, request),
             GroundEvent::ReadProbeDue { log, end_index, request } => {
@@ -206,7 +215,7 @@ impl Ground {
         self.transfers.expedite_replies(context, None);
         self.update_peer_connections(context)?;
         self.update_gateway_connections(context)?;
-        self.resume_sessions(context)
+        self.update_client_connections(context)
     }
 
     /// Cuts the power of validators for an instant, and restarts them with `disk_state`.
@@ -311,8 +320,9 @@ impl Ground {
                         GroundEvent::ValidatorInput { sender: id, recipient: id, start_count, input: Box::new(input) };
                     context.schedule_after(delay_ms, event);
                 }
-                Output::Client(ConnectionId::Session(session), message) => {
-                    self.handle_reply(context, id, session, message)?
+                Output::Client(ConnectionId::Client(client, number), message) => {
+                    let event = GroundEvent::Client(client, ClientEvent::FromValidator(number, Box::new(message)));
+                    context.schedule_delivery(id.log.center, client.center, event);
                 }
                 Output::Client(ConnectionId::Probe { log, end_index }, answer) => {
                     self.check_probe_answer(context, id, log, end_index, &answer)

@@ -96,6 +96,7 @@ impl Ground {
             }
             holders.iter().for_each(|validator| self.read_entry(context, validator.id, key));
         }
+        self.audit_subscribers(context);
         self.count_orphaned_entries(context);
         self.read_control_entries(context);
     }

@@ -433,6 +433,6 @@ fn read_clocks(context: &Context, center: NodeId) -> Clocks {
     Clocks { monotonic_time: wall_time, lease_time: wall_time, mission_time: context.get_local_time(center) }
 }
 
-fn convert_monotonic_time(time: Duration) -> MissionTime {
+pub(super) fn convert_monotonic_time(time: Duration) -> MissionTime {
     MissionTime(time.as_nanos().div_ceil(1_000_000) as u64)
 }

@@ -20,6 +20,9 @@ impl RandomRun {
         }
         self.check_plan_agreement(simulation)?;
         simulation.check_closed_logs()?;
+        for EntryLocation { log, index } in simulation.list_stalled_subscribers() {
+            ensure!(self.withholds_anchored_branch(log.center), "a subscriber has stalled at index {index} of {log}");
+        }
         let operators = simulation.get_operators();
         for result @ CommandReport { index, status, .. } in &report.commands {
             self.check_command(operators, result).with_context(|| {

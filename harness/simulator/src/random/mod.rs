@@ -115,6 +115,10 @@ impl RandomRun {
         run.add_fast_path_faults(random);
         run.options.has_mirrors = random.random_ratio(1, 16);
         fleet.get_centers().for_each(|center| run.add_validator_isolation(random, center));
+        // Only a log without filler has subscribers.
+        if random.random_ratio(1, 3) {
+            run.options.entries_per_s = 0;
+        }
         run.disruptions.sort_by_key(|(time, _)| *time);
         run
     }

@@ -156,7 +156,9 @@ impl<'a> Driver<'a> {
                 self.route.candidates.rotate_left(1);
                 dials.push(async move { (index, client.dial_validator(slots[index].address).await) });
             }
-            match client.limit_time(self.route.timeout.get_timeout(), dials.next()).await.flatten() {
+            let timeout =
+                if dials.len() + errors.len() < slots.len() { self.route.timeout.get_timeout() } else { Duration::MAX };
+            match client.limit_time(timeout, dials.next()).await.flatten() {
                 Some((index, Ok(channel))) => return Ok(ValidatorLink { index, channel, tree: None }),
                 Some((_, Err(error))) => errors.push(error),
                 None => {}

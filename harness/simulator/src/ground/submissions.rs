@@ -1,0 +1,277 @@
+//! What operators and gateways submit through their clients, and what they do with the results.
+
+use super::client::{ClientId, ClientProcess};
+use super::reader::holds_checkpoint;
+use super::{Branch, Ground, GroundEvent};
+use crate::context::Context;
+use crate::space::SpaceEvent;
+use anyhow::Context as _;
+use orbital_client_proto::{Acknowledgement, ClientError, SubmitLimits};
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+use orbital_scenario::{Subject, VALIDATOR_COUNT};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+const REVIEW_INTERVAL_MS: u64 = 10_000;
+/// A center with a quorum that acknowledges nothing for this long has stalled.
+const MAX_STALL_MS: u64 = 600_000;
+
+/// Who waits for an entry.
+#[derive(Clone)]
+pub(crate) enum Origin {
+    /// The observer follows the entry.
+    Harness(Subject),
+    /// Nobody: the entry only makes the log grow, or precedes an approval.
+    Background,
+    Gateway {
+        gateway: NodeId,
+        request_id: u64,
+    },
+}
+
+#[derive(Clone)]
+pub(crate) struct Item {
+    pub entry: Entry,
+    pub origin: Origin,
+    /// The image of a software load, for the gateways.
+    pub image: Option<Vec<u8>>,
+}
+
+impl Item {
+    pub fn new(entry: Entry, origin: Origin) -> Self {
+        Self { entry, origin, image: None }
+    }
+
+    fn get_client(&self) -> PrincipalId {
+        match self.origin {
+            Origin::Gateway { gateway, .. } => PrincipalId::from_gateway(gateway),
+            Origin::Harness(_) | Origin::Background => FleetSpec::FIRST_OPERATOR,
+        }
+    }
+}
+
+/// The image of a logged software load.
+pub(crate) struct Image {
+    center: NodeId,
+    command: CommandId,
+    bytes: Vec<u8>,
+}
+
+impl Image {
+    fn upload_image(&self, context: &mut Context, gateway: NodeId) {
+        if context.are_centers_linked(self.center, gateway) {
+            context.schedule_delivery(
+                self.center,
+                gateway,
+                SpaceEvent::BlobUploaded { gateway, bytes: self.bytes.clone() },
+            );
+        }
+    }
+}
+
+impl Ground {
+    pub fn submit_item(
+        &mut self,
+        context: &mut Context,
+        center: NodeId,
+        branch: Branch,
+        item: Item,
+    ) -> anyhow::Result<()> {
+        let log = self.get_current_log(center);
+        // Twins that are too few for a fork are attacked with entries on the second branch too, but nobody waits for those.
+        let is_possible = self.is_split(log)
+            || (self.forks.contains_key(&log) && matches!(item.origin, Origin::Harness(Subject::Probe)));
+        let branch = if is_possible { branch } else { Branch::First };
+        let principal = item.get_client();
+        let id = ClientId { center: principal.get_gateway().unwrap_or(center), branch, principal };
+        let (center, signer) = (self.select_center(context, id, center), self.select_signer(context, id));
+        let mut results = Vec::new();
+        if let Some(process) = self.clients.get_mut(&id).filter(|process| process.key != signer.get_ed25519_key()) {
+            process.submitters.clear();
+            results.append(&mut process.signals.results.lock());
+            self.clients.remove(&id);
+        }
+        // A subscriber would have to read the filler too.
+        let has_subscriber = self.options.entries_per_s == 0 && principal.get_gateway().is_none();
+        let process = self.clients.entry(id).or_insert_with(|| ClientProcess::new(context, id, signer, has_subscriber));
+        let ClientProcess { client, submitters, signals, idle_timeout_count, .. } = process;
+        let open_submitter = || client.open_submitter_with_limits(center, SubmitLimits::UNLIMITED);
+        let (submitter, signals) = (submitters.entry(center).or_insert_with(open_submitter), signals.clone());
+        signals.results.lock().extend(results);
+        signals.now_ms.store(context.now.0, Relaxed);
+        *idle_timeout_count = 0;
+        submitter.submit_with_callback(vec![item.entry.clone()], move |result| {
+            signals.results.lock().push((center, item, result))
+        })?;
+        self.poll_client(context, id)
+    }
+
+    /// Commits one entry, before which the log skips ahead to the size that a busy center's would have.
+    pub(super) fn fill_log(&mut self, context: &mut Context, log: LogId, branch: Branch) -> anyhow::Result<()> {
+        let id = ClientId { center: log.center, branch, principal: FleetSpec::FIRST_OPERATOR };
+        let submitter = self.clients.get(&id).and_then(|process| process.submitters.get(&log.center));
+        if log != self.get_current_log(log.center)
+            || submitter.is_some_and(|submitter| submitter.get_pending_count() > 0)
+        {
+            return Ok(());
+        }
+        let origin = if self.forks.contains_key(&log) { Origin::Harness(Subject::Probe) } else { Origin::Background };
+        let digest = codec::hash_value("orbital/1/simulated-telemetry", &(context.now, branch == Branch::First));
+        self.submit_item(
+            context,
+            log.center,
+            branch,
+            Item::new(Entry::Telemetry { satellite: NodeId(1), digest }, origin),
+        )
+    }
+
+    /// Reports centers that have stalled, and lets gateways repeat what has failed or waits for a center that is down.
+    pub(super) fn review_submissions(&mut self, context: &mut Context) -> anyhow::Result<()> {
+        context.schedule_after(REVIEW_INTERVAL_MS, GroundEvent::SubmissionReviewDue);
+        let mut waits = Vec::new();
+        for (id, process) in &self.clients {
+            let submitters = process.submitters.iter().filter(|(_, submitter)| submitter.get_pending_count() > 0);
+            waits.extend(submitters.map(|(center, _)| (*id, *center)));
+        }
+        let previous_stalls = std::mem::take(&mut self.stall_starts);
+        for (id, center) in waits {
+            let (is_accepting, next_center) =
+                (self.is_accepting(context, id, center), self.select_center(context, id, center));
+            let is_split = self.is_split(self.get_current_log(center));
+            let process = self.clients.get_mut(&id).expect("the key is from the map");
+            if next_center != center {
+                process.submitters.remove(&center);
+            } else if is_accepting && id.branch == Branch::First && !is_split {
+                process.idle_timeout_count = 0;
+                let start = previous_stalls.get(&(id, center)).copied().unwrap_or(context.now);
+                if context.now.get_ms_since(start) < MAX_STALL_MS {
+                    self.stall_starts.insert((id, center), start);
+                } else {
+                    tracing::debug!(?id, failure = ?process.submitters[&center].get_last_failure(), "a submitter has stalled");
+                    context.observer.observe_stalled_center(context.now, center);
+                }
+            } else {
+                continue;
+            }
+            self.poll_client(context, id)?;
+        }
+        for (center, item) in std::mem::take(&mut self.failed_items) {
+            let principal = item.get_client();
+            let id = ClientId { center: principal.get_gateway().unwrap_or(center), branch: Branch::First, principal };
+            match self.is_accepting(context, id, self.select_center(context, id, center)) {
+                true => self.submit_item(context, center, Branch::First, item)?,
+                false => self.failed_items.push((center, item)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Tests whether the client can reach a quorum that takes submissions to the current log of `center`.
+    fn is_accepting(&self, context: &Context, id: ClientId, center: NodeId) -> bool {
+        let serving = self.list_validators(self.get_current_log(center)).filter(|validator| {
+            // A client accepts no receipt from validators that cannot prove the root's anchor.
+            let is_serving = validator.get_epoch().is_some_and(|epoch| {
+                epoch.is_taking_submissions() && epoch.get_matching_size() == epoch.get_root_log().get_size()
+            });
+            is_serving && validator.branch == id.branch && !validator.is_isolated
+        });
+        context.are_centers_linked(id.center, center) && serving.count() >= compute_quorum_size(VALIDATOR_COUNT.into())
+    }
+
+    /// A gateway uses another center while `preferred_center` accepts no entries.
+    fn select_center(&self, context: &Context, id: ClientId, preferred_center: NodeId) -> NodeId {
+        let other_centers = id.principal.get_gateway().into_iter().flat_map(|_| context.scenario.fleet.get_centers());
+        let mut centers = std::iter::once(preferred_center).chain(other_centers);
+        centers.find(|center| self.is_accepting(context, id, *center)).unwrap_or(preferred_center)
+    }
+
+    /// A gateway signs with the key that the newest head names.
+    pub(super) fn select_signer(&self, context: &Context, id: ClientId) -> Arc<dyn Signer> {
+        let registered_key =
+            self.client_heads[&id.center].state.registry.get_client(id.principal).map(|client| *client.0);
+        let mut signers = id.principal.get_gateway().into_iter().flat_map(|gateway| context.list_signers(gateway));
+        let signer = signers.find(|signer| Some(signer.get_ed25519_key()) == registered_key);
+        signer.unwrap_or_else(|| context.keys.create_signer(KeyOwner::Principal(id.principal)))
+    }
+
+    pub(super) fn handle_result(
+        &mut self,
+        context: &mut Context,
+        id: ClientId,
+        center: NodeId,
+        item: Item,
+        result: Result<Acknowledgement, ClientError>,
+    ) -> anyhow::Result<()> {
+        let error = match result {
+            Ok(acknowledgement) => {
+                self.stall_starts.remove(&(id, center));
+                return self.complete_item(context, id.branch, item, &acknowledgement);
+            }
+            Err(error) => error,
+        };
+        tracing::debug!(now = %context.now, ?id, %center, %error, "a submission failed");
+        // A command that was in flight is never replayed.
+        let has_newer_epoch = matches!(error, ClientError::UnknownResult { log, .. } | ClientError::Forked(log) if log < self.get_current_log(center));
+        let is_repeatable = !matches!((&item.entry, &error), (Entry::Command(_), ClientError::UnknownResult { .. }));
+        if matches!(item.origin, Origin::Gateway { .. }) || (has_newer_epoch && is_repeatable) {
+            self.failed_items.push((center, item));
+        } else if let Origin::Harness(Subject::Command(index)) = item.origin {
+            context.observer.observe_refusal(index);
+        }
+        Ok(())
+    }
+
+    fn complete_item(
+        &mut self,
+        context: &mut Context,
+        branch: Branch,
+        item: Item,
+        acknowledgement: &Acknowledgement,
+    ) -> anyhow::Result<()> {
+        let Acknowledgement { log, client, sequence, first_index: index, time, ref certificate, .. } = *acknowledgement;
+        let (center, leaf) = (log.center, &Leaf { time, client, sequence, position: 0, entry: item.entry.clone() });
+        let holders = self.list_validators(log).filter_map(|validator| {
+            let mut copies = validator.list_branches().into_iter();
+            Some((validator, copies.find(|copy| holds_checkpoint(copy, certificate.get_checkpoint()))?))
+        });
+        let holder = holders.min_by_key(|(validator, _)| validator.branch != branch);
+        let (holder, copy) =
+            holder.with_context(|| format!("no validator holds the acknowledged index {index} of {log}"))?;
+        let validator = holder.id;
+        if let CheckpointCertificate::Receipt(receipt) = &**certificate {
+            // Every Byzantine gateway gets a command that is only ground-final, for it to uplink.
+            for gateway in context.list_linked_centers(center) {
+                if matches!(leaf.entry, Entry::Command(_)) && context.conditions.is_node_byzantine(gateway) {
+                    let bundle = TestFleet::create_bundle(&copy, index, CommandFinality::GroundFinal(receipt.clone()));
+                    self.send_to_gateway(context, holder, gateway, &Arc::new(ToGateway::Command(Box::new(bundle))));
+                }
+            }
+            self.record_fork_receipt(validator, receipt);
+        }
+        self.operators.record_leaf(&self.client_verifier, leaf);
+        match item.origin {
+            Origin::Background => {}
+            Origin::Harness(subject) => {
+                let key = context.observer.observe_receipt(context.now, subject, validator.log, index, leaf);
+                self.read_entry(context, validator, key);
+            }
+            Origin::Gateway { gateway, request_id } => {
+                context.schedule_delivery(center, gateway, SpaceEvent::EntryLogged { gateway, request_id });
+            }
+        }
+        if let (Some(bytes), Entry::Command(command)) = (item.image, &item.entry) {
+            self.images.push(Image { center, command: command.order.compute_id(), bytes });
+            for gateway in context.list_linked_centers(center) {
+                self.images[self.images.len() - 1].upload_image(context, gateway);
+            }
+        }
+        Ok(())
+    }
+
+    /// An image exists only where it was uploaded, so operators upload it again to a gateway that may lack it. A restart
+    /// with an intact disk is no such case: the gateway must keep what it has acknowledged.
+    pub(super) fn upload_images_again(&mut self, context: &mut Context, gateway: NodeId) {
+        self.images.retain(|image| !context.observer.was_executed(image.command));
+        self.images.iter().for_each(|image| image.upload_image(context, gateway));
+    }
+}
