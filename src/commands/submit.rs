@@ -8,12 +8,8 @@ use anyhow::{Context, ensure};
 use orbital_protocol::ccsds::CaptureLayout;
 use orbital_protocol::{Entry, EntryStatus, Hash, NodeId};
 use serde_json::json;
-use std::collections::VecDeque;
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::path::{Path, PathBuf};
-
-const BATCH_ENTRY_COUNT: usize = 1024;
-const MAX_PIPELINED_BATCH_COUNT: usize = 16;
 
 /// Log entries, and return once they are ground-final. To send a command to a satellite, use `orbital command`.
 #[derive(clap::Args)]
@@ -109,13 +105,11 @@ pub fn run_command(Arguments { content, client }: Arguments) -> anyhow::Result<(
         }
         let submitter = session.client.open_submitter(session.center);
         let progress = create_progress_bar(total_count as u64, "{bar:40} {human_pos}/{human_len} entries");
-        let (mut receipts, mut acknowledgements) = (VecDeque::new(), Vec::new());
-        loop {
-            while receipts.len() < MAX_PIPELINED_BATCH_COUNT && entries.peek().is_some() {
-                let batch = entries.by_ref().take(BATCH_ENTRY_COUNT).collect::<io::Result<_>>()?;
-                receipts.push_back(submitter.submit_entries(batch));
-            }
-            let Some(receipt) = receipts.pop_front() else { break };
+        let mut acknowledgements = Vec::new();
+        // With several submissions in flight, another process with the same key could change their order.
+        while entries.peek().is_some() {
+            let batch = entries.by_ref().take(orbital_protocol::MAX_SUBMISSION_ENTRY_COUNT).collect::<io::Result<_>>()?;
+            let receipt = submitter.submit_entries(batch);
             let acknowledgement =
                 session.await_receipt(&submitter, receipt).await.map_err(|error| match progress.position() {
                     0 => error,
