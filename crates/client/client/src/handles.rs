@@ -48,7 +48,10 @@ impl Client {
         let convert_error = |error| ClientError::Config(Arc::new(error));
         let options =
             SessionOptions { timeouts, ..SessionOptions::new(profile.validators.clone(), profile.gateways.clone()) };
-        let session = Session::new(&orbital_config::read_genesis(&profile.genesis).map_err(convert_error)?, options);
+        let verified_hash =
+            crate::state_file::read_saved_state(&profile.data_directory).map(|state| state.genesis_hash);
+        let genesis = orbital_config::read_known_genesis(&profile.genesis, verified_hash).map_err(convert_error)?;
+        let session = Session::new(&genesis, options);
         session.load_state(&profile.data_directory)?;
         Ok(session.create_client(orbital_config::read_secret_keys(&profile.key).map_err(convert_error)?))
     }

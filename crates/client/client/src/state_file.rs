@@ -10,6 +10,11 @@ use std::path::Path;
 const FILE_NAME: &str = "client-state";
 const FORMAT_VERSION: u8 = 1;
 
+/// Returns `None` if the file is missing or damaged. The result is not verified.
+pub(crate) fn read_saved_state(directory: &Path) -> Option<SavedState> {
+    codec::decode_versioned(FORMAT_VERSION, &std::fs::read(directory.join(FILE_NAME)).ok()?).ok()
+}
+
 impl Session {
     /// Merges the state saved in `directory`, if there is any, into this session. Fails if it has another genesis.
     pub fn load_state(&self, directory: &Path) -> Result<(), ClientError> {
@@ -41,10 +46,9 @@ impl Session {
         std::fs::create_dir_all(directory).map_err(create_error)?;
         let lock = std::fs::File::open(directory).map_err(create_error)?;
         lock.lock().map_err(create_error)?;
-        let saved = std::fs::read(&path)
-            .ok()
-            .and_then(|bytes| codec::decode_versioned::<SavedState>(FORMAT_VERSION, &bytes).ok());
-        if let Some(saved) = saved.filter(|saved| saved.genesis_hash == self.get_context().genesis_hash) {
+        if let Some(saved) =
+            read_saved_state(directory).filter(|saved| saved.genesis_hash == self.get_context().genesis_hash)
+        {
             self.merge_state(SavedState { certificates: Vec::new(), ..saved })?;
         }
         replace_file(&path, &codec::encode_versioned(FORMAT_VERSION, &self.collect_state())).map_err(create_error)

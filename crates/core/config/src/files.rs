@@ -2,7 +2,8 @@
 
 use crate::ConfigError;
 use orbital_contact_plan::{ContactPlan, NodeNames};
-use orbital_protocol::{Genesis, StandardScheme};
+use orbital_protocol::codec::{self, Statement};
+use orbital_protocol::{GENESIS_FORMAT_VERSION, Genesis, Hash, StandardScheme};
 use orbital_storage::durable_file::replace_file;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -87,6 +88,14 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
 pub fn read_genesis(path: &Path) -> Result<Genesis, ConfigError> {
     Genesis::from_json(&read_text(path)?, &StandardScheme::default())
         .map_err(|error| ConfigError::from_reason(path, error))
+}
+
+/// Like [`read_genesis`], but does not verify the keys again if the genesis has the hash `verified_hash`.
+pub fn read_known_genesis(path: &Path, verified_hash: Option<Hash>) -> Result<Genesis, ConfigError> {
+    match codec::parse_versioned_json::<Genesis>(GENESIS_FORMAT_VERSION, &read_text(path)?) {
+        Ok(genesis) if Some(genesis.compute_hash()) == verified_hash => Ok(genesis),
+        _ => read_genesis(path),
+    }
 }
 
 /// Reads a file that [`ContactPlan::parse`] accepts, and prints its warnings to standard error.

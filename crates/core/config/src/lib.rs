@@ -25,7 +25,8 @@ mod nodes;
 pub use clock::{ClockConfig, MissionClock, UptimeClock, get_unix_time};
 pub use error::ConfigError;
 pub use files::{
-    ConfigFile, FormatVersion, read_contact_plan, read_genesis, read_node_names, read_text, read_toml, write_text,
+    ConfigFile, FormatVersion, read_contact_plan, read_genesis, read_known_genesis, read_node_names, read_text,
+    read_toml, write_text,
 };
 pub use keys::{KeySeed, read_key_file, read_public_keys, read_secret_keys, write_key_file};
 pub use logging::initialize_logging;

@@ -6,9 +6,10 @@ use crate::{
     *,
 };
 use orbital_merkle::CompactRange;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, thread};
 
 pub const GENESIS_FORMAT_VERSION: u32 = 1;
+const MIN_KEYS_PER_THREAD: usize = 8;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,7 +55,22 @@ impl Genesis {
         if self.registry.extensions.governance != GovernanceHistory::default() {
             return Err(GenesisError::UnexpectedHistory);
         }
-        Ok(self.registry.validate(scheme, None)?)
+        // Only after a failure is each key verified again, to name the invalid one.
+        Ok(self.registry.validate(scheme, self.are_keys_valid(scheme).then_some(&*self.registry))?)
+    }
+
+    /// A proof of possession takes two pairings, so the keys of a large fleet are verified on all cores.
+    fn are_keys_valid(&self, scheme: &dyn SignatureScheme) -> bool {
+        let nodes = Vec::from_iter(self.registry.list_nodes().into_iter().map(|(_, keys)| keys));
+        let thread_count = thread::available_parallelism().map_or(1, usize::from);
+        thread::scope(|scope| {
+            let chunks = nodes.chunks(nodes.len().div_ceil(thread_count).max(MIN_KEYS_PER_THREAD));
+            let threads = Vec::from_iter(
+                chunks.map(|chunk| scope.spawn(|| chunk.iter().all(|keys| scheme.verify_node_keys(keys)))),
+            );
+            self.registry.list_client_keys().all(|(_, key)| scheme.verify_ed25519_key(key))
+                && threads.into_iter().all(|thread| thread.join().expect("verification does not panic"))
+        })
     }
 
     pub fn create_context(&self, scheme: Arc<dyn SignatureScheme>) -> CryptoContext {

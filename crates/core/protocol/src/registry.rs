@@ -208,7 +208,7 @@ impl Registry {
     }
 
     /// Lists satellites, gateways and current validators, each with a description.
-    fn list_nodes(&self) -> Vec<(String, &NodeKeys)> {
+    pub(crate) fn list_nodes(&self) -> Vec<(String, &NodeKeys)> {
         let mut nodes: Vec<_> =
             self.committee.members.iter().map(|member| (format!("satellite {}", member.id), &member.keys)).collect();
         for (id, center) in &self.centers {
@@ -220,7 +220,7 @@ impl Registry {
         nodes
     }
 
-    fn list_client_keys(&self) -> impl Iterator<Item = (String, &Ed25519PublicKey)> {
+    pub(crate) fn list_client_keys(&self) -> impl Iterator<Item = (String, &Ed25519PublicKey)> {
         let principals = self.principals.iter().map(|(id, principal)| (format!("principal {id}"), &principal.key));
         principals.chain(
             self.governance_keys.keys.iter().enumerate().map(|(index, key)| (format!("governance key {index}"), key)),
