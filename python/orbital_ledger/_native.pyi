@@ -47,6 +47,7 @@ class SigningKey:
     def sign_submission(
         self, genesis: Genesis, center: int, epoch: int, principal: int, sequence: int, entries_json: str
     ) -> bytes: ...
+    def has_signed(self, genesis: Genesis, signed_bytes: bytes) -> bool: ...
 
 @final
 class OrderCodec:

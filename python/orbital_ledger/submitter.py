@@ -19,6 +19,10 @@ from .transport import RETRY_DELAY_S, Transport
 
 # Processes that share a key wait a random part of this time, so that no one of them loses every conflict.
 MAX_CONFLICT_DELAY_S = 0.02
+# For this long after a receipt, the next sequence number is assumed and not requested. If the assumption is wrong, the
+# log must be read from that receipt on.
+MAX_PREDICTION_AGE_S = 2.0
+SIGNATURE_BYTES = 64
 
 # Takes the epoch, the sequence number and the entries as JSON text.
 SignSubmission = Callable[[int, int, str], bytes]
@@ -34,19 +38,27 @@ class Absence(Enum):
 class Submission:
     sequence: int
     entries: list[Entry]
-    # The end of a tree that was certified before the signature existed. The submission cannot be below it.
+    # The entries below it were certified before the signature existed, so the submission is not among them.
     min_position: Position
     signed_bytes: bytes
 
 
 class Submitter:
     def __init__(
-        self, transport: Transport, reader: LogReader, principal: int, sign_submission: SignSubmission
+        self,
+        transport: Transport,
+        reader: LogReader,
+        principal: int,
+        sign_submission: SignSubmission,
+        has_signed: Callable[[bytes], bool],
     ) -> None:
         self._transport = transport
         self._reader = reader
         self._principal = principal
         self._sign_submission = sign_submission
+        self._has_signed = has_signed
+        # The result of the last call, and until when it predicts the next sequence number.
+        self._last_result: tuple[VerifiedEntry, float] | None = None
 
     def submit_entries(self, path: str, entries: list[Entry]) -> VerifiedEntry:
         entries_json = _native.normalize_entries(json.dumps(entries))
@@ -73,13 +85,21 @@ class Submitter:
                 submission = self._create_submission(entries_json)
 
     def _create_submission(self, entries_json: str) -> Submission:
-        start = self._transport.send_request("GET", f"{self._reader.path}/sequence")
-        epoch, sequence, tree_size = start["epoch"], start["sequence"], 0
-        if (proof := start["proof"]) is not None:
-            require(self._reader.verify_proof(proof).position.epoch == epoch, "proof is for another epoch")
-            tree_size = proof["tree_size"]
+        epoch, sequence, tree_size = self._take_next_sequence()
         signed_bytes = self._sign_submission(epoch, sequence, entries_json)
         return Submission(sequence, json.loads(entries_json), Position(epoch, tree_size), signed_bytes)
+
+    def _take_next_sequence(self) -> tuple[int, int, int]:
+        """Return the epoch, the sequence number, and an index below which the log does not hold that number."""
+        last_result, self._last_result = self._last_result, None
+        if last_result is not None and time.monotonic() < last_result[1]:
+            last = last_result[0]
+            return last.position.epoch, last.sequence + 1, last.position.entry_index + 1
+        start = self._transport.send_request("GET", f"{self._reader.path}/sequence")
+        if (proof := start["proof"]) is None:
+            return start["epoch"], start["sequence"], 0
+        require(self._reader.verify_proof(proof).position.epoch == start["epoch"], "proof is for another epoch")
+        return start["epoch"], start["sequence"], proof["tree_size"]
 
     def _post_submission(self, path: str, submission: Submission) -> VerifiedEntry:
         body = {"submission_hex": submission.signed_bytes.hex()}
@@ -87,6 +107,7 @@ class Submitter:
         last = self._reader.verify_proof(answer["proof"])
         is_expected = self._has_sequence(last, submission) and last.entry == submission.entries[-1]
         require(is_expected and last.position >= submission.min_position, "proof is for another submission")
+        self._last_result = (last, time.monotonic() + MAX_PREDICTION_AGE_S)
         return last
 
     def _has_sequence(self, entry: VerifiedEntry, submission: Submission) -> bool:
@@ -109,4 +130,11 @@ class Submitter:
             # A certified tree never ends inside a submission.
             if not found or found[-1].proof["tree_size"] != found[-1].position.entry_index + 1:
                 return Absence.UNDECIDED
-        return found[-1] if [entry.entry for entry in found] == submission.entries else Absence.PERMANENT
+        is_equal = [entry.entry for entry in found] == submission.entries
+        return found[-1] if is_equal and not self._has_other_signature(found[0], submission) else Absence.PERMANENT
+
+    def _has_other_signature(self, logged: VerifiedEntry, submission: Submission) -> bool:
+        """Test whether another process with this key has signed the logged submission. A server cannot forge that."""
+        answer = self._transport.send_request("GET", f"{self._reader.path}/entries/{logged.position}/signature")
+        logged_bytes = submission.signed_bytes[:-SIGNATURE_BYTES] + bytes.fromhex(answer["signature"])
+        return logged_bytes != submission.signed_bytes and self._has_signed(logged_bytes)

@@ -39,6 +39,14 @@ def test_log_each_call_once_with_shared_key_and_change_of_validators(private_dep
     assert logged == [entry.entry for entry in results]
 
 
+def test_log_equal_entries_of_two_clients_with_one_key_separately(deployment):
+    clients = [deployment.create_client("operator-1") for _ in range(2)]
+    action = create_operator_action(secrets.token_hex())
+    results = [client.submit_entries([action]) for client in clients * 3]
+    assert list_logged_actions(clients[0], results[0].position) == [action] * 6
+    assert len({result.position for result in results}) == 6
+
+
 def refuse_every_submission(client, code):
     """Replace the answer to each submission, after the server has logged it."""
 

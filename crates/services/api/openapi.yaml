@@ -201,6 +201,20 @@ paths:
       responses:
         "200": { description: The entry., content: { application/json: { schema: { $ref: "#/components/schemas/ProvenEntry" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/centers/{center}/entries/{position}/signature:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    get:
+      operationId: getSubmissionSignature
+      summary: The signature of the submission that holds the entry. It tells apart equal submissions of two processes with one key.
+      parameters:
+        - { name: position, in: path, required: true, schema: { $ref: "#/components/schemas/Position" } }
+      responses:
+        "200":
+          description: The Ed25519 signature. Verify it on the submission.
+          content:
+            application/json:
+              schema: { type: object, required: [signature], properties: { signature: { type: string, pattern: "^[0-9a-f]{128}$" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/centers/{center}/batches:
     parameters: [{ $ref: "#/components/parameters/Center" }]
     get:

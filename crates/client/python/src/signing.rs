@@ -1,21 +1,23 @@
 //! Encodes and signs tokens, commands and submissions.
 
 use crate::{create_value_error, format_json, parse_json, verifier::Genesis};
+use orbital_client_proto::ClientKeys;
 use orbital_protocol::{
-    AccessToken, BootId, CommandOrder, Entry, LogId, NodeId, PrincipalId, SecretKeys, SignedCommand, Signer,
-    Submission, codec,
+    AccessToken, BootId, CommandOrder, Entry, LogId, NodeId, PrincipalId, SecretKeys, SignedCommand, SignedSubmission,
+    Signer, Submission, codec,
 };
 use pyo3::prelude::*;
 
 #[pyclass(frozen)]
-pub struct SigningKey(SecretKeys);
+pub struct SigningKey(SecretKeys, ClientKeys);
 
 #[pymethods]
 impl SigningKey {
     #[new]
     fn new(seed: &[u8]) -> PyResult<Self> {
         let create_error = |_| create_value_error(format!("seed has {} bytes, expected 32", seed.len()));
-        Ok(Self(SecretKeys::from_seed(seed.try_into().map_err(create_error)?)))
+        let seed = seed.try_into().map_err(create_error)?;
+        Ok(Self(SecretKeys::from_seed(seed), SecretKeys::from_seed(seed).into()))
     }
 
     fn get_public_key(&self) -> String {
@@ -32,6 +34,7 @@ impl SigningKey {
         Ok(format_json(&Entry::Command(Box::new(command))))
     }
 
+    /// Each call makes a different signature.
     fn sign_submission(
         &self,
         genesis: &Genesis,
@@ -43,7 +46,14 @@ impl SigningKey {
     ) -> PyResult<Vec<u8>> {
         let (log, entries) = (LogId { center: NodeId(center), epoch }, parse_json("entries", entries_json)?);
         let submission = Submission { log, client: PrincipalId(principal), sequence, entries };
-        Ok(codec::encode(&submission.sign(&genesis.context, &self.0)))
+        let signature = self.1.create_submission_signer(rand::random())(&genesis.context.compute_message(&submission));
+        Ok(codec::encode(&SignedSubmission { submission, signature }))
+    }
+
+    fn has_signed(&self, genesis: &Genesis, signed_bytes: &[u8]) -> bool {
+        codec::decode(signed_bytes).is_ok_and(|SignedSubmission { submission, signature }| {
+            genesis.context.verify_ed25519(&self.0.get_ed25519_key(), &submission, &signature)
+        })
     }
 }
 

@@ -128,6 +128,7 @@ struct Connection {
 
 impl Connection {
     async fn serve_socket(self, stream: TcpStream, tls: Option<TlsAcceptor>) {
+        let _already_closed = stream.set_nodelay(true);
         match tls {
             None => self.serve_http(stream).await,
             Some(tls) => match tls.accept(stream).await {

@@ -257,7 +257,9 @@ impl<'a> Driver<'a> {
             match self.shared.client.search_entries(submission, is_closed_as_planned).await? {
                 SubmissionLookup::Logged(acknowledgement) => {
                     let signature = self.shared.sign_submission((**submission).clone()).signature;
-                    match self.shared.client.has_logged_signature(acknowledgement.get_location(0), signature).await? {
+                    match self.shared.client.get_submission_signature(acknowledgement.get_location(0)).await?
+                        == signature
+                    {
                         true => self.shared.complete_submission(submission.sequence, Ok(acknowledgement)),
                         // Another submitter has logged equal entries.
                         false => unlogged_sequences.push(submission.sequence),

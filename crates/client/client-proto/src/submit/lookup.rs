@@ -23,18 +23,16 @@ impl Client {
         self.search_entries(submission, false).await
     }
 
-    /// Returns whether the submission at `location` has `signature`. No proof covers it, but the honest validators are a
-    /// majority of any quorum.
-    pub(super) async fn has_logged_signature(
-        &self,
-        location: EntryLocation,
-        signature: Ed25519Signature,
-    ) -> Result<bool, ClientError> {
+    /// Returns the signature of the submission at `location`. No proof covers it, but the honest validators are a
+    /// majority of any quorum, so theirs is the median.
+    pub async fn get_submission_signature(&self, location: EntryLocation) -> Result<Ed25519Signature, ClientError> {
         let fetch_signature = |channel: Arc<Channel>| async move {
             Ok(expect_response!(channel, Request::GetSubmissionSignature(location), SubmissionSignature))
         };
-        let signatures = self.query_validators(Query::new(location.log, Agreement::Quorum), fetch_signature).await?;
-        Ok(2 * signatures.iter().filter(|logged| **logged == signature).count() > signatures.len())
+        let mut signatures =
+            self.query_validators(Query::new(location.log, Agreement::Quorum), fetch_signature).await?;
+        signatures.sort_unstable();
+        Ok(signatures[signatures.len() / 2])
     }
 
     /// With `is_closed_as_planned`, absence counts only from validators that hold the closing entry.

@@ -15,7 +15,7 @@ pub struct ClientKeys {
     ed25519_secret: Option<[u8; 32]>,
 }
 
-pub(super) type SubmissionSigner = Box<dyn Fn(&Hash) -> Ed25519Signature + Send + Sync>;
+pub type SubmissionSigner = Box<dyn Fn(&Hash) -> Ed25519Signature + Send + Sync>;
 
 impl From<SecretKeys> for ClientKeys {
     fn from(keys: SecretKeys) -> Self {
@@ -29,7 +29,8 @@ impl ClientKeys {
         Self { signer, ed25519_secret: None }
     }
 
-    pub(super) fn create_submission_signer(&self, salt: [u8; 32]) -> SubmissionSigner {
+    /// Signers with different values of `salt` make different signatures on one message.
+    pub fn create_submission_signer(&self, salt: [u8; 32]) -> SubmissionSigner {
         let Some(secret) = &self.ed25519_secret else {
             let signer = self.signer.clone();
             return Box::new(move |message| signer.sign_ed25519(message));

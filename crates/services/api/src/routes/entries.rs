@@ -106,3 +106,18 @@ pub(super) async fn get_entry(
         };
     Ok(Json(ProvenEntryBody::new(proven)))
 }
+
+#[derive(Serialize)]
+pub(super) struct SignatureBody {
+    signature: orbital_protocol::Ed25519Signature,
+}
+
+pub(super) async fn get_signature(
+    State(state): SharedState,
+    Path((center, position)): Path<(NodeId, Position)>,
+) -> ApiResult<Json<SignatureBody>> {
+    // An index without an entry gets the same error as in a read.
+    let parameters = Query(ReadParameters { leaf_hash: None, wait_s: 0 });
+    drop(get_entry(State(state.clone()), Path((center, position)), parameters).await?);
+    Ok(Json(SignatureBody { signature: state.client.get_submission_signature(position.to_location(center)).await? }))
+}

@@ -83,6 +83,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route("/v1/centers/{center}/sequence", get(submissions::get_next_sequence))
         .route("/v1/centers/{center}/entries", get(search::search_entries).post(submissions::submit_entries))
         .route("/v1/centers/{center}/entries/{position}", get(entries::get_entry))
+        .route("/v1/centers/{center}/entries/{position}/signature", get(entries::get_signature))
         .route("/v1/centers/{center}/events", serve_events(EventFormat::Entries))
         .route("/v1/centers/{center}/batch-events", serve_events(EventFormat::Batches))
         .route("/v1/centers/{center}/commands", get(command_lists::list_center_commands).post(commands::issue_command))
