@@ -49,6 +49,7 @@ pub struct World {
     signatures: BTreeMap<(EntryLocation, u8), Ed25519Signature>,
     /// What clients have reported, and to which center.
     pub evidence: Vec<(NodeId, ForkEvidence)>,
+    pub connection_count: usize,
 }
 
 pub struct MockFleet {
@@ -188,6 +189,7 @@ pub fn create_replacement() -> GovernanceAction {
 async fn accept_connections(listener: TcpListener, world: Arc<Mutex<World>>, center: NodeId, number: u8) {
     let mut connections = JoinSet::new();
     while let Ok((socket, _)) = listener.accept().await {
+        world.lock().connection_count += 1;
         let world = world.clone();
         connections.spawn(async move {
             let epoch = world.lock().validators[&(center, number)].epoch;

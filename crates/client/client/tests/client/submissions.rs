@@ -364,3 +364,27 @@ async fn count_earlier_outage_toward_timeout_of_replaced_epoch() {
     submitter.submit_entries(create_entries([2])).await.unwrap();
     assert_eq!([LOG, NEXT_LOG].map(|log| fleet.list_entries(log)), [create_entries([0]), create_entries([2])]);
 }
+
+#[tokio::test]
+async fn relay_submissions_on_one_connection_and_return_agreed_refusals() {
+    let fleet = MockFleet::start_fleet();
+    let (relay, keys) = (fleet.create_client(OPERATOR), create_keys(KeyOwner::Principal(OPERATOR)));
+    let relay_entry = async |sequence, tag| {
+        let submission = Submission { log: LOG, client: OPERATOR, sequence, entries: create_entries([tag]) };
+        relay.relay_submission(&submission.sign(&FLEET.context, &keys)).await
+    };
+    for sequence in [0, 1, 1, 2] {
+        assert_eq!(relay_entry(sequence, 0).await.unwrap(), create_location(sequence));
+    }
+    assert_eq!(fleet.lock_world().connection_count, 1);
+    assert!(matches!(relay_entry(1, 1).await, Err(ClientError::Refused(Refusal::SequenceConflict))));
+    assert!(matches!(
+        relay_entry(9, 0).await,
+        Err(ClientError::Refused(Refusal::SequenceGap { expected_sequence: 3 }))
+    ));
+    for (sequence, number) in (3..).zip(1..=6) {
+        fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
+        fleet.set_behavior([number, number + 1], refuse_submissions(Refusal::SequenceConflict));
+        assert_eq!(relay_entry(sequence, 0).await.unwrap(), create_location(sequence));
+    }
+}
