@@ -74,7 +74,9 @@ async fn refuse_excess_as_overloaded_and_still_admit_other_clients() {
     (5..=7).for_each(|number| center.supervisor.resume_process(get_process_id(number)).unwrap());
     other.receive_commit().await.unwrap();
     let mut retrying = center.connect_client(CLIENTS[0], 1).await;
-    retrying.submit_signed(&center.sign_submission(LOG, CLIENTS[0], admitted_count - 1, 4_000, 0)).await.ok();
+    let last_admitted = center.sign_submission(LOG, CLIENTS[0], admitted_count - 1, 4_000, 0);
+    crate::center::wait_until("the queue has drained", async || retrying.submit_signed(&last_admitted).await.is_ok())
+        .await;
     retrying.submit_signed(&center.sign_submission(LOG, CLIENTS[0], admitted_count, 4_000, 0)).await.unwrap();
 }
 

@@ -102,7 +102,10 @@ impl LoadGenerator {
         validators: Option<&[ValidatorAddress]>,
     ) -> anyhow::Result<Self> {
         raise_file_limit();
-        let thread_count = std::thread::available_parallelism().map_or(2, |count| (count.get() / 4).clamp(2, 8));
+        // A cluster that the workload has started shares the machine's cores.
+        let cores_per_thread = if validators.is_some() { 4 } else { 1 };
+        let thread_count =
+            std::thread::available_parallelism().map_or(2, |count| (count.get() / cores_per_thread).clamp(2, 8));
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(thread_count).thread_name("load").enable_all().build()?;
         let (workload, genesis) = (Arc::new(workload.clone()), cluster.read_genesis()?);

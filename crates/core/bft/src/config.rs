@@ -11,7 +11,7 @@ pub type MemberIndex = u8;
 const MAX_MEMBER_COUNT: u8 = 64;
 
 /// Proposals, votes and fetched blocks are buffered up to this many heights above the committed block.
-pub(crate) const BUFFERED_HEIGHT_COUNT: u64 = 64;
+pub const BUFFERED_HEIGHT_COUNT: u64 = 64;
 
 /// The configuration of one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -62,7 +62,7 @@ mod tally;
 pub use block::{Block, BlockId, Digest, Payload};
 pub use certificate::{Authenticator, Certificate, Phase, Signature, Statement, ViewCertificate, Vote};
 pub use committee_keys::CommitteeKeys;
-pub use config::{Config, ConfigError, MemberIndex};
+pub use config::{BUFFERED_HEIGHT_COUNT, Config, ConfigError, MemberIndex};
 pub use effect::{Effect, Record, SyncId};
 pub use message::{Message, Report, ReportKind};
 pub use replica::{Mode, ProposalSlot, ProposeError, Replica, Status};

@@ -35,7 +35,8 @@ impl Wait {
 pub(crate) struct Pacemaker {
     base_timeout: Duration,
     max_timeout: Duration,
-    timeout: Duration,
+    backoff_timeout: Duration,
+    min_timeout: Duration,
     view_entered_at: Duration,
     /// The start of the period in which every commit was fast.
     fast_since: Duration,
@@ -54,7 +55,8 @@ impl Pacemaker {
         Self {
             base_timeout: config.base_timeout,
             max_timeout: config.max_timeout,
-            timeout: config.base_timeout,
+            backoff_timeout: config.base_timeout,
+            min_timeout: Duration::ZERO,
             view_entered_at: now,
             fast_since: now,
             pending_since: None,
@@ -67,17 +69,21 @@ impl Pacemaker {
     }
 
     pub fn get_timeout(&self) -> Duration {
-        self.timeout
+        self.backoff_timeout.max(self.min_timeout)
+    }
+
+    pub fn set_min_timeout(&mut self, min_timeout: Duration) {
+        self.min_timeout = min_timeout.min(self.max_timeout);
     }
 
     /// Returns the time until which a new leader waits for reports beyond the quorum.
     pub fn get_report_deadline(&self) -> Duration {
-        self.view_entered_at + self.timeout / 8
+        self.view_entered_at + self.get_timeout() / 8
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
         let waits = [self.commit_wait, self.probe_wait].into_iter().flatten();
-        waits.filter_map(|wait| wait.get_deadline(self.timeout)).chain(self.retry_at).min()
+        waits.filter_map(|wait| wait.get_deadline(self.get_timeout())).chain(self.retry_at).min()
     }
 
     pub fn set_pending_since(&mut self, pending_since: Option<Duration>) {
@@ -96,7 +102,8 @@ impl Pacemaker {
     /// Arms or cancels the timers. Without work, a probe or `needs_retry`, there is no deadline.
     pub fn update_timers(&mut self, now: Duration, has_work: bool, needs_retry: bool) {
         self.commit_wait = has_work.then(|| self.commit_wait.unwrap_or(Wait::new(now)));
-        self.overdue_since = (self.get_pending_age(now) > self.timeout / 2).then(|| self.overdue_since.unwrap_or(now));
+        self.overdue_since =
+            (self.get_pending_age(now) > self.get_timeout() / 2).then(|| self.overdue_since.unwrap_or(now));
         if has_work || needs_retry || self.probe_wait.is_some() {
             self.retry_at.get_or_insert(now + self.retry_interval);
         } else {
@@ -106,7 +113,7 @@ impl Pacemaker {
 
     fn reset_retry(&mut self) {
         self.retry_at = None;
-        self.retry_interval = self.timeout / 2;
+        self.retry_interval = self.get_timeout() / 2;
     }
 
     /// Expires the waits that are due, and returns whether to retransmit.
@@ -114,11 +121,12 @@ impl Pacemaker {
     /// A wait is extended instead if `is_locally_busy`, or if this call is late: then the process was descheduled, and
     /// the leader's messages are probably waiting in its sockets.
     pub fn handle_timeout(&mut self, now: Duration, is_locally_busy: bool) -> bool {
+        let timeout = self.get_timeout();
         for wait in [&mut self.commit_wait, &mut self.probe_wait].into_iter().flatten() {
-            let Some(lateness) = wait.get_deadline(self.timeout).and_then(|deadline| now.checked_sub(deadline)) else {
+            let Some(lateness) = wait.get_deadline(timeout).and_then(|deadline| now.checked_sub(deadline)) else {
                 continue;
             };
-            if (is_locally_busy || lateness > self.timeout / 4) && wait.extension_count < MAX_EXTENSION_COUNT {
+            if (is_locally_busy || lateness > timeout / 4) && wait.extension_count < MAX_EXTENSION_COUNT {
                 wait.started_at += lateness;
                 wait.extension_count += 1;
             } else {
@@ -136,7 +144,7 @@ impl Pacemaker {
     /// Returns whether the leader is stalled, silent, slow or censoring.
     pub fn is_leader_suspect(&self, now: Duration) -> bool {
         [self.commit_wait, self.probe_wait].iter().flatten().any(|wait| wait.has_expired)
-            || self.overdue_since.is_some_and(|since| now >= since + self.timeout * OVERDUE_TIMEOUT_COUNT)
+            || self.overdue_since.is_some_and(|since| now >= since + self.get_timeout() * OVERDUE_TIMEOUT_COUNT)
     }
 
     pub fn start_probe(&mut self, now: Duration) {
@@ -150,10 +158,10 @@ impl Pacemaker {
     /// Restarts the timers, and lowers the timeout after a long enough period of fast commits.
     pub fn handle_commit(&mut self, now: Duration) {
         let commit_delay = self.commit_wait.take().map_or(Duration::ZERO, |wait| now.saturating_sub(wait.started_at));
-        if commit_delay.max(self.get_pending_age(now)) > self.timeout / 4 {
+        if commit_delay.max(self.get_pending_age(now)) > self.get_timeout() / 4 {
             self.fast_since = now;
-        } else if now >= self.fast_since + self.timeout * DECAY_TIMEOUT_COUNT {
-            self.timeout = (self.timeout / 2).max(self.base_timeout);
+        } else if now >= self.fast_since + self.get_timeout() * DECAY_TIMEOUT_COUNT {
+            self.backoff_timeout = (self.backoff_timeout / 2).max(self.base_timeout);
             self.fast_since = now;
         }
         self.cancel_probe();
@@ -163,7 +171,7 @@ impl Pacemaker {
     /// Restarts the timers. The timeout doubles with `needs_backoff`: the old leader may have been merely slow.
     pub fn handle_view_entry(&mut self, now: Duration, needs_backoff: bool) {
         if needs_backoff {
-            self.timeout = (self.timeout * 2).min(self.max_timeout);
+            self.backoff_timeout = (self.backoff_timeout * 2).min(self.max_timeout);
         }
         self.view_entered_at = now;
         self.fast_since = now;

@@ -81,6 +81,11 @@ pub struct ValidatorConfig {
     /// validator has its own machine. See `journal/ground-latency.md`.
     #[serde(default)]
     pub propose_early: bool,
+    /// Sends every submission through the leader, which spares the followers' uplinks. Off by default, because the
+    /// leader's link then limits the center to a fifth of its throughput. Set it on all validators to compare the two
+    /// designs on your network. See `journal/ground-dissemination.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub leader_broadcast: bool,
     pub node: NodeFiles,
     /// Off by default, because it needs a location. It bounds the local disk and allows the center to be restored at
     /// another site, so set it on every validator in production. See `journal/retention.md`.

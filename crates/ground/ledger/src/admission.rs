@@ -1,15 +1,31 @@
-//! The submissions that this validator's own clients wait for: their bound, its fair division, and their replies.
+//! The submissions that this validator's own clients wait for: their bound, its fair division, their release to
+//! the other validators, and their replies.
 
-use crate::{Outcome, Placement, Rejection, Reply, SharedSubmission};
+use crate::{
+    Limits, Outcome, Placement, Rejection, Reply, SharedSubmission, mempool::Origin, verification::FairQueue,
+    window::SendWindow,
+};
 use orbital_protocol::{PrincipalId, Receipt};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
+    time::Duration,
 };
+
+/// Clients may queue as much as this validator commits in this time.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
+/// A few large submissions are not an overload, however slow the center is.
+const MIN_QUEUE_WEIGHT: usize = 1 << 20;
+/// Up to this waiting weight the load is light. A client may also have this much in urgent submissions at any load.
+const LIGHT_LOAD_WEIGHT: usize = 16 << 10;
+/// Under light load, a submission up to this weight goes to the leader alone: that is one message instead of six.
+const MAX_SMALL_WEIGHT: usize = 5 << 10;
 
 struct Waiter<Ticket> {
     ticket: Ticket,
     submission: SharedSubmission,
+    /// When the submission entered the send window.
+    released_at: Option<Duration>,
 }
 
 struct ClientWaiters<Ticket> {
@@ -30,6 +46,9 @@ pub(crate) struct Admission<Ticket> {
     max_weight: usize,
     weight: usize,
     clients: BTreeMap<PrincipalId, ClientWaiters<Ticket>>,
+    /// The submissions that wait for `window`. One whose waiter is gone is dropped at its turn.
+    backlog: FairQueue,
+    pub window: SendWindow,
     /// In ascending order of size.
     uncertified: VecDeque<Uncertified<Ticket>>,
     /// Drained before the next input.
@@ -37,14 +56,73 @@ pub(crate) struct Admission<Ticket> {
 }
 
 impl<Ticket> Admission<Ticket> {
-    pub fn new(max_weight: usize) -> Self {
-        Self { max_weight, weight: 0, clients: BTreeMap::new(), uncertified: VecDeque::new(), replies: VecDeque::new() }
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            max_weight: limits.max_waiting_weight,
+            weight: 0,
+            clients: BTreeMap::new(),
+            backlog: FairQueue::default(),
+            window: SendWindow::new(limits.target_latency),
+            uncertified: VecDeque::new(),
+            replies: VecDeque::new(),
+        }
     }
 
     /// A client may hold no more than is still free (the dynamic threshold of Choudhury and Hahne). So `n` busy
-    /// clients get equal shares and leave `1 / (n + 1)` of the bound to newcomers.
-    pub fn has_capacity(&self, client: PrincipalId) -> bool {
-        self.clients.get(&client).map_or(0, |waiters| waiters.weight) < self.max_weight.saturating_sub(self.weight)
+    /// clients get equal shares and leave `1 / (n + 1)` of the bound to newcomers. The bound follows the measured rate,
+    /// except for a client with nothing waiting and for an urgent submission.
+    pub fn has_capacity(&self, submission: &SharedSubmission) -> bool {
+        let client_weight = self.get_client_weight(submission.get_client());
+        let mut max_weight = self.max_weight;
+        if client_weight > 0 && !self.has_priority(submission) && crate::knob("STATIC", 0.0) == 0.0 {
+            max_weight = max_weight.min(self.window.estimate_weight(MAX_QUEUE_DELAY).max(MIN_QUEUE_WEIGHT));
+        }
+        client_weight < max_weight.saturating_sub(self.weight)
+    }
+
+    /// Returns whether a new submission goes to the leader at once, past the backlog and the window.
+    pub fn is_express(&self, submission: &SharedSubmission) -> bool {
+        self.has_priority(submission)
+            || self.weight < LIGHT_LOAD_WEIGHT
+                && submission.get_weight() <= MAX_SMALL_WEIGHT
+                && crate::knob("NOINLINE", 0.0) == 0.0
+    }
+
+    fn has_priority(&self, submission: &SharedSubmission) -> bool {
+        submission.is_urgent()
+            && crate::knob("NOURGENT", 0.0) == 0.0
+            && self.get_client_weight(submission.get_client()) + submission.get_weight() <= LIGHT_LOAD_WEIGHT
+    }
+
+    fn get_client_weight(&self, client: PrincipalId) -> usize {
+        self.clients.get(&client).map_or(0, |waiters| waiters.weight)
+    }
+
+    pub fn queue_submission(&mut self, origin: Origin, submission: SharedSubmission) {
+        self.backlog.push_submission(origin, submission);
+    }
+
+    /// Returns when [`Self::release_burst`] is due. `timeout` is that of consensus.
+    pub fn get_release_time(&self, timeout: Duration) -> Option<Duration> {
+        (!self.backlog.is_empty()).then(|| self.window.get_release_time(timeout))
+    }
+
+    /// Moves the next burst from the backlog to `unverified`.
+    pub fn release_burst(&mut self, now: Duration, unverified: &mut FairQueue) {
+        let (origins, submissions) = self.backlog.take_submissions(self.window.get_burst_weight()).unwrap_or_default();
+        let mut weight = 0;
+        for (origin, submission) in origins.into_iter().zip(submissions) {
+            let waiters = self.clients.get_mut(&submission.get_client());
+            let waiters = waiters.and_then(|waiters| waiters.uncommitted.get_mut(&submission.get_sequence()));
+            let is_queued =
+                |waiter: &&mut Waiter<Ticket>| waiter.released_at.is_none() && waiter.submission == submission;
+            if let Some(waiter) = waiters.into_iter().flatten().find(is_queued) {
+                waiter.released_at = Some(now);
+                weight += submission.get_weight();
+                unverified.push_submission(origin, submission);
+            }
+        }
+        self.window.record_release(now, weight);
     }
 
     /// Returns the first sequence number from `sequence` on for which no waiter exists.
@@ -66,13 +144,21 @@ impl<Ticket> Admission<Ticket> {
         let waiters = self.clients.entry(submission.get_client()).or_insert_with(create_waiters);
         waiters.weight += submission.get_weight();
         self.weight += submission.get_weight();
-        waiters.uncommitted.entry(submission.get_sequence()).or_default().push(Waiter { ticket, submission });
+        waiters.uncommitted.entry(submission.get_sequence()).or_default().push(Waiter {
+            ticket,
+            submission,
+            released_at: None,
+        });
     }
 
     /// Records that the log of `size` entries holds `submission` at `placement`.
-    pub fn mark_committed(&mut self, submission: &SharedSubmission, placement: Placement, size: u64) {
+    pub fn mark_committed(&mut self, now: Duration, submission: &SharedSubmission, placement: Placement, size: u64) {
         let Some(waiters) = self.clients.get_mut(&submission.get_client()) else { return };
-        for waiter in waiters.uncommitted.remove(&submission.get_sequence()).into_iter().flatten() {
+        for mut waiter in waiters.uncommitted.remove(&submission.get_sequence()).into_iter().flatten() {
+            if let Some(released_at) = waiter.released_at.take() {
+                self.window.record_removal(released_at, waiter.submission.get_weight());
+                self.window.record_latency(now, released_at);
+            }
             let placement = (waiter.submission == *submission).then_some(placement);
             self.uncertified.push_back(Uncertified { size, waiter, placement });
         }
@@ -133,7 +219,10 @@ impl<Ticket> Admission<Ticket> {
         }
     }
 
-    fn release_waiter(&mut self, Waiter { ticket, submission }: Waiter<Ticket>, outcome: Outcome) {
+    fn release_waiter(&mut self, Waiter { ticket, submission, released_at }: Waiter<Ticket>, outcome: Outcome) {
+        if let Some(released_at) = released_at {
+            self.window.record_removal(released_at, submission.get_weight());
+        }
         let client = submission.get_client();
         let waiters = self.clients.get_mut(&client).expect("a client with a waiter has weight");
         waiters.weight -= submission.get_weight();

@@ -1,8 +1,8 @@
 //! The payload of a ground block.
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use orbital_protocol::{Hash, MissionTime, PrincipalId, SignedSubmission, ValidatorId, codec};
-use std::{borrow::Borrow, ops::Deref, sync::Arc};
+use orbital_protocol::{Entry, Hash, MissionTime, PrincipalId, SignedSubmission, ValidatorId, codec};
+use std::{borrow::Borrow, ops::Deref, sync::Arc, time::Duration};
 
 /// The weight of a submission beyond its bytes. It makes one limit bound both bytes and signature checks.
 const SUBMISSION_BASE_WEIGHT: usize = 1024;
@@ -10,11 +10,17 @@ const SUBMISSION_BASE_WEIGHT: usize = 1024;
 const MIN_ENTRY_WEIGHT: usize = 32;
 /// The heaviest valid block. It exceeds the heaviest valid submission.
 pub(crate) const MAX_BATCH_WEIGHT: usize = 512 << 10;
+pub(crate) const MAX_BATCH_SUBMISSION_COUNT: usize = MAX_BATCH_WEIGHT / SUBMISSION_BASE_WEIGHT;
 /// A leader that leaves out a waiting submission for lack of room has proposed at least this weight.
 pub(crate) const LOADED_BATCH_WEIGHT: usize = MAX_BATCH_WEIGHT / 4;
 /// The weight that one client contributes to a block or a verification job per turn. Adjacent submissions of a client
 /// share one key in a signature batch, and one proof in the reply.
 pub(crate) const TURN_WEIGHT: usize = 16 << 10;
+
+/// Returns the time that six copies of `weight` take at 100 Mbit/s, the slowest link that timeouts allow for.
+pub(crate) fn estimate_transmission_time(weight: usize) -> Duration {
+    Duration::from_nanos(weight as u64 * 480)
+}
 
 /// A submission with its encoding and the hash of that encoding. Cloning is cheap.
 ///
@@ -47,6 +53,15 @@ impl SharedSubmission {
 
     pub fn get_entry_count(&self) -> u64 {
         self.submission.entries.len() as u64
+    }
+
+    pub(crate) fn get_hash(&self) -> Hash {
+        self.0.hash
+    }
+
+    /// Returns whether the submission holds only commands and governance operations, which wait for no telemetry.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.submission.entries.iter().all(|entry| matches!(entry, Entry::Command(_) | Entry::Governance(_)))
     }
 
     /// Returns the cost against which queues and blocks are bounded.
@@ -109,6 +124,14 @@ impl ValidatorMask {
 
     pub fn insert_validator(&mut self, validator: ValidatorId) {
         self.0 |= 1 << validator.get_index();
+    }
+
+    pub fn insert_validators(&mut self, validators: Self) {
+        self.0 |= validators.0;
+    }
+
+    pub fn count_validators(self) -> usize {
+        self.0.count_ones() as usize
     }
 
     pub fn contains_validator(self, validator: ValidatorId) -> bool {

@@ -23,6 +23,10 @@ pub struct Limits {
     /// A block that is not well filled waits until its parent is applied. With this it waits only for the parent's commit
     /// certificate, and not for the sync of that certificate. `ValidatorConfig::propose_early` says when to set it.
     pub propose_early: bool,
+    /// Sends every submission through the leader. `ValidatorConfig::leader_broadcast` says when to set it.
+    pub leader_broadcast: bool,
+    /// The time from the release of a submission to its commit, above which a validator sends less.
+    pub target_latency: Duration,
     /// The shortest time without a commit after which a validator asks for another leader.
     pub base_timeout: Duration,
 }
@@ -33,6 +37,8 @@ impl Default for Limits {
             max_waiting_weight: 8 << 20,
             max_clock_difference_ms: 30_000,
             propose_early: false,
+            leader_broadcast: crate::knob("LEADER", 0.0) > 0.0,
+            target_latency: Duration::from_millis(crate::knob("TARGET", 30.0) as u64),
             base_timeout: Duration::from_millis(150),
         }
     }

@@ -2,8 +2,10 @@
 //!
 //! # The path of a submission
 //!
-//! 1. Any validator admits it ([`Ledger::handle_submission`]), verifies it, and forwards it to the leader.
-//! 2. The leader verifies it and proposes it in a [`Batch`]. Every other validator verifies it before it votes.
+//! 1. Any validator admits it ([`Ledger::handle_submission`]), verifies it, and sends it: to the leader if it is small
+//!    and the load is light, and otherwise to every validator, at the rate that the center commits.
+//! 2. The leader verifies it and proposes it in a [`Batch`], by digest if all were sent it ([`CompactProposal`]). Every
+//!    other validator holds and verifies it before it votes.
 //! 3. When the block commits, each validator appends it to its [`LedgerLog`] and signs the new checkpoint.
 //! 4. The admitting validator collects a quorum of those signatures and emits a [`Reply`] with the receipt.
 //!
@@ -16,6 +18,7 @@
 
 mod admission;
 mod batch;
+mod compact;
 mod config;
 mod effect;
 mod ledger;
@@ -24,9 +27,12 @@ mod mempool;
 mod message;
 mod receipts;
 mod tip;
+mod turnaround;
 mod verification;
+mod window;
 
 pub use batch::{Batch, SharedSubmission, ValidatorMask};
+pub use compact::{CompactProposal, SubmissionRun};
 pub use config::{LedgerConfig, Limits};
 pub use effect::{Effect, Outcome, Placement, Rejection, Reply};
 pub use ledger::{Ledger, LedgerError, LedgerStatus, compute_consensus_instance};
@@ -34,6 +40,16 @@ pub use log::{AppendedBatch, LedgerLog};
 pub use message::{Message, Share};
 pub use orbital_bft::{Mode, SyncId};
 pub use verification::{VerificationJob, VerificationResult};
+
+/// Reads the environment variable `ORBITAL_X_{name}`, which selects a variant of an experiment.
+pub fn knob(name: &str, default: f64) -> f64 {
+    static VALUES: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(key, value)| Some((key.strip_prefix("ORBITAL_X_")?.to_owned(), value.parse().ok()?)))
+            .collect()
+    });
+    VALUES.iter().find(|(key, _)| key == name).map_or(default, |(_, value)| *value)
+}
 
 /// A record of the write-ahead log.
 pub type WalRecord = orbital_bft::Record<Batch>;

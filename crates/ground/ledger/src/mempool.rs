@@ -2,7 +2,7 @@
 
 use crate::{
     SharedSubmission,
-    batch::{MAX_BATCH_WEIGHT, TURN_WEIGHT},
+    batch::{MAX_BATCH_WEIGHT, TURN_WEIGHT, estimate_transmission_time},
 };
 use orbital_protocol::{MAX_VALIDATOR_COUNT, PrincipalId, ValidatorId};
 use std::{
@@ -10,11 +10,13 @@ use std::{
     time::Duration,
 };
 
-/// Who handed a submission to this validator.
+/// How a submission reached this validator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Origin {
-    Client,
-    Peer(ValidatorId),
+pub(crate) struct Origin {
+    /// `None` if a client sent it.
+    pub peer: Option<ValidatorId>,
+    /// Whether it goes to every validator, and not only to the leader.
+    pub is_disseminated: bool,
 }
 
 /// The weight that each peer is accountable for. [`crate::admission`] accounts for the clients.
@@ -27,13 +29,13 @@ impl PeerWeights {
     }
 
     pub fn add_submission(&mut self, origin: Origin, submission: &SharedSubmission) {
-        if let Origin::Peer(peer) = origin {
+        if let Some(peer) = origin.peer {
             self.0[peer.get_index()] += submission.get_weight();
         }
     }
 
     pub fn remove_submission(&mut self, origin: Origin, submission: &SharedSubmission) {
-        if let Origin::Peer(peer) = origin {
+        if let Some(peer) = origin.peer {
             self.0[peer.get_index()] -= submission.get_weight();
         }
     }
@@ -46,8 +48,19 @@ impl PeerWeights {
 struct Item {
     submission: SharedSubmission,
     origin: Origin,
-    /// When the submission arrived or, if later, when all of its predecessors had.
+    /// This validator has sent the submission to the leader, and so may expect its commit. A peer may have disseminated
+    /// it to the followers alone. In each queue, the watched items precede the others.
+    is_watched: bool,
+    /// When the submission arrived or, if later, when all of its predecessors had, or when it became watched.
     ready_at: Duration,
+}
+
+impl Item {
+    /// Returns when the leader should have had the submission.
+    fn get_due_time(&self) -> Duration {
+        let weight = if self.origin.is_disseminated { self.submission.get_weight() } else { 0 };
+        self.ready_at + estimate_transmission_time(weight)
+    }
 }
 
 struct ClientQueue {
@@ -72,7 +85,7 @@ impl ClientQueue {
 
     /// Returns since when the leader could have committed the client's next submission.
     fn get_waiting_since(&self) -> Option<Duration> {
-        Some(self.list_ready(0).next()?.ready_at.max(self.served_at))
+        Some(self.list_ready(0).next().filter(|item| item.is_watched)?.get_due_time().max(self.served_at))
     }
 }
 
@@ -83,6 +96,8 @@ pub(crate) struct Mempool {
     peer_weights: PeerWeights,
     /// The client that goes first in the next block.
     next_client: u32,
+    /// Until when each client's submissions are proposed inline although they were disseminated.
+    inline_until: BTreeMap<PrincipalId, Duration>,
 }
 
 impl Mempool {
@@ -106,6 +121,42 @@ impl Mempool {
         Some(self.queues.get(&submission.get_client())?.items.get(&submission.get_sequence())?.origin)
     }
 
+    /// Returns `count` submissions of `client` from `first_sequence`, if all are here.
+    pub fn get_run(&self, client: PrincipalId, first_sequence: u64, count: u16) -> Option<Vec<SharedSubmission>> {
+        let last_sequence = first_sequence.checked_add(count.checked_sub(1)?.into())?;
+        let items = &self.queues.get(&client).filter(|queue| queue.items.contains_key(&last_sequence))?.items;
+        let run: Vec<_> =
+            items.range(first_sequence..=last_sequence).map(|(_, item)| item.submission.clone()).collect();
+        (run.len() == usize::from(count)).then_some(run)
+    }
+
+    /// Returns whether every validator should have `submission`.
+    pub fn is_disseminated(&self, now: Duration, submission: &SharedSubmission) -> bool {
+        self.get_origin(submission).is_some_and(|origin| origin.is_disseminated)
+            && !self.is_forced_inline(now, submission.get_client())
+    }
+
+    pub fn force_inline(&mut self, client: PrincipalId, until: Duration) {
+        self.inline_until.insert(client, until);
+    }
+
+    fn is_forced_inline(&self, now: Duration, client: PrincipalId) -> bool {
+        self.inline_until.get(&client).is_some_and(|until| now < *until)
+    }
+
+    /// Returns how long a watched submission has waited. A disseminated one is allowed `queue_delay`.
+    pub fn measure_turnaround(
+        &self,
+        now: Duration,
+        client: PrincipalId,
+        sequence: u64,
+        queue_delay: Duration,
+    ) -> Option<Duration> {
+        let item = self.queues.get(&client)?.items.get(&sequence).filter(|item| item.is_watched)?;
+        let allowance = if item.origin.is_disseminated { queue_delay } else { Duration::ZERO };
+        Some(now.saturating_sub(item.get_due_time() + allowance))
+    }
+
     pub fn get_missing_sequence(&self, client: PrincipalId) -> Option<u64> {
         Some(self.queues.get(&client)?.missing_sequence)
     }
@@ -125,9 +176,29 @@ impl Mempool {
         let create_queue = || ClientQueue { items: BTreeMap::new(), missing_sequence: next_sequence, served_at: now };
         let queue = self.queues.entry(client).or_insert_with(create_queue);
         self.peer_weights.add_submission(origin, &submission);
-        queue.items.insert(sequence, Item { submission, origin, ready_at: now });
+        queue.items.insert(sequence, Item { submission, origin, is_watched: false, ready_at: now });
         queue.close_gap(now);
         true
+    }
+
+    pub fn has_watched_successor(&self, client: PrincipalId, sequence: u64) -> bool {
+        let successor = self.queues.get(&client).and_then(|queue| queue.items.range(sequence..).nth(1));
+        successor.is_some_and(|(_, item)| item.is_watched)
+    }
+
+    /// Watches the submissions of `client` up to `sequence`. Returns those that the caller must send to the leader: all
+    /// newly watched ones, except those that this validator disseminates.
+    pub fn watch_submissions(&mut self, now: Duration, client: PrincipalId, sequence: u64) -> Vec<SharedSubmission> {
+        let items = self.queues.get_mut(&client).into_iter().flat_map(|queue| queue.items.range_mut(..=sequence).rev());
+        let mut unsent = Vec::new();
+        for (_, item) in items.take_while(|(_, item)| !item.is_watched) {
+            (item.is_watched, item.ready_at) = (true, now);
+            if item.origin.peer.is_some() || !item.origin.is_disseminated {
+                unsent.push(item.submission.clone());
+            }
+        }
+        unsent.reverse();
+        unsent
     }
 
     /// Removes the submissions of `client` below `next_sequence`.
@@ -149,10 +220,15 @@ impl Mempool {
         self.peer_weights.remove_items(self.queues.remove(&client).into_iter().flat_map(|queue| queue.items));
     }
 
-    /// Removes the submissions that arrived before `cutoff` and still lack a predecessor.
+    /// Removes the submissions that arrived before `cutoff` and still lack a predecessor, or that nobody watches.
     pub fn remove_stranded(&mut self, cutoff: Duration) {
         self.queues.retain(|_, queue| {
             let is_expired = |_: &u64, item: &mut Item| item.ready_at < cutoff;
+            if let Some((&sequence, _)) =
+                queue.items.first_key_value().filter(|(_, item)| !item.is_watched && item.ready_at < cutoff)
+            {
+                queue.missing_sequence = queue.missing_sequence.min(sequence);
+            }
             self.peer_weights.remove_items(queue.items.extract_if(queue.missing_sequence.., is_expired));
             !queue.items.is_empty()
         });
@@ -167,47 +243,65 @@ impl Mempool {
         self.queues.values().filter_map(ClientQueue::get_waiting_since).min()
     }
 
-    /// Lists the next submission of each client that has waited since `cutoff` or longer.
-    pub fn list_overdue(&self, cutoff: Duration) -> impl Iterator<Item = &SharedSubmission> {
+    /// Lists the next submission of each client that has waited since `cutoff` or longer, the longest wait first.
+    pub fn list_overdue(&self, cutoff: Duration) -> Vec<SharedSubmission> {
         let is_overdue = move |queue: &&ClientQueue| queue.get_waiting_since().is_some_and(|since| since <= cutoff);
-        self.queues.values().filter(is_overdue).filter_map(|queue| Some(&queue.list_ready(0).next()?.submission))
+        let mut queues: Vec<_> = self.queues.values().filter(is_overdue).collect();
+        queues.sort_by_key(|queue| queue.get_waiting_since());
+        queues.into_iter().filter_map(|queue| Some(queue.list_ready(0).next()?.submission.clone())).collect()
     }
 
-    /// Lists the submissions of `client` for which this validator answers to a client, and the client's next one.
-    pub fn list_forwardable(&self, client: PrincipalId) -> impl Iterator<Item = &SharedSubmission> {
-        let items = self.queues.get(&client).into_iter().flat_map(|queue| queue.list_ready(0)).enumerate();
-        items.filter(|(index, item)| *index == 0 || item.origin == Origin::Client).map(|(_, item)| &item.submission)
+    /// Lists the watched submissions of `client` that came from the client, and the next one.
+    pub fn list_forwardable(&self, client: PrincipalId) -> impl Iterator<Item = (&SharedSubmission, Origin)> {
+        let items = self.queues.get(&client).into_iter().flat_map(|queue| queue.list_ready(0));
+        let items = items.take_while(|item| item.is_watched).enumerate();
+        items
+            .filter(|(index, item)| *index == 0 || item.origin.peer.is_none())
+            .map(|(_, item)| (&item.submission, item.origin))
     }
 
-    /// Fills a block round-robin over the clients, so that a busy client cannot delay the others. Returns nothing if
-    /// the block would weigh less than `min_weight`. The result is sorted by client and sequence number.
+    /// Fills a block round-robin over the clients, so that a busy client cannot delay the others. Inline submissions
+    /// stop at `max_inline_weight`. Returns nothing if the block would weigh less than `min_weight` and hold nothing
+    /// urgent. The result is sorted by client and sequence number.
     pub fn select_submissions(
         &mut self,
+        now: Duration,
         min_weight: usize,
+        max_inline_weight: usize,
         get_next_sequence: impl Fn(PrincipalId) -> u64,
     ) -> Vec<SharedSubmission> {
         let first_client = PrincipalId(self.next_client);
         let queues = self.queues.range(first_client..).chain(self.queues.range(..first_client));
         let mut turns: VecDeque<_> =
             queues.map(|(client, queue)| queue.list_ready(get_next_sequence(*client))).collect();
-        let (mut selected, mut weight) = (Vec::new(), 0);
+        let (mut selected, mut weight, mut inline_weight, mut next_client) = (Vec::new(), 0, 0, None);
         'turns: while let Some(mut items) = turns.pop_front() {
             let turn_end = weight + TURN_WEIGHT;
             while weight < turn_end {
-                let Some(Item { submission, .. }) = items.next() else { continue 'turns };
-                if weight + submission.get_weight() > MAX_BATCH_WEIGHT {
+                let Some(Item { submission, origin, .. }) = items.next() else { continue 'turns };
+                let is_inline = !origin.is_disseminated || self.is_forced_inline(now, submission.get_client());
+                let is_full = weight + submission.get_weight() > MAX_BATCH_WEIGHT;
+                if is_full || is_inline && inline_weight >= max_inline_weight {
                     // A client that has had part of its turn does not go first again.
-                    self.next_client = submission.get_client().0.wrapping_add((weight + TURN_WEIGHT > turn_end).into());
-                    break 'turns;
+                    let has_started_turn = weight + TURN_WEIGHT > turn_end;
+                    next_client = next_client.or(Some(submission.get_client().0.wrapping_add(has_started_turn.into())));
+                    if is_full {
+                        break 'turns;
+                    }
+                    continue 'turns;
                 }
                 weight += submission.get_weight();
+                inline_weight += if is_inline { submission.get_weight() } else { 0 };
                 selected.push(submission);
             }
             turns.push_back(items);
         }
-        if weight < min_weight {
+        if weight < min_weight
+            && !(selected.iter().any(|submission| submission.is_urgent()) && crate::knob("NOURGENT", 0.0) == 0.0)
+        {
             return Vec::new();
         }
+        self.next_client = next_client.unwrap_or(self.next_client);
         selected.sort_by_key(|submission| submission.get_client());
         selected.into_iter().cloned().collect()
     }

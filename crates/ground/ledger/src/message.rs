@@ -1,7 +1,8 @@
 //! Messages between the validators of one log.
 
-use crate::{Batch, SharedSubmission};
+use crate::{Batch, CompactProposal, SharedSubmission};
 use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_bft::BlockId;
 use orbital_protocol::{Ed25519Signature, Hash, Receipt};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -9,6 +10,18 @@ pub enum Message {
     Consensus(orbital_bft::Message<Batch>),
     /// Submissions for the leader. Any other recipient relays them and starts to watch for their commit.
     Forward(Vec<SharedSubmission>),
+    /// Submissions of the sender's clients, which it sends to every validator. The recipient keeps them for a proposal.
+    Disseminate(Vec<SharedSubmission>),
+    CompactProposal(Box<CompactProposal>),
+    /// Asks the leader for runs of its compact proposal.
+    RunRequest {
+        block: BlockId,
+        run_indexes: Vec<u16>,
+    },
+    Runs {
+        block: BlockId,
+        runs: Vec<(u16, Vec<SharedSubmission>)>,
+    },
     Share(Share),
     /// Requests the recipient's [`Share`] for `size`, and its receipt if that has at least this size.
     ShareRequest {

@@ -8,15 +8,15 @@ use std::collections::{BTreeMap, VecDeque};
 /// The weight of one job: about 120 single-entry submissions, beyond which a larger batch saves little per signature.
 pub(crate) const JOB_WEIGHT: usize = 128 << 10;
 
-/// Submissions that wait for verification. Clients take turns, so that a busy one does not delay the others.
+/// Submissions that wait for verification or for the send window. Clients take turns, so that a busy one does not delay the others.
 #[derive(Default)]
-pub(crate) struct VerificationQueue {
+pub(crate) struct FairQueue {
     /// By origin too, because a peer can name any client. No queue is empty.
     queues: BTreeMap<(Origin, PrincipalId), VecDeque<SharedSubmission>>,
     turns: VecDeque<(Origin, PrincipalId)>,
 }
 
-impl VerificationQueue {
+impl FairQueue {
     pub fn push_submission(&mut self, origin: Origin, submission: SharedSubmission) {
         let key = (origin, submission.get_client());
         let queue = self.queues.entry(key).or_default();
@@ -26,14 +26,18 @@ impl VerificationQueue {
         queue.push_back(submission);
     }
 
-    /// Returns the submissions of one job with their origins, or `None` if nothing waits.
-    pub fn take_job(&mut self) -> Option<(Vec<Origin>, Vec<SharedSubmission>)> {
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    /// Returns submissions of about `max_weight` with their origins, or `None` if nothing waits.
+    pub fn take_submissions(&mut self, max_weight: usize) -> Option<(Vec<Origin>, Vec<SharedSubmission>)> {
         let (mut origins, mut submissions, mut weight) = (Vec::new(), Vec::new(), 0);
-        while weight < JOB_WEIGHT
+        while weight < max_weight
             && let Some(key) = self.turns.pop_front()
         {
             let queue = self.queues.get_mut(&key).expect("each turn has a queue");
-            let turn_end = weight + TURN_WEIGHT;
+            let turn_end = max_weight.min(weight + TURN_WEIGHT);
             while weight < turn_end
                 && let Some(submission) = queue.pop_front()
             {

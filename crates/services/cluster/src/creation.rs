@@ -231,6 +231,7 @@ impl ClusterWriter<'_> {
                     listen,
                     scrub_bytes_per_s,
                     propose_early: false,
+                    leader_broadcast: false,
                     node,
                     archive: None,
                     mirror: Default::default(),

@@ -32,6 +32,8 @@ struct QueuedSubmission {
     byte_count: usize,
     completion: Completion,
     queue_time: Duration,
+    /// The length of the queue at `queue_time`.
+    predecessor_count: usize,
 }
 
 struct SequencedSubmission {
@@ -102,16 +104,25 @@ impl Pipeline {
             return Err(ClientError::Overloaded { submission_count, byte_count: self.byte_count });
         }
         self.byte_count += byte_count;
-        self.queued.push_back(QueuedSubmission { submission, byte_count, completion, queue_time: now });
+        let predecessor_count = self.queued.len();
+        self.queued.push_back(QueuedSubmission {
+            submission,
+            byte_count,
+            completion,
+            queue_time: now,
+            predecessor_count,
+        });
         Ok(submission_count == 0)
     }
 
+    /// Predicts a new submission's wait from the rate at which the queue has drained since its oldest one arrived.
     fn is_overloaded(&self, now: Duration) -> bool {
+        let predict_wait = |oldest: &QueuedSubmission| {
+            let growth_factor = self.queued.len() as f64 / (oldest.predecessor_count + 1) as f64;
+            now.saturating_sub(oldest.queue_time).mul_f64(growth_factor.max(1.0))
+        };
         self.last_overload_time.is_some_and(|time| now < time + OVERLOAD_PERIOD)
-            && self
-                .queued
-                .front()
-                .is_some_and(|oldest| now.saturating_sub(oldest.queue_time) > self.limits.max_overload_delay)
+            && self.queued.front().is_some_and(|oldest| predict_wait(oldest) > self.limits.max_overload_delay)
     }
 
     /// Arranges for every signed submission to be sent again, on a new connection.
@@ -258,6 +269,7 @@ impl Pipeline {
                 self.queued.push_front(QueuedSubmission {
                     submission: Arc::unwrap_or_clone(submission),
                     queue_time: now,
+                    predecessor_count: self.queued.len(),
                     byte_count,
                     completion,
                 });

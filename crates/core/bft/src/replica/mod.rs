@@ -79,6 +79,8 @@ struct ViewState {
     /// The leader's first proposal at each buffered height.
     proposals: BTreeMap<u64, BlockId>,
     has_leader_equivocated: bool,
+    /// The application has measured that the leader is slow.
+    is_leader_slow: bool,
     tally: Tally,
     /// Verified prepare certificates of this view that wait for their blocks.
     certificates: BTreeMap<u64, Certificate>,
@@ -206,6 +208,18 @@ impl<P: Payload> Replica<P> {
     /// Under overload, pass no time before the commit of the latest full block: a queue is not censorship.
     pub fn set_pending_since(&mut self, now: Duration, pending_since: Option<Duration>) {
         self.handle_input(now, |replica| replica.pacemaker.set_pending_since(pending_since));
+    }
+
+    /// Keeps the timeout at or above `min_timeout`, which the application derives from the measured time of a vote.
+    pub fn set_min_timeout(&mut self, min_timeout: Duration) {
+        self.pacemaker.set_min_timeout(min_timeout);
+    }
+
+    /// Makes the replica complain while `is_slow`, until the view changes.
+    pub fn set_leader_slow(&mut self, now: Duration, is_slow: bool) {
+        if self.view_state.is_leader_slow != is_slow {
+            self.handle_input(now, |replica| replica.view_state.is_leader_slow = is_slow);
+        }
     }
 
     /// Returns a slot if this replica leads and the pipeline has room. The application decides when to use it.

@@ -21,6 +21,7 @@ impl<P: Payload> Replica<P> {
         self.pacemaker.is_leader_suspect(self.now) && !self.is_behind()
             || self.is_leader_disconnected() && trusts_connections
             || self.view_state.has_leader_equivocated
+            || self.view_state.is_leader_slow
             || self.peers[usize::from(leader)].complaint.is_some()
             || self.may_have_voted_in_view()
             || complaint_count > self.config.get_fault_count()

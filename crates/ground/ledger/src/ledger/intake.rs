@@ -15,13 +15,17 @@ use std::time::Duration;
 const MAX_ADMISSION_JOB_COUNT: usize = 6;
 /// How long a submission may wait in the mempool for a missing predecessor.
 const STRANDED_TIMEOUT: Duration = Duration::from_secs(10);
+/// The weight of the overdue submissions that are shown to all validators at a time. More would congest a slow link.
+const MAX_OVERDUE_WEIGHT: usize = 32 << 10;
+/// A validator that finds the leader slow shows the others this many submissions per timeout.
+const PROBE_COUNT_PER_TIMEOUT: u32 = 4;
 
 impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     /// Starts work on a client's submission. Exactly one [`Effect::Reply`] with `ticket` follows, once a quorum is
     /// reachable. The driver has authenticated the caller as the submission's client, whose share of the queue it takes.
     pub fn handle_submission(&mut self, ticket: Ticket, submission: SharedSubmission) {
         self.has_new_input = true;
-        let client = submission.get_client();
+        let (client, sequence) = (submission.get_client(), submission.get_sequence());
         let next_sequence = self.log.get_next_sequence(client);
         if let Err(rejection) = self.check_admission(&submission, next_sequence) {
             return self.admission.replies.push_back(Reply {
@@ -30,11 +34,17 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                 outcome: Outcome::Rejected(rejection),
             });
         }
+        let is_express = self.admission.is_express(&submission);
         self.admission.add_waiter(ticket, submission.clone());
-        if submission.get_sequence() < next_sequence {
+        if sequence < next_sequence {
             self.admission.mark_sequences_used(client, next_sequence, self.get_size());
-        } else if !self.mempool.contains_submission(&submission) {
-            self.unverified.push_submission(Origin::Client, submission);
+        } else if self.mempool.contains_submission(&submission) {
+            self.unforwarded.extend(self.mempool.watch_submissions(self.now, client, sequence));
+        } else if is_express {
+            self.unverified.push_submission(Origin { peer: None, is_disseminated: false }, submission);
+        } else {
+            let origin = Origin { peer: None, is_disseminated: !self.limits.leader_broadcast };
+            self.admission.queue_submission(origin, submission);
         }
     }
 
@@ -55,7 +65,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             Err(Rejection::NotReady)
         } else if self.is_closed() && sequence >= next_sequence {
             Err(Rejection::Closed)
-        } else if !self.admission.has_capacity(client) {
+        } else if !self.admission.has_capacity(submission) {
             Err(Rejection::Overloaded)
         } else if sequence > expected_sequence {
             Err(Rejection::SequenceGap { expected_sequence })
@@ -64,25 +74,35 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         }
     }
 
-    pub(super) fn handle_forwarded(&mut self, sender: ValidatorId, submissions: Vec<SharedSubmission>) {
-        // An honest peer forwards its own clients' submissions, and relays a few of others.
+    pub(super) fn handle_peer_submissions(
+        &mut self,
+        sender: ValidatorId,
+        submissions: Vec<SharedSubmission>,
+        is_disseminated: bool,
+    ) {
+        // An honest peer sends its own clients' submissions, and relays a few of others.
         let max_weight = self.limits.max_waiting_weight + 4 * MAX_BATCH_WEIGHT;
+        let origin = Origin { peer: Some(sender), is_disseminated };
         for submission in submissions {
             let (client, sequence) = (submission.get_client(), submission.get_sequence());
             let weight = self.mempool.get_peer_weight(sender) + self.unverified_weights.get_weight(sender);
-            if weight + submission.get_weight() <= max_weight
-                && sequence >= self.log.get_next_sequence(client)
-                && self.mempool.get_submission(client, sequence).is_none()
-            {
-                self.unverified_weights.add_submission(Origin::Peer(sender), &submission);
-                self.unverified.push_submission(Origin::Peer(sender), submission);
+            if self.mempool.get_submission(client, sequence).is_some() {
+                if !is_disseminated {
+                    self.unforwarded.extend(self.mempool.watch_submissions(self.now, client, sequence));
+                }
+            } else if weight + submission.get_weight() <= max_weight && sequence >= self.log.get_next_sequence(client) {
+                self.unverified_weights.add_submission(origin, &submission);
+                self.unverified.push_submission(origin, submission);
             }
         }
     }
 
     pub(super) fn start_admission_jobs(&mut self) {
+        while self.is_due(self.admission.get_release_time(self.replica.get_status().timeout)) {
+            self.admission.release_burst(self.now, &mut self.unverified);
+        }
         while self.admission_job_count < MAX_ADMISSION_JOB_COUNT
-            && let Some((origins, submissions)) = self.unverified.take_job()
+            && let Some((origins, submissions)) = self.unverified.take_submissions(JOB_WEIGHT)
         {
             self.admission_job_count += 1;
             self.start_job(Purpose::Admission(origins), submissions);
@@ -109,52 +129,79 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                 continue;
             }
             self.unverified_weights.remove_submission(origin, &submission);
-            let next_sequence = self.log.get_next_sequence(submission.get_client());
-            if let Err(rejection) = verdict {
-                self.admission.reject_invalid(&submission, &rejection);
-            } else if !self.is_closed()
-                && self.mempool.insert_submission(self.now, origin, submission.clone(), next_sequence)
-            {
-                // A peer's submission is relayed too: otherwise a faulty peer could show it to the followers alone
-                // and turn them against an honest leader.
-                self.unforwarded.push(submission);
+            match verdict {
+                Err(rejection) => self.admission.reject_invalid(&submission, &rejection),
+                Ok(()) if self.is_closed() => {}
+                Ok(()) => self.insert_verified(origin, submission),
             }
         }
     }
 
-    /// Sends new submissions to the leader, and all pending ones to a new or reconnected leader.
+    fn insert_verified(&mut self, origin: Origin, submission: SharedSubmission) {
+        let (client, sequence) = (submission.get_client(), submission.get_sequence());
+        let is_new =
+            self.mempool.insert_submission(self.now, origin, submission.clone(), self.log.get_next_sequence(client));
+        // A forwarded submission is relayed too: otherwise a faulty peer could show it to the followers alone and turn
+        // them against an honest leader.
+        if origin.peer.is_none() || !origin.is_disseminated || self.mempool.has_watched_successor(client, sequence) {
+            self.unforwarded.extend(self.mempool.watch_submissions(self.now, client, sequence));
+        }
+        if is_new && origin.peer.is_none() && origin.is_disseminated {
+            self.undisseminated.push(submission);
+        }
+    }
+
+    /// Sends new submissions to the leader or to all, and the pending ones that a new or reconnected leader lacks.
     pub(super) fn forward_submissions(&mut self) {
-        let status = self.get_status();
+        let messages = split_by_weight(std::mem::take(&mut self.undisseminated), JOB_WEIGHT).map(Message::Disseminate);
+        self.effects.extend(messages.map(Effect::Broadcast));
+        let (status, timeout) = (self.get_status(), self.replica.get_status().timeout);
         if std::mem::replace(&mut self.forwarded_view, status.view) != status.view {
             let pending = self.mempool.list_clients().flat_map(|client| self.mempool.list_forwardable(client));
-            self.unforwarded.extend(pending.cloned());
+            let unknown = pending.filter(|(_, origin)| !origin.is_disseminated);
+            self.unforwarded.extend(unknown.map(|(submission, _)| submission.clone()));
         }
         let submissions = std::mem::take(&mut self.unforwarded);
-        if let Some(leader) = status.leader.filter(|leader| *leader != self.own_id) {
-            split_by_weight(submissions, JOB_WEIGHT).for_each(|part| self.send_message(leader, Message::Forward(part)));
+        let Some(leader) = status.leader.filter(|leader| *leader != self.own_id) else { return };
+        if let Some(submission) = submissions.first()
+            && self.turnaround.is_leader_suspect(timeout)
+            && self.probe_allowed_at <= self.now
+        {
+            self.probe_allowed_at = self.now + timeout / PROBE_COUNT_PER_TIMEOUT;
+            self.effects.push_back(Effect::Broadcast(Message::Forward(vec![submission.clone()])));
         }
+        split_by_weight(submissions, JOB_WEIGHT).for_each(|part| self.send_message(leader, Message::Forward(part)));
     }
 
     /// Arms the consensus timeout, and shows overdue submissions to every validator, because one complaint is not
     /// enough to replace a censoring leader.
     pub(super) fn watch_leader(&mut self) {
-        let interval = self.replica.get_status().timeout / 2;
+        self.replica.set_min_timeout(self.turnaround.get_min_timeout());
+        let timeout = self.replica.get_status().timeout;
+        let interval = timeout / 2;
         if self.is_due(self.inspect_mempool_at) {
             self.inspect_mempool_at = None;
             self.mempool.remove_stranded(self.now.saturating_sub(STRANDED_TIMEOUT));
-            let overdue: Vec<_> = self.mempool.list_overdue(self.now.saturating_sub(interval)).cloned().collect();
+            let overdue = self.mempool.list_overdue(self.now.saturating_sub(interval));
+            let oldest = split_by_weight(overdue.iter().cloned(), MAX_OVERDUE_WEIGHT).next();
             // The first message to the leader may have been lost.
-            let pending = overdue.iter().flat_map(|head| self.mempool.list_forwardable(head.get_client()).skip(1));
-            self.unforwarded.extend(pending.cloned());
-            let messages = split_by_weight(overdue, JOB_WEIGHT).map(Message::Forward);
-            self.effects.extend(messages.map(Effect::Broadcast));
+            let pending = overdue.iter().flat_map(|head| self.mempool.list_forwardable(head.get_client()));
+            let is_broadcast = |submission| oldest.iter().flatten().any(|other| other == submission);
+            self.unforwarded
+                .extend(pending.map(|(submission, _)| submission).filter(|item| !is_broadcast(*item)).cloned());
+            self.effects.extend(oldest.map(Message::Forward).map(Effect::Broadcast));
             self.forward_submissions();
         }
+        if self.is_due(self.turnaround.get_deadline(timeout)) {
+            self.turnaround.discard_evidence();
+        }
+        self.replica.set_leader_slow(self.now, self.turnaround.is_leader_slow(timeout));
         self.inspect_mempool_at =
             (!self.mempool.is_empty()).then(|| self.inspect_mempool_at.unwrap_or(self.now + interval));
         let closing_since = self.closing_since.filter(|_| !self.is_closed());
-        self.replica
-            .set_pending_since(self.now, closing_since.into_iter().chain(self.mempool.get_waiting_since()).min());
+        let partial_since = self.partial_proposals.values().map(|partial| partial.arrived_at);
+        let pending_since = partial_since.chain(closing_since).chain(self.mempool.get_waiting_since()).min();
+        self.replica.set_pending_since(self.now, pending_since);
         if self.is_due(self.replica.get_deadline()) {
             self.replica.handle_timeout(self.now);
             self.has_new_input = true;

@@ -3,6 +3,7 @@
 mod certification;
 mod intake;
 mod ordering;
+mod proposals;
 mod transfer;
 
 use crate::{
@@ -12,7 +13,8 @@ use crate::{
     mempool::{Mempool, PeerWeights},
     receipts::ShareCollector,
     tip::Tip,
-    verification::{Purpose, VerificationQueue},
+    turnaround::TurnaroundMonitor,
+    verification::{FairQueue, Purpose},
 };
 use orbital_bft::{BlockId, CommitteeKeys, Replica};
 use orbital_merkle::{MerkleError, SourceError};
@@ -87,15 +89,25 @@ pub struct Ledger<Log, Ticket> {
 
     admission: Admission<Ticket>,
     /// Bounded by `admission` for clients and by `unverified_weights` for peers.
-    unverified: VerificationQueue,
+    unverified: FairQueue,
     unverified_weights: PeerWeights,
     admission_job_count: usize,
     mempool: Mempool,
     /// Newly verified submissions for the leader.
     unforwarded: Vec<SharedSubmission>,
+    /// Newly verified submissions for every validator.
+    undisseminated: Vec<SharedSubmission>,
     /// The view whose leader has been sent the mempool.
     forwarded_view: u64,
     inspect_mempool_at: Option<Duration>,
+
+    sent_proposals: VecDeque<proposals::SentProposal>,
+    /// The view that `partial_proposals` and `turnaround` belong to.
+    observed_view: u64,
+    /// The key is the height.
+    partial_proposals: BTreeMap<u64, proposals::PartialProposal>,
+    turnaround: TurnaroundMonitor,
+    probe_allowed_at: Duration,
 
     /// The state after the block that was last proposed or validated.
     tip: Option<Tip>,
@@ -155,14 +167,20 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             effects: VecDeque::new(),
             has_new_input: true,
             failure: None,
-            admission: Admission::new(limits.max_waiting_weight),
-            unverified: VerificationQueue::default(),
+            admission: Admission::new(&limits),
+            unverified: FairQueue::default(),
             unverified_weights: PeerWeights::default(),
             admission_job_count: 0,
             mempool: Mempool::default(),
             unforwarded: Vec::new(),
+            undisseminated: Vec::new(),
             forwarded_view: 0,
             inspect_mempool_at: None,
+            sent_proposals: VecDeque::new(),
+            observed_view: 0,
+            partial_proposals: BTreeMap::new(),
+            turnaround: TurnaroundMonitor::default(),
+            probe_allowed_at: Duration::ZERO,
             tip: None,
             block_jobs: BTreeMap::new(),
             closing_since: None,
@@ -221,8 +239,12 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         }
         self.has_new_input = true;
         match message {
-            Message::Consensus(message) => self.replica.handle_message(self.now, sender.0 - 1, message),
-            Message::Forward(submissions) => self.handle_forwarded(sender, submissions),
+            Message::Consensus(message) => self.handle_consensus_message(sender, message),
+            Message::Forward(submissions) => self.handle_peer_submissions(sender, submissions, false),
+            Message::Disseminate(submissions) => self.handle_peer_submissions(sender, submissions, true),
+            Message::CompactProposal(proposal) => self.handle_compact_proposal(sender, *proposal),
+            Message::RunRequest { block, run_indexes } => self.handle_run_request(sender, block, run_indexes),
+            Message::Runs { block, runs } => self.handle_runs(sender, block, runs),
             Message::Share(share) => self.handle_share(sender, share),
             Message::ShareRequest { size } => self.handle_share_request(sender, size),
             Message::Receipt(receipt) => self.handle_receipt(receipt),
@@ -249,6 +271,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     pub fn poll_effect(&mut self) -> Result<Option<Effect<Ticket>>, LedgerError> {
         if self.effects.is_empty() && std::mem::take(&mut self.has_new_input) {
             self.drain_replica();
+            self.restore_proposals();
             self.start_admission_jobs();
             self.forward_submissions();
             self.propose_blocks();
@@ -267,7 +290,14 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         let transfer_deadline = self.transfer.as_ref().and_then(transfer::Transfer::get_deadline);
         let own_deadlines =
             [self.inspect_mempool_at, self.send_shares_at, self.certify_at, self.request_shares_at, transfer_deadline];
-        own_deadlines.into_iter().chain([self.replica.get_deadline()]).flatten().min()
+        let timeout = self.replica.get_status().timeout;
+        let part_deadlines = [
+            self.replica.get_deadline(),
+            self.admission.get_release_time(timeout),
+            self.turnaround.get_deadline(timeout),
+        ];
+        let request_times = self.partial_proposals.values().map(|partial| partial.request_at);
+        own_deadlines.into_iter().chain(part_deadlines).chain(request_times).flatten().min()
     }
 
     pub fn get_status(&self) -> LedgerStatus {

@@ -2,9 +2,9 @@
 
 use super::{Ledger, LedgerError};
 use crate::{
-    AppendedBatch, Batch, Effect, LedgerLog, Message, Placement, Rejection, SharedSubmission, ValidatorMask,
+    AppendedBatch, Batch, Effect, LedgerLog, Placement, Rejection, SharedSubmission, ValidatorMask,
     batch::LOADED_BATCH_WEIGHT,
-    mempool::Origin,
+    compact::list_runs,
     tip::Tip,
     verification::{JOB_WEIGHT, Purpose, split_by_weight},
 };
@@ -17,21 +17,35 @@ const MAX_WEIGHT_STEP_COUNT: usize = 3;
 
 impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     pub(super) fn drain_replica(&mut self) {
+        let view = self.replica.get_status().view;
+        if self.observed_view != view {
+            (self.observed_view, self.partial_proposals, self.turnaround) =
+                (view, Default::default(), Default::default());
+        }
         while self.failure.is_none()
             && let Some(effect) = self.replica.poll_effect()
         {
             match effect {
                 ConsensusEffect::Send { recipient, message } => {
-                    self.send_message(ValidatorId::from_index(recipient.into()), Message::Consensus(message));
+                    let recipient = ValidatorId::from_index(recipient.into());
+                    let message = self.compress_message(Some(recipient), message);
+                    self.send_message(recipient, message);
                 }
                 ConsensusEffect::Broadcast(message) => {
-                    self.effects.push_back(Effect::Broadcast(Message::Consensus(message)));
+                    let message = self.compress_message(None, message);
+                    self.effects.push_back(Effect::Broadcast(message));
                     self.send_deferred_shares();
                 }
                 ConsensusEffect::Append(record) => self.effects.push_back(Effect::AppendWal(record)),
                 ConsensusEffect::Sync(sync_id) => self.effects.push_back(Effect::SyncWal(sync_id)),
                 ConsensusEffect::Validate { id, block, ancestors } => self.validate_block(id, &block, &ancestors),
                 ConsensusEffect::Commit { id, block } => {
+                    self.turnaround.record_commit(
+                        self.now,
+                        id.height,
+                        block.payload.get_weight(),
+                        self.replica.get_status().timeout,
+                    );
                     let result = self.apply_block(id, &block);
                     self.record_failure(result);
                 }
@@ -56,20 +70,25 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                 let is_parent_certified = slot.parent.height <= self.replica.get_status().highest_committed.height;
                 let in_flight_count =
                     if self.limits.propose_early && is_parent_certified { 0 } else { slot.ancestors.len() };
-                let min_weight = LOADED_BATCH_WEIGHT * in_flight_count.min(MAX_WEIGHT_STEP_COUNT);
-                self.mempool.select_submissions(min_weight, |client| tip.get_next_sequence(&self.log, client))
+                let min_weight =
+                    crate::knob("STEP", 128.0) as usize * 1024 * in_flight_count.min(MAX_WEIGHT_STEP_COUNT);
+                let max_inline_weight = if self.limits.leader_broadcast { usize::MAX } else { LOADED_BATCH_WEIGHT };
+                self.mempool.select_submissions(self.now, min_weight, max_inline_weight, |client| {
+                    tip.get_next_sequence(&self.log, client)
+                })
             };
             if submissions.is_empty() {
                 return;
             }
             let mut waiting_validators = ValidatorMask::default();
             for origin in submissions.iter().filter_map(|submission| self.mempool.get_origin(submission)) {
-                waiting_validators.insert_validator(if let Origin::Peer(peer) = origin { peer } else { self.own_id });
+                waiting_validators.insert_validator(origin.peer.unwrap_or(self.own_id));
             }
             let batch = Batch { time: self.mission_time.max(tip.time), submissions, waiting_validators };
             let position = tip.compute_position(&self.log, &batch);
             let Ok(id) = self.replica.propose(self.now, batch.clone(), position) else { return };
             tip.apply_batch(id, &batch);
+            self.turnaround.record_proposal(self.now, id.height, None);
             self.drain_replica();
         }
     }
@@ -136,21 +155,27 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             first_index += held.get_entry_count();
         }
         let entry_count: u64 = submissions.iter().map(SharedSubmission::get_entry_count).sum();
-        let list_client_runs = || submissions.chunk_by(|left, right| left.get_client() == right.get_client());
         let continues_log = first_index == self.log.get_batch_start(size, batch.time)
             && first_index + entry_count == id.position
             && batch.time >= self.log.get_last_time()
-            && list_client_runs().all(|run| run[0].get_sequence() == self.log.get_next_sequence(run[0].get_client()));
+            && list_runs(submissions)
+                .all(|run| run[0].get_sequence() == self.log.get_next_sequence(run[0].get_client()));
         if !continues_log {
             return Err(LedgerError::DivergentBlock { height: id.height, size });
         }
         let appended = self.log.append_batch(batch.time, submissions)?;
+        self.admission.window.record_block(batch.get_weight(), batch.waiting_validators);
         for submission in submissions {
-            self.admission.mark_committed(submission, Placement { first_index, time: batch.time }, id.position);
+            self.admission.mark_committed(
+                self.now,
+                submission,
+                Placement { first_index, time: batch.time },
+                id.position,
+            );
             first_index += submission.get_entry_count();
         }
         let is_loaded = batch.get_weight() >= LOADED_BATCH_WEIGHT;
-        for run in list_client_runs() {
+        for run in list_runs(submissions) {
             let client = run[0].get_client();
             self.mempool.remove_committed(self.now, client, self.log.get_next_sequence(client), is_loaded);
         }

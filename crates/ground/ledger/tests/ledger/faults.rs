@@ -7,7 +7,7 @@ use rand::RngExt;
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 /// Each client sends its oldest unacknowledged submissions to a random validator, over and over.
-fn run_random_schedule(seed: u64, propose_early: bool) {
+fn run_random_schedule(seed: u64, propose_early: bool, byte_counts: &[usize]) {
     const SUBMISSION_COUNT: u64 = 30;
     let mut network = Network::start_with_limits(seed, Limits { propose_early, ..Limits::default() });
     network.loss = [0.0, 0.02, 0.2][seed as usize % 3];
@@ -26,7 +26,8 @@ fn run_random_schedule(seed: u64, propose_early: bool) {
             let (id, first_sequence) =
                 (VALIDATORS[network.random.random_range(0..7)], get_next_sequence(&network, client));
             for sequence in first_sequence..SUBMISSION_COUNT.min(first_sequence + 3) {
-                network.submit_at(id, network.create_submission(client, sequence, 8));
+                let byte_count = byte_counts[sequence as usize % byte_counts.len()];
+                network.submit_at(id, network.create_submission(client, sequence, byte_count));
             }
         }
         let duration_ms = if step < 60 { network.random.random_range(0..20) } else { 200 };
@@ -59,7 +60,9 @@ fn run_random_schedule(seed: u64, propose_early: bool) {
 fn lose_and_duplicate_nothing_under_random_faults() {
     let seed_count = std::env::var("ORBITAL_SEED_COUNT").map_or(60, |count| count.parse().unwrap());
     for propose_early in [false, true] {
-        (0..seed_count).for_each(|seed| run_random_schedule(seed, propose_early));
+        for byte_counts in [&[8][..], &[6_000, 6_000, 8, 40_000, 8]] {
+            (0..seed_count).for_each(|seed| run_random_schedule(seed, propose_early, byte_counts));
+        }
     }
 }
 

@@ -2,6 +2,8 @@
 
 mod admission;
 mod blocks;
+mod congestion;
+mod dissemination;
 mod faults;
 mod forks;
 mod network;

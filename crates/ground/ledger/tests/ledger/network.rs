@@ -9,6 +9,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 pub const LOG: LogId = TestFleet::LOG;
 pub const CLIENTS: [PrincipalId; 3] = [PrincipalId(4), PrincipalId(5), PrincipalId(6)];
+/// One client for each validator. The first three are [`CLIENTS`].
+pub const ALL_CLIENTS: std::ops::Range<u32> = 4..11;
 pub const VALIDATORS: [ValidatorId; 7] =
     [ValidatorId(1), ValidatorId(2), ValidatorId(3), ValidatorId(4), ValidatorId(5), ValidatorId(6), ValidatorId(7)];
 const MAX_RUN_TIME: Duration = Duration::from_secs(120);
@@ -37,12 +39,22 @@ impl Disk {
     }
 }
 
+/// What one validator sends passes through one first-in, first-out queue.
+#[derive(Clone, Copy, Default)]
+pub struct Link {
+    pub ns_per_byte: u64,
+    pub extra_delay: Duration,
+    pub sent_bytes: usize,
+    idle_at: Duration,
+}
+
 pub struct Network {
     pub fleet: TestFleet,
     pub random: ChaCha8Rng,
     pub now: Duration,
     pub filter: Filter,
     pub loss: f64,
+    pub links: [Link; 7],
     limits: Limits,
     pub replies: Vec<Reply<ValidatorId>>,
     pub chunk_count: usize,
@@ -62,7 +74,7 @@ impl Network {
     pub fn start_with_limits(seed: u64, limits: Limits) -> Self {
         let mut spec = FleetSpec::new(4, 1);
         spec.principals.truncate(3);
-        for client in CLIENTS {
+        for client in ALL_CLIENTS.map(PrincipalId) {
             assert_eq!(spec.add_principal(client.to_string(), vec![Role::Submitter]), client);
         }
         let mut network = Self {
@@ -71,6 +83,7 @@ impl Network {
             now: Duration::from_secs(100),
             filter: Box::new(|_, _, message| Some(message)),
             loss: 0.0,
+            links: Default::default(),
             limits,
             replies: Vec::new(),
             chunk_count: 0,
@@ -217,7 +230,11 @@ impl Network {
         if !self.random.random_bool(self.loss)
             && let Some(message) = (self.filter)(sender, recipient, message)
         {
-            self.schedule_event(recipient, Event::Message(sender, message));
+            let (link, byte_count) = (&mut self.links[sender.get_index()], codec::get_encoded_size(&message));
+            link.sent_bytes += byte_count;
+            link.idle_at = link.idle_at.max(self.now) + Duration::from_nanos(link.ns_per_byte * byte_count as u64);
+            let sent_at = link.idle_at + link.extra_delay;
+            self.schedule_event_after(sent_at, recipient, Event::Message(sender, message));
         }
     }
 
@@ -231,9 +248,13 @@ impl Network {
     }
 
     fn schedule_event(&mut self, id: ValidatorId, event: Event) {
+        self.schedule_event_after(self.now, id, event);
+    }
+
+    fn schedule_event_after(&mut self, time: Duration, id: ValidatorId, event: Event) {
         self.event_count += 1;
         let delay = Duration::from_micros(self.random.random_range(100..1_000));
-        self.events.insert((self.now + delay, self.event_count), (id, event));
+        self.events.insert((time + delay, self.event_count), (id, event));
     }
 
     fn deliver_event(&mut self, id: ValidatorId, event: Event) {

@@ -19,8 +19,8 @@ use tokio::sync::mpsc;
 
 /// A full queue stops the reads from the sockets. Each input of a peer or a client has at most 1 MiB.
 const MAX_QUEUED_INPUT_COUNT: usize = 128;
-/// Seven validators on one machine should not start more threads than it has cores.
-const CORES_PER_VERIFY_THREAD: usize = 8;
+/// This many verify more signatures than the consensus thread can order.
+const MAX_VERIFY_THREAD_COUNT: usize = 4;
 
 type Input = Box<dyn FnOnce(&mut Driver) + Send>;
 
@@ -54,7 +54,8 @@ impl DriverHandle {
 }
 
 pub(crate) fn spawn_driver(node: &Arc<Node>, queues: DriverQueues) -> std::io::Result<JoinHandle<()>> {
-    let verify_thread_count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_VERIFY_THREAD);
+    let verify_thread_count = (std::thread::available_parallelism()?.get() - 1)
+        .clamp(1, orbital_ledger::knob("THREADS", MAX_VERIFY_THREAD_COUNT as f64) as usize);
     let thread_node = node.clone();
     node.spawn_thread("consensus", move || {
         let runtime = tokio::runtime::Builder::new_current_thread()

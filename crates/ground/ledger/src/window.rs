@@ -1,0 +1,154 @@
+//! Congestion control for the submissions that one validator disseminates.
+//!
+//! The signal is the time from a submission's release to its commit, which rises with a queue at any link, core or
+//! disk of a quorum. Holding it at a target keeps the excess at its origin, where it delays no vote and no command, and
+//! where it can still be refused. `journal/ground-dissemination.md` has the measurements.
+
+use crate::ValidatorMask;
+use std::time::Duration;
+
+const MIN_WEIGHT: usize = 32 << 10;
+const INITIAL_WEIGHT: usize = 128 << 10;
+/// One validator can fill the leader's pipeline.
+const MAX_WEIGHT: usize = 4 << 20;
+/// The additive increase per round, by which the validators' windows converge to equal sizes.
+const INCREASE_WEIGHT: usize = 4 << 10;
+/// A window in use is at least this part of the mean of all senders. Otherwise the validator with the lowest target
+/// would shrink to the minimum, take the others' queue for its base latency, and then displace them in turn.
+const MIN_FAIR_SHARE: f64 = 0.8;
+/// A window leaves in this many bursts, each of which shares one message and one signature batch.
+const BURST_COUNT: usize = 6;
+/// Pacing is this much faster than one window per latency, so that the window stays the limit.
+const PACING_GAIN: f64 = 1.25;
+/// How much of a late timer the next bursts make up for.
+const MAX_PACING_CREDIT: Duration = Duration::from_millis(2);
+
+/// The samples from one adjustment until the commit of a submission that was released after it.
+#[derive(Default)]
+struct Round {
+    started_at: Duration,
+    latency_sum: Duration,
+    sample_count: u32,
+    peak_weight: usize,
+    /// The weight and the origins of all blocks of the round.
+    committed_weight: usize,
+    origins: ValidatorMask,
+}
+
+pub(crate) struct SendWindow {
+    min_target: Duration,
+    max_weight: usize,
+    /// The weight that was released since `counted_since`, and is neither committed nor rejected.
+    weight: usize,
+    counted_since: Duration,
+    last_release_at: Duration,
+    next_release_at: Duration,
+    /// The mean of the last round.
+    latency: Duration,
+    /// The latency that remained at the smallest window, and so is not caused by this validator.
+    base_latency: Duration,
+    round: Round,
+}
+
+impl SendWindow {
+    pub fn new(target_latency: Duration) -> Self {
+        Self {
+            min_target: target_latency,
+            max_weight: INITIAL_WEIGHT,
+            weight: 0,
+            counted_since: Duration::ZERO,
+            last_release_at: Duration::ZERO,
+            next_release_at: Duration::ZERO,
+            latency: target_latency / 16,
+            base_latency: Duration::ZERO,
+            round: Round::default(),
+        }
+    }
+
+    /// Returns when the next burst may leave. A window that stays full opens after `timeout`, because a faulty client
+    /// or leader can fill it with submissions that never commit.
+    pub fn get_release_time(&self, timeout: Duration) -> Duration {
+        if crate::knob("NOWINDOW", 0.0) > 0.0 {
+            return Duration::ZERO;
+        }
+        if self.weight < self.max_weight { self.next_release_at } else { self.last_release_at + timeout }
+    }
+
+    pub fn get_burst_weight(&self) -> usize {
+        self.max_weight / crate::knob("BURSTS", BURST_COUNT as f64) as usize
+    }
+
+    /// Returns the weight that the current rate commits in `duration`.
+    pub fn estimate_weight(&self, duration: Duration) -> usize {
+        (self.get_weight_per_s() * duration.as_secs_f64()) as usize
+    }
+
+    pub fn record_release(&mut self, now: Duration, weight: usize) {
+        if self.weight >= self.max_weight && crate::knob("NOWINDOW", 0.0) == 0.0 {
+            (self.weight, self.counted_since) = (0, now);
+        }
+        self.weight += weight;
+        self.round.peak_weight = self.round.peak_weight.max(self.weight);
+        let interval = Duration::from_secs_f64(
+            weight.min(self.max_weight) as f64 / self.get_weight_per_s() / crate::knob("GAIN", PACING_GAIN),
+        );
+        self.next_release_at = self.next_release_at.max(now.saturating_sub(MAX_PACING_CREDIT)) + interval;
+        self.last_release_at = now;
+    }
+
+    /// Removes a submission that has committed or was rejected.
+    pub fn record_removal(&mut self, released_at: Duration, weight: usize) {
+        if released_at >= self.counted_since {
+            self.weight -= weight;
+        }
+    }
+
+    pub fn record_block(&mut self, weight: usize, origins: ValidatorMask) {
+        self.round.committed_weight = self.round.committed_weight.saturating_add(weight);
+        self.round.origins.insert_validators(origins);
+    }
+
+    pub fn record_latency(&mut self, now: Duration, released_at: Duration) {
+        self.round.latency_sum += now - released_at;
+        self.round.sample_count += 1;
+        if released_at < self.round.started_at {
+            return;
+        }
+        let next_round = Round { started_at: now, peak_weight: self.weight, ..Round::default() };
+        let round = std::mem::replace(&mut self.round, next_round);
+        self.latency = (round.latency_sum / round.sample_count).max(Duration::from_millis(1));
+        let is_used = round.peak_weight >= self.max_weight / 2;
+        if is_used && self.max_weight == MIN_WEIGHT || self.latency < self.base_latency {
+            self.base_latency = self.latency;
+        }
+        let factor = self.get_target().div_duration_f64(self.latency).sqrt().clamp(0.5, 2.0);
+        // The latency says nothing about a window that was not used.
+        if is_used {
+            let round_count = self.latency.div_duration_f64(self.latency.max(now - round.started_at));
+            let mean_weight =
+                round.committed_weight as f64 * round_count / round.origins.count_validators().max(1) as f64;
+            let max_weight = (self.max_weight as f64 * factor) as usize + INCREASE_WEIGHT;
+            self.max_weight = max_weight
+                .max((mean_weight * crate::knob("FAIR", MIN_FAIR_SHARE) * factor.min(1.0)) as usize)
+                .clamp(MIN_WEIGHT, MAX_WEIGHT);
+        }
+        if crate::knob("TRACE", 0.0) > 0.0 {
+            eprintln!(
+                "WINDOW {} {} {} {} {}",
+                now.as_millis(),
+                self.latency.as_micros(),
+                self.base_latency.as_micros(),
+                self.max_weight >> 10,
+                round.peak_weight >> 10
+            );
+        }
+    }
+
+    fn get_target(&self) -> Duration {
+        self.min_target.max(self.base_latency * 3 / 2)
+    }
+
+    fn get_weight_per_s(&self) -> f64 {
+        self.max_weight as f64 / self.latency.min(self.get_target()).as_secs_f64()
+    }
+}
