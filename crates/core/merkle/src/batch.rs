@@ -48,6 +48,12 @@ impl BatchHasher {
         std::mem::take(&mut self.hashes)
     }
 
+    /// Like [`Self::take_hashes`], and keeps the allocation.
+    pub(crate) fn drain_hashes(&mut self) -> std::vec::Drain<'_, Hash> {
+        self.compress_pending();
+        self.hashes.drain(..)
+    }
+
     #[inline(always)]
     fn add_input(&mut self, prefix: u8, first: &[u8], second: &[u8]) {
         if self.pending.len() == BATCH_INPUT_COUNT {

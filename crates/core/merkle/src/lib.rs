@@ -17,7 +17,7 @@ pub use proof::{
     PrefixProof, RangeProof, compute_inclusion_root, compute_root, prove_consistency, prove_inclusion,
     verify_consistency, verify_inclusion,
 };
-pub use range::CompactRange;
+pub use range::{CompactRange, HashedRange};
 
 /// Supplies the hashes of perfect subtrees.
 pub trait NodeSource {

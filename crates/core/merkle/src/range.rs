@@ -3,7 +3,6 @@
 use crate::{BatchHasher, Hash, MerkleError, NodeSource, hash_children};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
 
 /// The hashes of the maximal perfect subtrees that cover the leaves `start..end`, from left to right.
 ///
@@ -60,17 +59,26 @@ impl CompactRange {
 
     /// Appends leaves level by level, which is faster than one at a time. Calls `visit_nodes(level, hashes)` with the
     /// leaves and with all nodes that they complete, from left to right within each level.
-    pub fn append_leaves(&mut self, mut leaf_hashes: &[Hash], mut visit_nodes: impl FnMut(u32, &[Hash])) {
+    pub fn append_leaves(&mut self, leaf_hashes: &[Hash], visit_nodes: impl FnMut(u32, &[Hash])) {
+        self.append_hashed_range(&HashedRange::new(self.end, leaf_hashes), visit_nodes);
+    }
+
+    /// Like [`Self::append_leaves`], with most of the hashing done.
+    ///
+    /// # Panics
+    /// If `range` does not start at this range's end.
+    pub fn append_hashed_range(&mut self, range: &HashedRange, mut visit_nodes: impl FnMut(u32, &[Hash])) {
+        assert_eq!(range.start, self.end, "the ranges are not adjacent");
+        let mut nodes = &range.nodes[..];
+        let mut leaf_hashes = nodes.split_off(..range.leaf_count).expect("the leaves come first");
         visit_nodes(0, leaf_hashes);
-        let mut hasher = BatchHasher::default();
-        for (height, _) in list_subtrees(self.end, self.end + leaf_hashes.len() as u64) {
-            let mut nodes = Cow::Borrowed(leaf_hashes.split_off(..1 << height).expect("the subtrees cover the leaves"));
+        for (height, _) in list_subtrees(self.end, self.end + range.leaf_count as u64) {
+            let mut row = leaf_hashes.split_off(..1 << height).expect("the subtrees cover the leaves");
             for level in 1..=height {
-                nodes.as_chunks().0.iter().for_each(|[left, right]| hasher.add_children(left, right));
-                nodes = Cow::Owned(hasher.take_hashes());
-                visit_nodes(level, &nodes);
+                row = nodes.split_off(..row.len() / 2).expect("every row was hashed");
+                visit_nodes(level, row);
             }
-            self.append_subtree(height, nodes[0], |level, _, hash| visit_nodes(level, std::slice::from_ref(hash)));
+            self.append_subtree(height, row[0], |level, _, hash| visit_nodes(level, std::slice::from_ref(hash)));
         }
     }
 
@@ -162,5 +170,35 @@ impl BorshDeserialize for CompactRange {
         check_bounds(start, end).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let hashes = list_subtrees(start, end).map(|_| Hash::deserialize_reader(reader)).collect::<io::Result<_>>()?;
         Ok(Self { start, end, hashes })
+    }
+}
+
+/// Consecutive leaves and the perfect subtrees within them. They do not depend on earlier leaves, so any thread can hash them.
+pub struct HashedRange {
+    start: u64,
+    leaf_count: usize,
+    /// The leaves, and then the rows of each subtree from the bottom up.
+    nodes: Vec<Hash>,
+}
+
+impl HashedRange {
+    pub fn new(start: u64, leaf_hashes: &[Hash]) -> Self {
+        let (mut nodes, mut hasher, mut offset) =
+            (Vec::with_capacity(2 * leaf_hashes.len()), BatchHasher::default(), 0);
+        nodes.extend_from_slice(leaf_hashes);
+        for (height, _) in list_subtrees(start, start + leaf_hashes.len() as u64) {
+            let mut row = offset..offset + (1 << height);
+            offset = row.end;
+            while row.len() > 1 {
+                nodes[row.clone()].as_chunks().0.iter().for_each(|[left, right]| hasher.add_children(left, right));
+                row = nodes.len()..nodes.len() + row.len() / 2;
+                nodes.extend(hasher.drain_hashes());
+            }
+        }
+        Self { start, leaf_count: leaf_hashes.len(), nodes }
+    }
+
+    pub fn get_leaf_count(&self) -> usize {
+        self.leaf_count
     }
 }

@@ -27,7 +27,7 @@ pub use directory::Directory;
 pub use error::{RecordError, StorageError};
 pub use item_file::ItemFile;
 pub use lock::DirectoryLock;
-pub use log::{AppendedBatch, DurablePosition, EntryLog, LogOptions, LogReader, LogRecord, LogSyncer};
+pub use log::{AppendedBatch, DurablePosition, EntryLog, LogOptions, LogReader, LogRecord, LogSyncer, PreparedBatch};
 pub use state_store::{StateCopies, StateStore, StoredState};
 pub use wal::{Wal, WalOptions, WalRecord, WalRecovery};
 

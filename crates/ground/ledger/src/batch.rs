@@ -2,7 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use orbital_protocol::{Entry, Hash, MissionTime, PrincipalId, SignedSubmission, ValidatorId, codec};
-use std::{borrow::Borrow, ops::Deref, sync::Arc, time::Duration};
+use std::{
+    borrow::Borrow,
+    ops::Deref,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 /// The weight of a submission beyond its bytes. It makes one limit bound both bytes and signature checks.
 const SUBMISSION_BASE_WEIGHT: usize = 1024;
@@ -31,16 +36,38 @@ pub struct SharedSubmission(Arc<EncodedSubmission>);
 #[derive(Debug)]
 struct EncodedSubmission {
     signed: SignedSubmission,
-    bytes: Vec<u8>,
-    hash: Hash,
+    byte_count: usize,
+    /// The bytes and their hash. Decoding leaves them to the verification job.
+    encoding: OnceLock<(Vec<u8>, Hash)>,
 }
 
 impl SharedSubmission {
     pub fn new(signed: SignedSubmission) -> Self {
-        // The exact capacity keeps small submissions dense; `codec::encode` reserves 1 KiB.
-        let mut bytes = Vec::with_capacity(codec::get_encoded_size(&signed));
-        signed.serialize(&mut bytes).expect("encoding to memory does not fail");
-        Self(Arc::new(EncodedSubmission { hash: Hash::compute(&bytes), signed, bytes }))
+        let submission = Self::defer_encoding(signed);
+        submission.cache_encoding();
+        submission
+    }
+
+    fn defer_encoding(signed: SignedSubmission) -> Self {
+        Self(Arc::new(EncodedSubmission {
+            byte_count: codec::get_encoded_size(&signed),
+            signed,
+            encoding: OnceLock::new(),
+        }))
+    }
+
+    pub(crate) fn cache_encoding(&self) {
+        self.get_encoding();
+    }
+
+    fn get_encoding(&self) -> &(Vec<u8>, Hash) {
+        self.0.encoding.get_or_init(|| {
+            // The exact capacity keeps small submissions dense; `codec::encode` reserves 1 KiB.
+            let mut bytes = Vec::with_capacity(self.0.byte_count);
+            self.0.signed.serialize(&mut bytes).expect("encoding to memory does not fail");
+            let hash = Hash::compute(&bytes);
+            (bytes, hash)
+        })
     }
 
     pub fn get_client(&self) -> PrincipalId {
@@ -56,7 +83,7 @@ impl SharedSubmission {
     }
 
     pub(crate) fn get_hash(&self) -> Hash {
-        self.0.hash
+        self.get_encoding().1
     }
 
     /// Returns whether the submission holds only commands and governance operations, which wait for no telemetry.
@@ -66,7 +93,7 @@ impl SharedSubmission {
 
     /// Returns the cost against which queues and blocks are bounded.
     pub fn get_weight(&self) -> usize {
-        self.0.bytes.len().max(self.submission.entries.len() * MIN_ENTRY_WEIGHT) + SUBMISSION_BASE_WEIGHT
+        self.0.byte_count.max(self.submission.entries.len() * MIN_ENTRY_WEIGHT) + SUBMISSION_BASE_WEIGHT
     }
 }
 
@@ -86,7 +113,7 @@ impl Borrow<SignedSubmission> for SharedSubmission {
 
 impl PartialEq for SharedSubmission {
     fn eq(&self, other: &Self) -> bool {
-        self.0.hash == other.0.hash
+        self.get_hash() == other.get_hash()
     }
 }
 
@@ -94,13 +121,13 @@ impl Eq for SharedSubmission {}
 
 impl BorshSerialize for SharedSubmission {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&self.0.bytes)
+        writer.write_all(&self.get_encoding().0)
     }
 }
 
 impl BorshDeserialize for SharedSubmission {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        SignedSubmission::deserialize_reader(reader).map(Self::new)
+        SignedSubmission::deserialize_reader(reader).map(Self::defer_encoding)
     }
 }
 
@@ -151,7 +178,7 @@ impl Batch {
 
 impl orbital_bft::Payload for Batch {
     fn compute_digest(&self) -> orbital_bft::Digest {
-        let hashes: Vec<_> = self.submissions.iter().map(|submission| submission.0.hash).collect();
+        let hashes: Vec<_> = self.submissions.iter().map(SharedSubmission::get_hash).collect();
         codec::hash_value("orbital/1/batch", &(self.time, hashes, self.waiting_validators)).0
     }
 

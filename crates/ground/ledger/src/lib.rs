@@ -36,7 +36,7 @@ pub use compact::{CompactProposal, SubmissionRun};
 pub use config::{LedgerConfig, Limits};
 pub use effect::{Effect, Outcome, Placement, Rejection, Reply};
 pub use ledger::{Ledger, LedgerError, LedgerStatus, compute_consensus_instance};
-pub use log::{AppendedBatch, LedgerLog};
+pub use log::{AppendedBatch, LedgerLog, Preparation};
 pub use message::{Message, Share};
 pub use orbital_bft::{Mode, SyncId};
 pub use verification::{VerificationJob, VerificationResult};

@@ -16,6 +16,9 @@ pub struct AppendedBatch {
     pub control_leaves: Vec<(u64, Leaf)>,
 }
 
+/// Work that any thread may do, and that nothing waits for.
+pub type Preparation = Box<dyn Fn() + Send>;
+
 /// The writer of one log. Appends must not wait for the disk, and a crash must keep a prefix of whole submissions.
 pub trait LedgerLog {
     fn get_view(&self) -> &dyn LogView;
@@ -30,6 +33,16 @@ pub trait LedgerLog {
     /// use the same function on every validator.
     fn get_batch_start(&self, size: u64, _time: MissionTime) -> u64 {
         size
+    }
+
+    /// Returns work that makes a later [`Self::append_batch`] of these submissions at `first_index` cheaper.
+    fn prepare_batch(
+        &mut self,
+        _first_index: u64,
+        _time: MissionTime,
+        _submissions: &[SharedSubmission],
+    ) -> Option<Preparation> {
+        None
     }
 
     fn append_batch(

@@ -1,6 +1,6 @@
 //! Signature and role checks, packaged so that the driver can run them on any thread.
 
-use crate::{Rejection, SharedSubmission, batch::TURN_WEIGHT, mempool::Origin};
+use crate::{Preparation, Rejection, SharedSubmission, batch::TURN_WEIGHT, mempool::Origin};
 use orbital_bft::BlockId;
 use orbital_protocol::{CryptoContext, Hashed, LogId, PrincipalId, Registry};
 use std::collections::{BTreeMap, VecDeque};
@@ -59,6 +59,8 @@ pub(crate) enum Purpose {
     Admission(Vec<Origin>),
     /// One part of a proposed block.
     Block(BlockId),
+    /// Hashing for the log, in place of any verification.
+    Append(Preparation),
 }
 
 pub struct VerificationJob {
@@ -83,6 +85,11 @@ impl VerificationJob {
 
     /// Verifies all signatures in one batch, and one by one only if that fails.
     pub fn verify_submissions(self) -> VerificationResult {
+        if let Purpose::Append(prepare_append) = &self.purpose {
+            prepare_append();
+            return VerificationResult { job: self, verdicts: Vec::new() };
+        }
+        self.submissions.iter().for_each(SharedSubmission::cache_encoding);
         let authorize = |signed: &SharedSubmission| match signed.submission.log == self.log {
             true => Ok(signed.authorize(&self.context, &self.registry)?),
             false => Err(Rejection::WrongLog),

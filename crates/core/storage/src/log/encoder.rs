@@ -5,11 +5,11 @@
 
 use super::format::{GROUP_LEAF_COUNT, GROUP_LEVEL, LOCATION_ITEM_BYTES, Location, STREAM_COUNT};
 use super::format::{LogRecord, Mark, StreamKind, encode_item};
+use super::prepared::{PreparedBatch, PreparedRecord};
 use crate::RecordError;
 use crate::checksum::CHECKSUM_BYTES;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{CompactRange, Hash};
-use orbital_protocol::SignedSubmission;
 use orbital_protocol::codec::get_encoded_size;
 use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES, MAX_SUBMISSION_ENTRY_COUNT, MissionTime, PrincipalId};
 use std::collections::{BTreeMap, HashMap};
@@ -97,16 +97,16 @@ impl LogState {
         self.next_sequences.get(&client).copied().unwrap_or(0)
     }
 
-    /// Encodes submissions in order. On an error the state is unchanged.
-    pub fn encode_submissions<'a>(
-        &mut self,
-        format: &LogFormat,
-        submissions: impl Iterator<Item = (MissionTime, &'a SignedSubmission)> + Clone,
-    ) -> Result<Increment, RecordError> {
-        self.check_submissions(format, submissions.clone())?;
+    /// Encodes the records in order. On an error the state is unchanged.
+    pub fn encode_batch(&mut self, format: &LogFormat, batch: &PreparedBatch) -> Result<Increment, RecordError> {
+        self.check_batch(format, batch)?;
         let mut increment = Increment::default();
-        for (time, signed) in submissions {
-            self.encode_submission(time, signed, &mut increment);
+        let record_bytes = batch.0.iter().map(|record| get_encoded_size(&record.bytes) + CHECKSUM_BYTES);
+        increment.streams[StreamKind::Records as usize].reserve(record_bytes.sum());
+        let leaf_count: usize = batch.0.iter().map(|record| record.entry_count).sum();
+        increment.nodes = (0..GROUP_LEVEL).map(|level| Vec::with_capacity((leaf_count >> level) + 1)).collect();
+        for record in &batch.0 {
+            self.encode_record(record, &mut increment);
             let end_offset = self.position.get_length(StreamKind::Records);
             let Position { frontier, stream_lengths, page_start_offset, .. } = &mut self.position;
             if end_offset - *page_start_offset >= format.mark_bytes && frontier.get_end() % GROUP_LEAF_COUNT != 0 {
@@ -121,28 +121,38 @@ impl LogState {
         Ok(increment)
     }
 
-    /// Like [`Self::encode_submissions`], and checks each record's `first_index`.
     pub fn encode_records(&mut self, format: &LogFormat, records: &[LogRecord]) -> Result<Increment, RecordError> {
-        records.iter().try_fold(self.position.get_size(), |expected_index, record| match record.first_index {
-            first_index if first_index == expected_index => Ok(record.get_indexes().end),
-            first_index => Err(RecordError::WrongIndex { first_index, expected_index }),
-        })?;
-        self.encode_submissions(format, records.iter().map(|record| (record.time, &record.signed)))
+        self.encode_batch(format, &self.prepare_records(records)?)
     }
 
-    fn check_submissions<'a>(
-        &self,
-        format: &LogFormat,
-        submissions: impl Iterator<Item = (MissionTime, &'a SignedSubmission)>,
-    ) -> Result<(), RecordError> {
+    pub fn prepare_records(&self, records: &[LogRecord]) -> Result<PreparedBatch, RecordError> {
+        self.check_indexes(records.iter().map(|record| (record.first_index, record.signed.submission.entries.len())))?;
+        let prepare_record = |record: &LogRecord| PreparedRecord::new(record.first_index, record.time, &record.signed);
+        Ok(PreparedBatch(records.iter().map(prepare_record).collect()))
+    }
+
+    /// `records` yields the first index and the entry count of each.
+    fn check_indexes(&self, records: impl Iterator<Item = (u64, usize)>) -> Result<(), RecordError> {
+        let mut expected_index = self.position.get_size();
+        for (first_index, entry_count) in records {
+            if first_index != expected_index {
+                return Err(RecordError::WrongIndex { first_index, expected_index });
+            }
+            expected_index += entry_count as u64;
+        }
+        Ok(())
+    }
+
+    fn check_batch(&self, format: &LogFormat, batch: &PreparedBatch) -> Result<(), RecordError> {
+        self.check_indexes(batch.0.iter().map(|record| (record.first_index, record.entry_count)))?;
         let mut next_sequences = HashMap::new();
         let mut previous_time = self.position.last_time;
-        for (time, SignedSubmission { submission, .. }) in submissions {
-            let (client, sequence) = (submission.client, submission.sequence);
-            let (entry_count, encoded_bytes) = (submission.entries.len(), get_encoded_size(submission));
+        for &PreparedRecord { time, log, client, sequence, entry_count, submission_bytes: encoded_bytes, .. } in
+            &batch.0
+        {
             let expected_sequence = next_sequences.entry(client).or_insert_with(|| self.get_next_sequence(client));
-            if submission.log != format.log {
-                return Err(RecordError::WrongLog { log: submission.log, expected_log: format.log });
+            if log != format.log {
+                return Err(RecordError::WrongLog { log, expected_log: format.log });
             }
             if sequence != *expected_sequence {
                 return Err(RecordError::WrongSequence { client, sequence, expected_sequence: *expected_sequence });
@@ -161,34 +171,28 @@ impl LogState {
         Ok(())
     }
 
-    fn encode_submission(&mut self, time: MissionTime, signed: &SignedSubmission, increment: &mut Increment) {
-        let submission = &signed.submission;
+    fn encode_record(&mut self, record: &PreparedRecord, increment: &mut Increment) {
         let Position { frontier, last_time, stream_lengths: lengths, group_start_offset, page_start_offset, .. } =
             &mut self.position;
-        let record = (frontier.get_end(), time, signed);
         let record_offset = lengths[StreamKind::Records as usize];
-        increment.add_item(lengths, StreamKind::Records, &(get_encoded_size(&record) as u32, record));
-        increment.submissions.push((submission.client, frontier.get_end()));
-        self.next_sequences.insert(submission.client, submission.sequence + 1);
-        *last_time = time;
+        increment.add_item(lengths, StreamKind::Records, &record.bytes);
+        increment.submissions.push((record.client, frontier.get_end()));
+        self.next_sequences.insert(record.client, record.sequence + 1);
+        *last_time = record.time;
 
-        for (index, _) in (frontier.get_end()..).zip(&submission.entries).filter(|(_, entry)| entry.is_control()) {
-            increment.add_item(lengths, StreamKind::Control, &index);
+        for (index, _) in &record.control_leaves {
+            increment.add_item(lengths, StreamKind::Control, index);
         }
-        let leaf_hashes: Vec<Hash> = submission.hash_leaves(time).collect();
-        let mut remaining = &leaf_hashes[..];
-        while !remaining.is_empty() {
+        for range in &record.ranges {
             let free_count = GROUP_LEAF_COUNT - frontier.get_end() % GROUP_LEAF_COUNT;
             if free_count == GROUP_LEAF_COUNT {
                 (*group_start_offset, *page_start_offset) = (record_offset, record_offset);
             }
-            if remaining.len() as u64 >= free_count {
+            if range.get_leaf_count() as u64 == free_count {
                 let location = Location::from_range(*group_start_offset..lengths[StreamKind::Records as usize]);
                 increment.add_item(lengths, StreamKind::Tree, &location);
             }
-            let group_leaves;
-            (group_leaves, remaining) = remaining.split_at(remaining.len().min(free_count as usize));
-            frontier.append_leaves(group_leaves, |level, hashes| {
+            frontier.append_hashed_range(range, |level, hashes| {
                 increment.add_nodes(level, hashes);
                 if level >= GROUP_LEVEL {
                     hashes.iter().for_each(|hash| increment.add_item(lengths, StreamKind::Tree, hash));

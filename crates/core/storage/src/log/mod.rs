@@ -17,6 +17,7 @@ mod format;
 mod inspection;
 mod manifest;
 mod page;
+mod prepared;
 mod reader;
 mod scrubber;
 mod span;
@@ -27,6 +28,7 @@ mod tip;
 pub use archiver::{ArchiveProgress, Archiver};
 pub use format::{LogRecord, decode_records, get_record_bytes, read_record_size};
 pub use inspection::{LogInspection, inspect_log};
+pub use prepared::PreparedBatch;
 pub use reader::LogReader;
 pub use scrubber::{Damage, ScrubOutcome, Scrubber};
 pub use syncer::{DurablePosition, LogSyncer};
@@ -181,10 +183,14 @@ impl EntryLog {
         submissions: &[S],
         marker: &[u8],
     ) -> Result<AppendedBatch, StorageError> {
+        self.append_prepared(&PreparedBatch::new(self.get_size(), time, submissions), marker)
+    }
+
+    /// Like [`Self::append_batch`]. `batch` must start at the log's size.
+    pub fn append_prepared(&mut self, batch: &PreparedBatch, marker: &[u8]) -> Result<AppendedBatch, StorageError> {
         self.limit_unwritten_bytes()?;
-        let submissions = submissions.iter().map(|signed| (time, signed.borrow()));
-        let increment = self.state.encode_submissions(&self.branch.format, submissions.clone())?;
-        Ok(self.publish_increment(&increment, submissions, marker))
+        let increment = self.state.encode_batch(&self.branch.format, batch)?;
+        Ok(self.publish_increment(&increment, batch, marker))
     }
 
     /// Appends records from a peer, provided that `is_trusted` accepts the frontier that they lead to.
@@ -197,12 +203,13 @@ impl EntryLog {
     ) -> Result<AppendedBatch, StorageError> {
         self.limit_unwritten_bytes()?;
         let mut state = self.state.clone();
-        let increment = state.encode_records(&self.branch.format, records)?;
+        let batch = state.prepare_records(records)?;
+        let increment = state.encode_batch(&self.branch.format, &batch)?;
         if !is_trusted(&state.position.frontier) {
             return Err(RecordError::RootMismatch { size: state.position.get_size() }.into());
         }
         self.state = state;
-        Ok(self.publish_increment(&increment, records.iter().map(|record| (record.time, &record.signed)), marker))
+        Ok(self.publish_increment(&increment, &batch, marker))
     }
 
     /// Freezes the active branch, whose entry at `fork_index` lost a fork, and continues on a new branch. Atomic and
@@ -252,22 +259,11 @@ impl EntryLog {
         self.shared.guard_write(|| if is_over_limit { self.branch.write_streams() } else { Ok(()) })
     }
 
-    fn publish_increment<'a>(
-        &self,
-        increment: &Increment,
-        submissions: impl Iterator<Item = (MissionTime, &'a SignedSubmission)>,
-        marker: &[u8],
-    ) -> AppendedBatch {
+    fn publish_increment(&self, increment: &Increment, batch: &PreparedBatch, marker: &[u8]) -> AppendedBatch {
         let position = &self.state.position;
         self.branch.publish_increment(increment, position, marker);
-        let first_indexes: Vec<u64> = increment.submissions.iter().map(|&(_, first_index)| first_index).collect();
-        let mut control_leaves = Vec::new();
-        for ((time, SignedSubmission { submission, .. }), first_index) in submissions.zip(&first_indexes) {
-            for (_, entry_position) in submission.entries.iter().zip(0..).filter(|(entry, _)| entry.is_control()) {
-                let leaf = submission.create_leaf(time, entry_position).expect("the position is in range");
-                control_leaves.push((first_index + u64::from(entry_position), leaf));
-            }
-        }
+        let first_indexes = batch.0.iter().map(|record| record.first_index).collect();
+        let control_leaves = batch.0.iter().flat_map(|record| record.control_leaves.iter().cloned()).collect();
         let checkpoint =
             Checkpoint { log: self.branch.format.log, size: position.get_size(), root: position.compute_root() };
         AppendedBatch { checkpoint, first_indexes, control_leaves }

@@ -256,6 +256,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         self.has_new_input = true;
         match job.purpose {
             Purpose::Admission(origins) => self.admit_verified(&job.registry, origins, job.submissions, verdicts),
+            Purpose::Append(_) => {}
             Purpose::Block(block) => self.finish_block_job(block, verdicts.iter().all(Result::is_ok)),
         }
         self.drain_replica();

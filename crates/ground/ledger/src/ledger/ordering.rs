@@ -14,6 +14,8 @@ use std::sync::Arc;
 
 /// Each block in flight, up to this many, raises the least weight of the next one. Votes cost the same for any block.
 const MAX_WEIGHT_STEP_COUNT: usize = 3;
+/// A lighter block is hashed in less time than a job costs.
+const MIN_PREPARED_WEIGHT: usize = 32 << 10;
 
 impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     pub(super) fn drain_replica(&mut self) {
@@ -89,7 +91,19 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             let Ok(id) = self.replica.propose(self.now, batch.clone(), position) else { return };
             tip.apply_batch(id, &batch);
             self.turnaround.record_proposal(self.now, id.height, None);
+            self.prepare_append(slot.parent, &batch);
             self.drain_replica();
+        }
+    }
+
+    /// Hashes a large block's leaves in a job while the validators vote.
+    fn prepare_append(&mut self, parent: BlockId, batch: &Batch) {
+        let first_index = self.log.get_batch_start(parent.position, batch.time);
+        if batch.get_weight() < MIN_PREPARED_WEIGHT || crate::knob("NOPREPARE", 0.0) > 0.0 {
+            return;
+        }
+        if let Some(preparation) = self.log.prepare_batch(first_index, batch.time, &batch.submissions) {
+            self.start_job(Purpose::Append(preparation), batch.submissions.clone());
         }
     }
 
@@ -114,6 +128,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         };
         tip.apply_batch(id, batch);
         self.tip = Some(tip);
+        self.prepare_append(block.parent, batch);
 
         let is_closing =
             matches!(&batch.submissions[..], [only] if only.is_closing() && only.submission.log == self.log_id);

@@ -2,26 +2,46 @@
 
 use super::Epoch;
 use crate::node::Node;
-use orbital_ledger::{AppendedBatch, LedgerLog, SharedSubmission};
+use orbital_ledger::{AppendedBatch, LedgerLog, Preparation, SharedSubmission};
 use orbital_merkle::SourceError;
 use orbital_protocol::{LogView, MissionTime, PrincipalId};
-use orbital_storage::{EntryLog, LogReader, LogRecord, StorageError};
+use orbital_storage::{EntryLog, LogReader, LogRecord, PreparedBatch, StorageError};
 use orbital_validator_proto::EpochLog;
-use std::sync::Arc;
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+};
 
 const LOG_WRITE_BYTES: u64 = 256 << 10;
 const LOG_SYNC_BYTES: u64 = 16 << 20;
+/// Twice the blocks in flight.
+const MAX_PROPOSED_BATCH_COUNT: usize = 16;
+
+/// A batch that may commit. A job or the append prepares it, whichever comes first.
+struct ProposedBatch {
+    first_index: u64,
+    time: MissionTime,
+    submissions: Vec<SharedSubmission>,
+    prepared: OnceLock<PreparedBatch>,
+}
+
+impl ProposedBatch {
+    fn get_prepared(&self) -> &PreparedBatch {
+        self.prepared.get_or_init(|| PreparedBatch::new(self.first_index, self.time, &self.submissions))
+    }
+}
 
 pub(crate) struct StoredLog {
     node: Arc<Node>,
     epoch: Arc<Epoch>,
     writer: EntryLog,
     reader: LogReader,
+    proposed_batches: VecDeque<Arc<ProposedBatch>>,
 }
 
 impl StoredLog {
     pub fn new(node: Arc<Node>, epoch: Arc<Epoch>, writer: EntryLog) -> Self {
-        Self { node, epoch, reader: writer.get_reader(), writer }
+        Self { node, epoch, reader: writer.get_reader(), writer, proposed_batches: VecDeque::new() }
     }
 
     fn finish_append(&self, appended: orbital_storage::AppendedBatch) -> AppendedBatch {
@@ -46,12 +66,33 @@ impl LedgerLog for StoredLog {
         self.writer.get_next_sequence(client)
     }
 
+    fn prepare_batch(
+        &mut self,
+        first_index: u64,
+        time: MissionTime,
+        submissions: &[SharedSubmission],
+    ) -> Option<Preparation> {
+        let batch =
+            Arc::new(ProposedBatch { first_index, time, submissions: submissions.to_vec(), prepared: OnceLock::new() });
+        self.proposed_batches.push_front(batch.clone());
+        self.proposed_batches.truncate(MAX_PROPOSED_BATCH_COUNT);
+        Some(Box::new(move || {
+            batch.get_prepared();
+        }))
+    }
+
     fn append_batch(
         &mut self,
         time: MissionTime,
         submissions: &[SharedSubmission],
     ) -> Result<AppendedBatch, SourceError> {
-        let appended = self.writer.append_batch(time, submissions, &[])?;
+        let expected = (self.writer.get_size(), time, submissions);
+        let mut batches = self.proposed_batches.iter();
+        let appended = match batches.find(|batch| (batch.first_index, batch.time, &batch.submissions[..]) == expected) {
+            Some(batch) => self.writer.append_prepared(batch.get_prepared(), &[])?,
+            None => self.writer.append_batch(time, submissions, &[])?,
+        };
+        self.proposed_batches.retain(|batch| batch.first_index >= appended.checkpoint.size);
         Ok(self.finish_append(appended))
     }
 

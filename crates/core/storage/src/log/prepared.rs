@@ -1,0 +1,63 @@
+//! The part of an append that depends only on the submissions, their time and their index: encoding and hashing.
+
+use super::format::GROUP_LEAF_COUNT;
+use borsh::BorshSerialize;
+use orbital_merkle::{Hash, HashedRange};
+use orbital_protocol::{Leaf, LogId, MissionTime, PrincipalId, SignedSubmission, Submission, codec::get_encoded_size};
+
+/// The index, the time and the signature.
+const RECORD_FIELD_BYTES: usize = 8 + 8 + 64;
+
+/// A batch for [`crate::EntryLog::append_prepared`]. Any thread can create it before the batch commits.
+pub struct PreparedBatch(pub(super) Vec<PreparedRecord>);
+
+pub(super) struct PreparedRecord {
+    pub first_index: u64,
+    pub time: MissionTime,
+    pub log: LogId,
+    pub client: PrincipalId,
+    pub sequence: u64,
+    pub entry_count: usize,
+    pub submission_bytes: usize,
+    /// The encoded record, without its length and checksum.
+    pub bytes: Vec<u8>,
+    pub control_leaves: Vec<(u64, Leaf)>,
+    /// The leaves, split at the end of each group.
+    pub ranges: Vec<HashedRange>,
+}
+
+impl PreparedBatch {
+    pub fn new<S: std::borrow::Borrow<SignedSubmission>>(
+        mut first_index: u64,
+        time: MissionTime,
+        submissions: &[S],
+    ) -> Self {
+        let mut records = Vec::with_capacity(submissions.len());
+        for signed in submissions {
+            first_index += records.push_mut(PreparedRecord::new(first_index, time, signed.borrow())).entry_count as u64;
+        }
+        Self(records)
+    }
+}
+
+impl PreparedRecord {
+    pub fn new(first_index: u64, time: MissionTime, signed: &SignedSubmission) -> Self {
+        let submission @ &Submission { log, client, sequence, ref entries } = &signed.submission;
+        let submission_bytes = get_encoded_size(submission);
+        let mut bytes = Vec::with_capacity(submission_bytes + RECORD_FIELD_BYTES);
+        (first_index, time, signed).serialize(&mut bytes).expect("writing to a Vec cannot fail");
+        let control_positions = entries.iter().zip(0..=u16::MAX).filter(|(entry, _)| entry.is_control());
+        let create_leaf =
+            |(_, position)| Some((first_index + u64::from(position), submission.create_leaf(time, position)?));
+        let control_leaves = control_positions.filter_map(create_leaf).collect();
+        let leaf_hashes: Vec<Hash> = submission.hash_leaves(time).collect();
+        let (mut remaining, mut index, mut ranges) = (&leaf_hashes[..], first_index, Vec::new());
+        while !remaining.is_empty() {
+            let leaf_count = remaining.len().min((GROUP_LEAF_COUNT - index % GROUP_LEAF_COUNT) as usize);
+            ranges.push(HashedRange::new(index, &remaining[..leaf_count]));
+            (remaining, index) = (&remaining[leaf_count..], index + leaf_count as u64);
+        }
+        let entry_count = entries.len();
+        Self { first_index, time, log, client, sequence, entry_count, submission_bytes, bytes, control_leaves, ranges }
+    }
+}
