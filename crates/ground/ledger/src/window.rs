@@ -16,6 +16,8 @@ const INCREASE_WEIGHT: usize = 4 << 10;
 /// A window in use is at least this part of the mean of all senders. Otherwise the validator with the lowest target
 /// would shrink to the minimum, take the others' queue for its base latency, and then displace them in turn.
 const MIN_FAIR_SHARE: f64 = 0.8;
+/// The leader's own submissions need one message less. With the same target it would fill the link that every proposal takes.
+const LEADER_TARGET_FACTOR: f64 = 0.75;
 /// A window leaves in this many bursts, each of which shares one message and one signature batch.
 const BURST_COUNT: usize = 6;
 /// Pacing is this much faster than one window per latency, so that the window stays the limit.
@@ -36,6 +38,7 @@ struct Round {
 }
 
 pub(crate) struct SendWindow {
+    pub is_leader: bool,
     min_target: Duration,
     max_weight: usize,
     /// The weight that was released since `counted_since`, and is neither committed nor rejected.
@@ -53,6 +56,7 @@ pub(crate) struct SendWindow {
 impl SendWindow {
     pub fn new(target_latency: Duration) -> Self {
         Self {
+            is_leader: false,
             min_target: target_latency,
             max_weight: INITIAL_WEIGHT,
             weight: 0,
@@ -145,7 +149,11 @@ impl SendWindow {
     }
 
     fn get_target(&self) -> Duration {
-        self.min_target.max(self.base_latency * 3 / 2)
+        self.min_target.max(self.base_latency * 3 / 2).mul_f64(if self.is_leader {
+            crate::knob("YIELD", LEADER_TARGET_FACTOR)
+        } else {
+            1.0
+        })
     }
 
     fn get_weight_per_s(&self) -> f64 {
