@@ -44,6 +44,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
     write_text(&output_directory.join("fleet.tle"), &tles)?;
     write_text(&output_directory.join("stations.csv"), &fleet.format_stations())?;
-    println!("Wrote fleet.tle and stations.csv to {}.", output_directory.display());
+    println!("{}: fleet.tle and stations.csv", output_directory.display());
     Ok(())
 }

@@ -37,7 +37,7 @@ const CONSOLE_RATE: u32 = 50;
 const TOKEN_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 /// By this time a quorum has certified the start of each gateway, so the fast path is open.
 const BURN: ScenarioCommand =
-    ScenarioCommand::new(MissionTime::from_seconds(3 * 3600), NodeId::FIRST_CENTER, NodeId(7), CommandKind::Burn);
+    ScenarioCommand::new(MissionTime::from_seconds(3 * 3600), NodeId::FIRST_CENTER, NodeId(4), CommandKind::Burn);
 /// Entries per second and center: today's load on a machine with 32 cores, and less in proportion on a smaller one.
 const FULL_RATE: usize = 20_000;
 const FULL_RATE_CORE_COUNT: usize = 32;

@@ -5,7 +5,6 @@ use crate::Testbed;
 use crate::context::Context;
 use crate::run::format_clock;
 use anyhow::Context as _;
-use jiff::Timestamp;
 use orbital_config::{format_duration, write_text};
 use orbital_contact_plan::{ContactPlan, NodeNames, PlanContext};
 use orbital_orbits::{OpportunityOptions, Predictor, WalkerFleet, number_satellites, parse_elements, parse_stations};
@@ -17,7 +16,10 @@ use orbital_protocol::{CommandId, MissionTime};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::task::block_in_place;
 
+/// A fixed epoch gives every run the same geometry.
+const EPOCH: &str = "2030-01-01T00:00:00Z";
 const SEARCH_TIME_LIMIT: Duration = Duration::from_secs(15);
 
 pub(super) struct DemoPasses {
@@ -31,7 +33,7 @@ pub(super) fn plan_passes(
     output_directory: Option<&Path>,
     terminal: &Terminal,
 ) -> anyhow::Result<DemoPasses> {
-    let (start, names) = (Timestamp::now().round(jiff::Unit::Second)?, NodeNames::default());
+    let (start, names) = (EPOCH.parse()?, NodeNames::default());
     let tles = WalkerFleet::DEFAULT.format_tles(start).map_err(anyhow::Error::msg)?;
     let station_table = WalkerFleet::DEFAULT.format_stations();
     let satellites = parse_elements(&tles).and_then(|sets| number_satellites(sets, &names, start));
@@ -92,7 +94,9 @@ pub(super) fn expedite_burn(
     terminal.print_stage(testbed.get_time(), &summary);
     for booking in &report.bookings {
         let Pass { start, satellite, peer, .. } = booking.pass;
-        terminal.print_line(&format!("           {} satellite {satellite} over center {peer}", format_clock(start)));
+        let note = if booking.gain_ms == 0 { ", as a backup" } else { "" };
+        terminal
+            .print_line(&format!("           {} satellite {satellite} over center {peer}{note}", format_clock(start)));
     }
     Ok(())
 }
@@ -110,9 +114,16 @@ async fn book_extra_passes(
     let (progress, head) = (client.get_command_votes(&command_report).await?, client.get_session().get_head());
     let now = context.clock.get_time();
     let command = WaitingCommand::from_progress(&head.state.registry, progress, now, BURN.center, BURN.satellite);
-    let report = tokio::task::block_in_place(|| {
-        expedite_command(&plan.current, &opportunities, &command, &ExpediteOptions::default())
-    })?;
+    let mut options = ExpediteOptions::default();
+    let report = loop {
+        let report = block_in_place(|| expedite_command(&plan.current, &opportunities, &command, &options))?;
+        // On the accelerated clock, a slow machine can compute for longer than the lead time.
+        let elapsed_ms = context.clock.get_time().get_ms_since(now);
+        if elapsed_ms < options.lead_ms {
+            break report;
+        }
+        options.lead_ms = 3 * elapsed_ms;
+    };
     let extended = report.extend_plan(&plan.current, &opportunities);
     write_text(&context.cluster.get_actual_plan_path(), &extended.format_ionrc())?;
     client.update_contact_plan(BURN.center, &plan, &extended, now).await?;
