@@ -69,12 +69,12 @@ pub struct LocalState {
 pub struct Automaton<'a> {
     tree: &'a ModelTree<'a>,
     pub states: Vec<LocalState>,
-    state_indexes: BTreeMap<(Hash, History), u32>,
+    state_indexes: BTreeMap<(Hash, Option<Hash>, History), u32>,
     /// The first state with each history.
     history_indexes: BTreeMap<History, u32>,
     actions: Vec<Action>,
-    /// The status after a restart, by the hash of the disk.
-    restart_statuses: HashMap<Hash, Status>,
+    /// The digest of the replica after a restart, by the hash of the disk.
+    restart_digests: HashMap<Hash, Hash>,
 }
 
 impl<'a> Automaton<'a> {
@@ -85,7 +85,7 @@ impl<'a> Automaton<'a> {
             state_indexes: BTreeMap::new(),
             history_indexes: BTreeMap::new(),
             actions: Vec::new(),
-            restart_statuses: HashMap::new(),
+            restart_digests: HashMap::new(),
         }
     }
 
@@ -117,25 +117,21 @@ impl<'a> Automaton<'a> {
                 history.supported_blocks[phase as usize] |= blocks.map(|block| 1 << block).sum::<u32>();
             }
         }
-        let mut messages = list_messages(&replica);
-        for message in &mut messages {
+        let (digest, messages) = summarize_replica(&replica);
+        for message in messages {
             match message {
-                // Which valid justification a block arrived with has no effect on later steps.
-                Message::Block(signed) => Arc::make_mut(signed).block.justification = None,
                 Message::Reports(reports) => history.reports.extend(reports.iter().map(|signed| signed.report)),
                 Message::Denials(denials) => history.denied_blocks |= 1 << tree.find_block(denials.block),
                 _ => {}
             }
         }
-        let restart_replica = |disk: Arc<DurableState>| {
-            let entry = self.restart_statuses.entry(Hash::compute(&codec::encode(&disk)));
-            entry
-                .or_insert_with(|| tree.forge.start_node(history.node, StoredState::Restored(disk)).get_status())
-                .clone()
-        };
-        let Status { standing, fast_lock_height, .. } = replica.get_status();
-        let statuses = format!("{standing:?} {fast_lock_height} {:?}", disk.clone().map(restart_replica));
-        let key = (Hash::compute(&codec::encode(&(messages, statuses))), history.clone());
+        let mut restart_digest = None;
+        if let Some(disk) = &disk {
+            let restart_replica = || tree.forge.start_node(history.node, StoredState::Restored(Arc::clone(disk)));
+            let entry = self.restart_digests.entry(Hash::compute(&codec::encode(disk)));
+            restart_digest = Some(*entry.or_insert_with(|| summarize_replica(&restart_replica()).0));
+        }
+        let key = (digest, restart_digest, history.clone());
         let final_block = tree.find_block(replica.get_snapshot().head.header.compute_id());
         assert!(self.states.len() < MAX_STATE_COUNT, "shape {:?} exceeds {MAX_STATE_COUNT} local states", tree.shape);
         *self.state_indexes.entry(key).or_insert_with(|| {
@@ -310,4 +306,17 @@ impl<'a> Automaton<'a> {
         }
         (silent, signed)
     }
+}
+
+/// Returns a digest that identifies the state of `replica`, and the messages that it would send.
+fn summarize_replica(replica: &Replica) -> (Hash, Vec<Message>) {
+    let mut messages = list_messages(replica);
+    for message in &mut messages {
+        // Which valid justification a block arrived with has no effect on later steps.
+        if let Message::Block(signed) = message {
+            Arc::make_mut(signed).block.justification = None;
+        }
+    }
+    let Status { standing, fast_lock_height, .. } = replica.get_status();
+    (Hash::compute(&codec::encode(&(&messages, standing as u8, fast_lock_height))), messages)
 }
