@@ -96,13 +96,11 @@ impl Replica {
         {
             return Some(Message::Release(Arc::clone(certificate)));
         }
-        self.denials.iter().filter(|(block, _)| is_needed(block) && peer.has_block(block)).find_map(
-            |(&block, signatures)| {
-                let missing = signatures.iter().filter(|(signer, _)| !peer.has_denial(&block, **signer));
-                let signatures = collect_batch(missing.map(|(signer, signature)| (*signer, *signature)))?;
-                Some(Message::Denials(Denials { block, signatures }))
-            },
-        )
+        self.denials.iter().filter(|(block, _)| is_needed(block)).find_map(|(&block, signatures)| {
+            let missing = signatures.iter().filter(|(signer, _)| !peer.has_denial(&block, **signer));
+            let signatures = collect_batch(missing.map(|(signer, signature)| (*signer, *signature)))?;
+            Some(Message::Denials(Denials { block, signatures }))
+        })
     }
 
     /// Forgets the endorsements, denials and releases of the blocks that have left the tree.
