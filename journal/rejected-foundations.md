@@ -13,7 +13,8 @@ This is the known bound for one-phase agreement, n >= 5f - 1; we have n = 3f + 1
 restored progress, but a model check found it reverting a final block. A fast path that needs all 31 votes is safe, but
 waiting for the last satellite takes 5.4 hours: longer than two phases with 21.
 
-So the root has two phases, and the work goes into adding nothing on top of them.
+So the root has two phases, and the work goes into adding nothing on top of them. A larger quorum with an endorsement by
+every gateway later made one phase possible beside the two ([fast-path](fast-path.md)).
 
 ## An existing consensus crate for the ground ledger
 

@@ -46,7 +46,7 @@ def format_text(x: float, y: float, text: str, attributes: str = "") -> str:
 def format_plot(title: str, series: dict[str, list[tuple[float, float]]]) -> str:
     floors = [floor for points in series.values() for floor, _ in points]
     waits = [wait for points in series.values() for _, wait in points]
-    first_hour, last_floor, last_wait = math.floor(min(floors)), math.ceil(max(floors)), math.ceil(max(waits))
+    first_hour, last_floor, last_wait = math.floor(min(floors + waits)), math.ceil(max(floors)), math.ceil(max(waits))
 
     def scale_x(hours: float) -> float:
         return LEFT + (WIDTH - LEFT - RIGHT) * (hours - first_hour) / (last_floor - first_hour)
@@ -74,7 +74,7 @@ def format_plot(title: str, series: dict[str, list[tuple[float, float]]]) -> str
         )
         elements.append(f'<g fill="{color}" fill-opacity="0.6">{circles}</g>')
         elements.append(format_text(LEFT + 280 * index, 46, f"● {label}", f'fill="{color}"'))
-    elements.append(format_text(WIDTH / 2, HEIGHT - 12, "Floor of the contact plan (hours)", 'text-anchor="middle"'))
+    elements.append(format_text(WIDTH / 2, HEIGHT - 12, "Two-phase floor of the contact plan (hours)", 'text-anchor="middle"'))
     elements.append(
         format_text(-HEIGHT / 2, 18, "Wait for the root proof (hours)", 'text-anchor="middle" transform="rotate(-90)"')
     )
