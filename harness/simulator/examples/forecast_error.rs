@@ -5,9 +5,7 @@
 //! The error is relative to the whole wait from submission. A negative bias means that the forecast is early.
 
 use anyhow::Context;
-use orbital_forecast::{
-    Estimate, Forecast, ForecastInput, Prerequisites, compute_forecasts, estimate_miss_probability,
-};
+use orbital_forecast::{Estimate, Forecast, ForecastInput, Prerequisites, apply_link_reports, compute_forecasts};
 use orbital_protocol::*;
 use orbital_scenario::{CommandKind, Distribution, Scenario, ScenarioCommand};
 use orbital_simulator::{Branch, Simulation, SimulationOptions};
@@ -25,8 +23,8 @@ type ExtraOrders = BTreeMap<usize, CommandOrder>;
 fn main() -> anyhow::Result<()> {
     let path = std::env::args().nth(1).context("usage: forecast_error SCENARIO.toml [IMAGE_BYTES]")?;
     let mut scenario = Scenario::read_file(Path::new(&path))?;
-    let image = vec![7; std::env::args().nth(2).map_or(Ok(0), |text| text.parse())?];
-    let extra_orders = if image.is_empty() { ExtraOrders::new() } else { add_loads(&mut scenario, &image) };
+    let image_bytes = std::env::args().nth(2).map_or(Ok(0), |text| text.parse())?;
+    let extra_orders = if image_bytes == 0 { ExtraOrders::new() } else { add_loads(&mut scenario, image_bytes) };
     let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
     let (mut forecasts, mut execution_times) = (Vec::new(), BTreeMap::new());
     for now in (0..scenario.duration.0).step_by(STEP_MS as usize).map(MissionTime) {
@@ -43,7 +41,10 @@ fn main() -> anyhow::Result<()> {
                 continue;
             };
             if order.not_before == now {
-                scenario.fleet.get_centers().for_each(|gateway| simulation.upload_blob(gateway, image.clone()));
+                scenario
+                    .fleet
+                    .get_centers()
+                    .for_each(|gateway| simulation.upload_blob(gateway, create_image(order.satellite, image_bytes)));
                 let signed = simulation
                     .get_keys()
                     .sign_command(order.clone(), &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
@@ -78,16 +79,21 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
+fn create_image(satellite: NodeId, size: usize) -> Vec<u8> {
+    vec![satellite.0 as u8; size]
+}
+
 /// Spreads the loads over the second and third sixths of the run.
-fn add_loads(scenario: &mut Scenario, image: &[u8]) -> ExtraOrders {
+fn add_loads(scenario: &mut Scenario, image_bytes: usize) -> ExtraOrders {
     let (mut orders, centers) = (ExtraOrders::new(), Vec::from_iter(scenario.fleet.get_centers()));
-    let load = CommandAction::SoftwareLoad { image: BlobId::from_bytes(image).expect("the image is below 4 GiB") };
     let burn = CommandAction::Packet { bytes: create_telecommand_packet(BURN_APID, &[0]).expect("the APID is valid") };
     let (satellite_count, sixth_ms) = (scenario.fleet.satellite_count, scenario.duration.0 / 6);
     for (satellite, &center) in (1..=satellite_count).zip(centers.iter().cycle()) {
         let start_ms = sixth_ms + 2 * sixth_ms * u64::from(satellite) / u64::from(satellite_count);
+        let image =
+            BlobId::from_bytes(&create_image(NodeId(satellite), image_bytes)).expect("the image is below 4 GiB");
         let mut predecessor = None;
-        for (action, delay_ms) in [(load.clone(), 0), (burn.clone(), HOUR_MS)] {
+        for (action, delay_ms) in [(CommandAction::SoftwareLoad { image }, 0), (burn.clone(), HOUR_MS)] {
             let (not_before, index) = (MissionTime(start_ms / STEP_MS * STEP_MS + delay_ms), scenario.commands.len());
             scenario.commands.push(ScenarioCommand::new(
                 not_before.add_ms(1),
@@ -115,22 +121,27 @@ fn forecast_command(
     let reports = Vec::from_iter(scenario.fleet.get_centers().filter_map(read_report));
     let predecessor = extra_orders.get(&index).and_then(|order| order.predecessor);
     let first_index = index - usize::from(predecessor.is_some_and(|id| !simulation.get_observer().was_executed(id)));
+    let registry = &simulation.get_client_head(center).state.registry;
     let read_progress = |index| {
         let entry = simulation.get_observer().get_command_entry(index)?;
-        Some((index, orbital_gateway::read_vote_progress(simulation.get_relay(center)?, now, entry.log, entry.index)))
+        let mut progress =
+            orbital_gateway::read_vote_progress(simulation.get_relay(center)?, now, entry.log, entry.index);
+        let miss_probability =
+            apply_link_reports(&mut progress.silent_nodes, &scenario.plan, &registry.committee, &reports, now);
+        Some((index, progress, miss_probability))
     };
     let votes: Vec<_> = (first_index..=index).map(read_progress).collect::<Option<_>>()?;
-    let inputs = votes.iter().map(|(index, progress)| {
+    let inputs = votes.iter().map(|(index, progress, miss_probability)| {
         let input = ForecastInput {
             now,
             plan: &scenario.plan,
-            registry: &simulation.get_client_head(center).state.registry,
+            registry,
             center,
             target,
             logged_at: scenario.commands[*index].submit_time,
             not_after: scenario.duration,
             progress,
-            miss_probability: estimate_miss_probability(&scenario.plan, &reports, &progress.silent_nodes, now),
+            miss_probability: *miss_probability,
         };
         let prerequisites = extra_orders.get(index).map(|order| Prerequisites::from_order(order, &reports));
         (input, Prerequisites { predecessor: (*index > first_index).then_some(0), ..prerequisites.unwrap_or_default() })

@@ -3,7 +3,7 @@
 use crate::{Client, ClientError, CommandReport, CommandStage};
 use futures::future::join_all;
 use orbital_contact_plan::ContactPlan;
-use orbital_forecast::{Forecast, ForecastInput, Prerequisites, compute_forecasts, estimate_miss_probability};
+use orbital_forecast::{Forecast, ForecastInput, Prerequisites, apply_link_reports, compute_forecasts};
 use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
 use orbital_protocol::*;
 use serde::Serialize;
@@ -132,7 +132,8 @@ impl Client {
                 let (log, _, is_routine) = *entry.key();
                 let mut progress = self.get_vote_progress(log.center, subject.location).await?;
                 progress.is_final |= is_routine || subject.stage == CommandStage::Reported(OutcomeKind::Accepted);
-                let miss_probability = estimate_miss_probability(plan, &link_reports, &progress.silent_nodes, now);
+                let miss_probability =
+                    apply_link_reports(&mut progress.silent_nodes, plan, &registry.committee, &link_reports, now);
                 entry.insert((progress, miss_probability));
             }
         }

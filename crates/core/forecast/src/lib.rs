@@ -9,7 +9,7 @@ mod execution;
 mod miss_rate;
 
 pub use execution::{Prerequisites, compute_forecasts};
-pub use miss_rate::estimate_miss_probability;
+pub use miss_rate::apply_link_reports;
 
 use orbital_contact_plan::{Contact, ContactPlan, NodeTimes, Topology};
 use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};

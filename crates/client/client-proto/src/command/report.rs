@@ -1,7 +1,7 @@
 //! Looks up one command at every center.
 
 use crate::{Client, ClientError, CommandReport};
-use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
 use orbital_protocol::ledger::{MAX_LOCATION_COUNT, Request};
 use orbital_protocol::*;
@@ -13,7 +13,7 @@ const OTHER_CENTER_TIMEOUT_FACTOR: u32 = 60;
 const FAILED_CENTER_TIMEOUT_FACTOR: u32 = 5;
 
 /// How many commands a lookup requests from a validator at a time.
-const CONCURRENT_LOOKUP_COUNT: usize = 16;
+const CONCURRENT_LOOKUP_COUNT: usize = 32;
 
 impl Client {
     /// Collects the entries about a command from a quorum of the validators of every center, and verifies each.
@@ -205,23 +205,19 @@ impl<'a> Lookup<'a> {
     }
 
     async fn add_commands(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
-        for batch in ids.chunks(CONCURRENT_LOOKUP_COUNT) {
-            self.add_batch(batch).await?;
-        }
-        Ok(())
-    }
-
-    async fn add_batch(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
         let (client, home) = (self.client, self.home);
         let query_center = |center: NodeId| async move {
-            let entries = try_join_all(ids.iter().map(|id| client.find_command_entries(center, *id)));
-            (center, if center == home { entries.await } else { client.limit_optional_read(center, entries).await })
+            let find_entries = |id| async move {
+                let entries = client.find_command_entries(center, id);
+                if center == home { entries.await } else { client.limit_optional_read(center, entries).await }
+            };
+            (center, stream::iter(ids.to_vec()).map(find_entries).buffered(CONCURRENT_LOOKUP_COUNT).try_concat().await)
         };
         for (center, result) in join_all(std::mem::take(&mut self.centers).into_iter().map(query_center)).await {
             match result {
                 Ok(entries) => {
                     self.centers.push(center);
-                    for entry in entries.into_iter().flatten() {
+                    for entry in entries {
                         self.catalog.add_entry(entry);
                     }
                 }
