@@ -1,4 +1,5 @@
-//! Prints a whole campaign. Consecutive orders that are equal but for their satellites share one description.
+//! Prints a whole campaign. Consecutive orders that are equal but for their satellites share one description,
+//! and a field that is equal in all orders stands once at the top.
 
 use crate::commands::client_session::ClientSession;
 use crate::commands::command::{CommandView, OrderFormat};
@@ -36,8 +37,20 @@ pub fn print_campaign(session: &ClientSession, views: &[CommandView<'_>]) -> any
         quote_text(name),
         views.len()
     )?;
-    for group in views.chunk_by(|left, right| remove_row_fields(left.order) == remove_row_fields(right.order)) {
-        write!(text, "\n{}\n  class      {}", format.format_order(&group[0]), format_variant(group[0].class))?;
+    let groups = views.chunk_by(|left, right| remove_row_fields(left.order) == remove_row_fields(right.order));
+    let descriptions =
+        Vec::from_iter(groups.clone().map(|group| {
+            format!("{}\n  class      {}", format.format_order(&group[0]), format_variant(group[0].class))
+        }));
+    let is_shared =
+        |line: &&str| descriptions.iter().all(|description| description.lines().any(|other| other == *line));
+    let shared_lines = Vec::from_iter(descriptions[0].lines().skip(1).filter(is_shared));
+    shared_lines.iter().try_for_each(|line| write!(text, "\n{line}"))?;
+    for (group, description) in groups.zip(&descriptions) {
+        description
+            .lines()
+            .filter(|line| !shared_lines.contains(line))
+            .try_for_each(|line| write!(text, "\n{line}"))?;
         group.iter().try_for_each(|view| write_row(&mut text, view, &numbers, &format))?;
     }
     let late_count = views.iter().filter_map(|view| view.progress.forecast?.warning).count();

@@ -74,7 +74,7 @@ impl OrderFormat {
         let (order, mut fields) = (view.order, vec![("action", view.format_action())]);
         let OrderExtensions { owner, reason, needs_approver, .. } = &order.extensions;
         if let Some(Decoding::Decoded(command)) = &view.decoded {
-            fields.extend(command.description.iter().map(|description| ("", escape_text(description))));
+            fields.extend(command.description.iter().map(|description| ("purpose", escape_text(description))));
         }
         if let CommandAction::Packet { bytes } = &order.action {
             fields.push(("packet", hex::encode(bytes)));

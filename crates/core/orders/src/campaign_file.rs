@@ -2,7 +2,7 @@
 
 use crate::{Dictionaries, DraftContext, OrderError, Schedule, check_packet, parse_time};
 use itertools::Itertools;
-use orbital_contact_plan::table::{Row, Table, normalize_name};
+use orbital_contact_plan::table::{Row, Table, normalize_name, parse_integer};
 use orbital_protocol::*;
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -42,6 +42,9 @@ struct Step {
     /// Whether the step runs even if the satellite's previous step has not been executed.
     #[serde(default)]
     independent: bool,
+    /// For a row of a table, the columns that were read as the fields above.
+    #[serde(skip)]
+    field_columns: Option<Vec<String>>,
 }
 
 impl CampaignFile {
@@ -123,8 +126,9 @@ impl CampaignFile {
             execute_at: parse_time_field("execute_at", step.execute_at.as_ref())?,
             tolerance: parse_duration_field("tolerance", &step.tolerance)?,
         };
+        let fleet = context.state.registry.committee.members.iter().map(|member| member.id).collect();
         let satellites = step.satellites.as_ref().or(self.satellites.as_ref());
-        let satellites = parse_satellites(&satellites.map(format_plain).unwrap_or_default(), &context.state.registry)?;
+        let satellites = parse_satellites(&satellites.map(format_plain).unwrap_or_default(), fleet)?;
         let reason = step.reason.as_ref().or(self.reason.as_ref());
         satellites
             .into_iter()
@@ -167,8 +171,41 @@ impl Step {
                 return Err(format!("the header has the column {column:?} twice"));
             }
         }
+        if !fields.contains_key("satellites")
+            || !["command", "packet", "image"].iter().any(|key| fields.contains_key(*key))
+        {
+            return Err("a row needs a satellite, and a command, packet or image".into());
+        }
+        parse_satellites(&format_plain(&fields["satellites"]), Vec::new())?;
+        let field_columns = Some(fields.keys().cloned().collect());
         fields.extend((!arguments.is_empty()).then(|| ("arguments".into(), Value::Table(arguments))));
-        fields.try_into().map_err(|error| error.to_string())
+        Ok(Self { field_columns, ..fields.try_into().map_err(|error| error.to_string())? })
+    }
+
+    /// Returns the arguments. A table's columns match `names` whatever their case and punctuation.
+    fn collect_arguments(&self, names: &[&str]) -> Result<crate::Arguments, String> {
+        const COMMENT_COLUMNS: [&str; 3] = ["comment", "note", "remark"];
+        let given = self.arguments.as_ref().map(convert_table).unwrap_or_default();
+        let Some(field_columns) = &self.field_columns else { return Ok(given) };
+        let find_name = |column: &str| {
+            names.iter().copied().filter(|name| normalize_name(name) == normalize_name(column)).exactly_one().ok()
+        };
+        let mut arguments = crate::Arguments::new();
+        for (column, value) in &given {
+            let name = find_name(column).unwrap_or(column);
+            if arguments.contains_key(name) {
+                return Err(format!("two columns give the argument {name:?}"));
+            } else if names.contains(&name) || !COMMENT_COLUMNS.contains(&normalize_name(column).trim_end_matches('s'))
+            {
+                arguments.insert(name.into(), value.clone());
+            }
+        }
+        match field_columns.iter().filter_map(|column| find_name(column)).find(|name| !arguments.contains_key(*name)) {
+            Some(name) => {
+                Err(format!("{name:?} is both a field and an argument; give the argument in a column arguments.{name}"))
+            }
+            None => Ok(arguments),
+        }
     }
 
     fn create_action(
@@ -178,11 +215,10 @@ impl Step {
         images: &BTreeMap<String, BlobId>,
     ) -> Result<CommandAction, OrderError> {
         match (&self.command, &self.arguments, &self.packet, &self.image) {
-            (Some(name), arguments, None, None) => {
-                let arguments = arguments.as_ref().map(convert_table).unwrap_or_default();
-                Ok(CommandAction::Packet {
-                    bytes: dictionaries.get_current(registry)?.encode_packet(name, &arguments)?,
-                })
+            (Some(name), _, None, None) => {
+                let dictionary = dictionaries.get_current(registry)?;
+                let arguments = self.collect_arguments(&dictionary.list_argument_names(name)?)?;
+                Ok(CommandAction::Packet { bytes: dictionary.encode_packet(name, &arguments)? })
             }
             (None, None, Some(digits), None) => {
                 let bytes = parse_hex_bytes(digits)?.into_vec();
@@ -271,11 +307,11 @@ fn convert_value(value: &Value) -> serde_json::Value {
 }
 
 /// Parses `all`, or numbers and ranges as in `1-20, 25`.
-fn parse_satellites(text: &str, registry: &Registry) -> Result<Vec<NodeId>, String> {
+fn parse_satellites(text: &str, fleet: Vec<NodeId>) -> Result<Vec<NodeId>, String> {
     if text.trim().eq_ignore_ascii_case("all") {
-        return Ok(registry.committee.members.iter().map(|member| member.id).collect());
+        return Ok(fleet);
     }
-    let parse_number = |text: &str| text.trim().parse().ok().filter(|id: &NodeId| id.is_satellite());
+    let parse_number = |text: &str| parse_integer(text.trim()).filter(|id: &NodeId| id.is_satellite());
     let mut satellites = std::collections::BTreeSet::new();
     for part in text.split(',') {
         let (first, last) = part.split_once('-').unwrap_or((part, part));

@@ -131,7 +131,7 @@ fn decode_under_the_signed_dictionary_only_if_the_registry_names_it() {
 #[test]
 fn read_one_step_from_each_row_of_a_table() {
     let fixture = Fixture::new();
-    let table = "Satellite;Command;Execute at;delta_v;direction;state\r\n1;set_heater;;;;ON\r\n;;;;;\r\n1;burn;+2h;0.5;PROGRADE;\r\n";
+    let table = "Burn plan\r\nSatellite;Command;Execute at;Delta V;direction;state;Notes\r\n1;set_heater;;;;ON;warm-up\r\n;;;;;\r\n1;burn;+2h;0.5;PROGRADE;\r\n";
     let orders = fixture.draft_file("raise.csv", table).unwrap();
     assert_eq!(fixture.decode_order(&orders[1]), "/fleet/burn(delta_v = 0.5 m/s, direction = PROGRADE)");
     assert_eq!(
@@ -139,9 +139,19 @@ fn read_one_step_from_each_row_of_a_table() {
         (Some(orders[0].compute_id()), Some(MissionTime(7_201_000)))
     );
     for (old, new, expected) in
-        [("0.5", "1.500", "line 4: delta_v `1.500` is ambiguous"), ("Execute at", "When", "\"When\" is not one of")]
+        [("0.5", "1.500", "line 5: Delta V `1.500` is ambiguous"), ("Execute at", "When", "\"When\" is not one of")]
     {
         let message = fixture.draft_file("raise.csv", &table.replace(old, new)).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
+}
+
+#[test]
+fn reject_column_that_is_both_a_field_and_an_argument() {
+    let mut fixture = Fixture::new();
+    fixture.set_dictionary(&DICTIONARY.replace("\"state\"", "\"reason\" initialValue=\"OFF\""));
+    let error = fixture.draft_file("a.csv", "satellite,command,reason\n1,set_heater,ON").unwrap_err();
+    assert!(error.to_string().contains("both a field and an argument"));
+    let orders = fixture.draft_file("a.csv", "satellite,command,arguments.reason\n1,set_heater,ON").unwrap();
+    assert_eq!(fixture.decode_order(&orders[0]), "/fleet/set_heater(reason = ON)");
 }

@@ -93,6 +93,10 @@ impl Dictionary {
         self.commands.iter().map(CommandSummary::from_command).collect()
     }
 
+    pub fn list_argument_names(&self, name: &str) -> Result<Vec<&str>, XtceError> {
+        Ok(self.find_command(name)?.list_free_arguments().map(|field| field.name.as_str()).collect())
+    }
+
     /// Returns the command's container, as Yamcs does before its link's postprocessor. `name` may omit leading parts.
     pub fn encode_container(&self, name: &str, arguments: &Arguments) -> Result<Vec<u8>, XtceError> {
         let command = self.find_command(name)?;
