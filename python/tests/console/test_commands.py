@@ -2,8 +2,6 @@
 
 import json
 import re
-import time
-from datetime import datetime
 
 from conftest import BURN, HOUSEKEEPING
 from selenium.webdriver import Keys
@@ -14,9 +12,9 @@ from .browser import format_row_selector
 
 
 def test_follow_burn_and_download_its_proof(deployment, operator, page):
-    start_time = time.time()
+    start_ms = operator.get_overview()["time_ms"]
     command_id = operator.issue_command(2, BURN)
-    end_time = time.time()
+    end_ms = operator.get_overview()["time_ms"]
     page.sign_in(deployment)
     page.select_option("Stage", "any")
     row = format_row_selector(command_id)
@@ -30,7 +28,7 @@ def test_follow_burn_and_download_its_proof(deployment, operator, page):
     page.expect_text(row, "operator-1, operator-2")
     page.find_element(f"{row} a").click()
     page.expect_text("#command", "root-final")
-    assert start_time - 1 <= datetime.fromisoformat(page.find_element(".order time").text).timestamp() <= end_time
+    assert start_ms <= operator.genesis.convert_to_mission_ms(page.find_element(".order time").text) <= end_ms
     entry = Verifier(deployment.read_genesis()).verify_proof(json.loads(page.download_proof("#command").read_text()))
     assert entry.entry["order"]["action"]["bytes"] == BURN.hex()
 

@@ -18,7 +18,7 @@ def test_show_unknown_without_center_or_gateways(offline_deployment, page):
     assert page.list_texts("#satellites [data-label='Outcome chain']") == ["unknown"] * 4
     page.expect_text("#commands", "Incomplete: center 1002")
     page.expect_text("#commands", "1 of at least 1 matching")
-    page.expect_text(f"{format_row_selector(command_id)} [data-label='Forecast: uplink']", "unknown")
+    page.expect_text(f"{format_row_selector(command_id)} [data-label='Forecast: execution']", "unknown")
     page.expect_text("#commands", "held: unknown")
     page.select_option("Satellite", "2")
     page.expect_text("#commands", "It is unknown whether a command matches")

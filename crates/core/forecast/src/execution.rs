@@ -52,8 +52,10 @@ pub fn compute_forecasts(commands: &[(ForecastInput<'_>, Prerequisites)]) -> Vec
     let mut runs: Vec<Run> = (0..TRIAL_COUNT).map(|_| Run::default()).collect();
     for group in commands.chunk_by(|left, right| left.0.has_same_trials(&right.0)) {
         let contacts = group[0].0.list_possible_contacts();
-        for (run, seed) in runs.iter_mut().zip(0..) {
-            let trial = group[0].0.run_trial(&contacts, seed);
+        let misses = Vec::from_iter(contacts.iter().map(|contact| group[0].0.draw_misses(contact)));
+        for (index, run) in runs.iter_mut().enumerate() {
+            let occurring = contacts.iter().zip(&misses).filter(|(_, is_missed)| !is_missed[index]);
+            let trial = group[0].0.run_trial(occurring.map(|(contact, _)| *contact).collect());
             group.iter().for_each(|(input, prerequisites)| run.add_command(&trial, input, prerequisites));
         }
     }

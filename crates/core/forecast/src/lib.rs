@@ -17,9 +17,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
-/// Odd, so that one trial is the median. The late case is the third latest.
-const TRIAL_COUNT: usize = 21;
-const LATE_TRIAL_INDEX: usize = 18;
+/// Odd, so that one trial is the median.
+const TRIAL_COUNT: usize = 101;
+const LATE_TRIAL_INDEX: usize = 90;
 /// Bounds the work. A command that would take longer has no forecast.
 const HORIZON_MS: u64 = 7 * 86_400_000;
 /// From an anchor to the block that holds it.
@@ -169,15 +169,16 @@ impl ForecastInput<'_> {
             && get_key(self) == get_key(other)
     }
 
-    fn run_trial(&self, contacts: &[Contact], trial: u64) -> Trial {
-        // Both directions of a pass share one draw, and the draw does not change as time passes.
-        let is_missed = |contact: &Contact| {
-            let (low, high) = (contact.sender.min(contact.receiver), contact.sender.max(contact.receiver));
-            let mut random = ChaCha8Rng::seed_from_u64(contact.start.0);
-            random.set_stream(trial << 32 | u64::from(low.0) << 16 | u64::from(high.0));
-            contact.end > self.now && random.random::<f64>() < self.miss_probability
-        };
-        let contacts: Vec<_> = contacts.iter().filter(|contact| !is_missed(contact)).copied().collect();
+    /// Returns for each trial whether `contact` is missed. Both directions of a pass share their draws, which do not
+    /// change as time passes.
+    fn draw_misses(&self, contact: &Contact) -> [bool; TRIAL_COUNT] {
+        let (low, high) = (contact.sender.min(contact.receiver), contact.sender.max(contact.receiver));
+        let mut random = ChaCha8Rng::seed_from_u64(contact.start.0);
+        random.set_stream(u64::from(low.0) << 16 | u64::from(high.0));
+        std::array::from_fn(|_| contact.end > self.now && f64::from(random.random::<f32>()) < self.miss_probability)
+    }
+
+    fn run_trial(&self, contacts: Vec<Contact>) -> Trial {
         let topology = self.create_topology(contacts.iter().copied());
         let root_final = if self.progress.is_final { Some(self.now) } else { self.compute_root_final(&topology) };
         let arrivals = root_final.map(|time| topology.compute_arrivals(self.center, time)).unwrap_or_default();
@@ -314,6 +315,29 @@ mod tests {
             (forecast.root_final.expected, forecast.uplinked.expected),
             (Some(convert_hours(8)), Some(convert_hours(11)))
         );
+    }
+
+    #[test]
+    fn queue_images_behind_each_other_and_successors_behind_their_loads() {
+        let check_sequence = |input: &mut ForecastInput<'_>| {
+            // A pass carries 816,000 bytes, and those of the target start at the hours 3, 7, 11 and 15.
+            let create_load = |name: &[u8]| Prerequisites {
+                image: orbital_protocol::BlobId::from_bytes(name).zip(Some(1_224_000)),
+                ..Default::default()
+            };
+            let successor = Prerequisites { predecessor: Some(0), ..Default::default() };
+            let blocked = Prerequisites { is_blocked: true, ..Default::default() };
+            input.not_after = convert_hours(10);
+            let steps = [create_load(b"a"), create_load(b"a"), create_load(b"b"), successor, blocked];
+            let forecasts = compute_forecasts(&steps.map(|step| (*input, step)));
+            let (first, second) = (Some(convert_hours(7).add_ms(240_000)), Some(convert_hours(11).add_ms(480_000)));
+            let late = Some(WindowWarning::ExpectedToMissWindow);
+            assert_eq!(
+                Vec::from_iter(forecasts.iter().map(|forecast| (forecast.executed.expected, forecast.warning))),
+                [(first, None), (first, None), (second, late), (first, None), (None, late)]
+            );
+        };
+        forecast_command(check_sequence, &VoteProgress { is_final: true, ..VoteProgress::default() });
     }
 
     #[test]

@@ -101,7 +101,7 @@ mod tests {
         };
         let plan = ContactPlan::parse(&(0..400).map(format_pass).collect::<String>()).unwrap();
         let list_heard =
-            |hour| (1..=heard_count).map(move |id| (NodeId(id), MissionTime::from_seconds(3600 * hour + 900)));
+            |hour: u64| (1..=heard_count).map(move |id| (NodeId(id), MissionTime::from_seconds(3600 * hour + 900)));
         let heard_passes = (20..=50).step_by(2).flat_map(list_heard).collect();
         let reports = [(NodeId(1001), LinkReport { heard_passes, ..LinkReport::default() })];
         let fleet = orbital_fixtures::TestFleet::create_stand_in(&orbital_protocol::FleetSpec::new(4, 1));

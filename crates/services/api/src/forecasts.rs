@@ -1,4 +1,4 @@
-//! Shares a command's forecast between requests. Computing one takes a request to a gateway and 21 simulated trials.
+//! Shares a command's forecast between requests. Computing one takes a request to a gateway and 101 simulated trials.
 
 use orbital_client::{CommandStage, EntryLocation};
 use orbital_protocol::{CommandId, Hash};
