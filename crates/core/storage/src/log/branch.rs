@@ -25,6 +25,7 @@ pub(super) struct Branch {
     pub pages: PageCache,
     /// Where reads found corruption. The scrubber visits these first.
     pub suspects: Mutex<BTreeSet<(StreamKind, u64)>>,
+    pub suspect_listener: Mutex<Option<Box<dyn Fn() + Send>>>,
     streams: Vec<Stream>,
 }
 
@@ -58,6 +59,7 @@ impl Branch {
             cold_records: cold_records.clone(),
             pages: PageCache::default(),
             suspects: Mutex::default(),
+            suspect_listener: Mutex::default(),
             streams: StreamKind::ALL.into_iter().map(open_stream).collect::<Result<_, _>>()?,
         })
     }
@@ -90,6 +92,7 @@ impl Branch {
         let mut suspects = self.suspects.lock();
         if suspects.len() < MAX_SUSPECT_COUNT {
             suspects.insert((kind, offset));
+            self.suspect_listener.lock().iter().for_each(|notify_listener| notify_listener());
         }
         self.get_stream(kind).describe_corruption(offset)
     }

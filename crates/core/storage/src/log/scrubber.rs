@@ -69,6 +69,11 @@ impl Scrubber {
         self.pass_count
     }
 
+    /// Calls `listener`, which must not block, whenever a reader meets corruption.
+    pub fn set_suspect_listener(&self, listener: impl Fn() + Send + 'static) {
+        *self.branch.suspect_listener.lock() = Some(Box::new(listener));
+    }
+
     /// Whether a reader has met corruption that [`Self::scrub_span`] has not visited yet.
     pub fn has_suspects(&self) -> bool {
         !self.branch.suspects.lock().is_empty()

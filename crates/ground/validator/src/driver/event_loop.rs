@@ -147,7 +147,7 @@ impl Driver {
                 });
             }
             (LogEffect::CloseSources, _) => self.node.get_epoch(log).source_links.close_connections(),
-            (LogEffect::Repair(records), _) => *self.node.get_epoch(log).repair_records.lock() = Some(records),
+            (LogEffect::Repair(records), _) => self.node.get_epoch(log).maintenance.deliver_repair(records),
             (_, None) => unreachable!("consensus does not run for {log}"),
             (LogEffect::Send(peer, message), Some((mesh, _))) => {
                 mesh.send_frame(peer, &Frame::encode_message(&message))

@@ -19,7 +19,7 @@ use std::{
 /// The bytes between two snapshots, which bound the replay at a restart. Each snapshot syncs the entry log, and all
 /// validators write the same bytes, so a fixed interval would delay a whole quorum at once.
 const SNAPSHOT_INTERVAL_BYTES: Range<u64> = 8 << 20..16 << 20;
-/// With this many snapshots that the entry log has not made obsolete, the writer waits. That stalls this validator's
+/// With this many snapshots that the entry log has not made obsolete, the writer syncs it. That stalls this validator's
 /// votes, and so bounds the entry log's unwritten bytes.
 const MAX_SNAPSHOT_COUNT: usize = 4;
 /// Enough for the records between two snapshots at everyday load.
@@ -159,26 +159,32 @@ impl Worker {
     /// Retries for as long as the disk is full. Returns false if the writer is stopped meanwhile.
     fn commit_records(&mut self) -> Result<bool, StorageError> {
         while !self.is_stopping.load(Ordering::Acquire) {
-            if self.snapshots.len() <= MAX_SNAPSHOT_COUNT {
-                match self.wal.commit_records() {
-                    Ok(()) => {
-                        self.durable_record_number = self.wal.get_next_record_number();
-                        self.set_disk_full(false);
-                        return Ok(true);
+            match self.limit_snapshots().and_then(|()| self.wal.commit_records()) {
+                Ok(()) => {
+                    self.durable_record_number = self.wal.get_next_record_number();
+                    self.set_disk_full(false);
+                    return Ok(true);
+                }
+                Err(error) if !error.is_retryable() => return Err(error),
+                Err(error) => {
+                    if !self.is_disk_full {
+                        tracing::error!(log = %self.epoch.log, %error, "refusing submissions");
                     }
-                    Err(error) if !error.is_retryable() => return Err(error),
-                    Err(error) => {
-                        if !self.is_disk_full {
-                            tracing::error!(log = %self.epoch.log, %error, "refusing submissions");
-                        }
-                        self.set_disk_full(true);
-                    }
+                    self.set_disk_full(true);
                 }
             }
             std::thread::sleep(RETRY_INTERVAL);
             self.release_snapshots();
         }
         Ok(false)
+    }
+
+    fn limit_snapshots(&mut self) -> Result<(), StorageError> {
+        if self.snapshots.len() > MAX_SNAPSHOT_COUNT {
+            self.epoch.log_sync.sync_entries()?;
+            self.release_snapshots();
+        }
+        Ok(())
     }
 
     fn set_disk_full(&mut self, is_disk_full: bool) {

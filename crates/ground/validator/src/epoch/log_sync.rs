@@ -72,14 +72,20 @@ impl LogSync {
         self.request_sync();
     }
 
+    /// Returns the durable size.
+    pub fn sync_entries(&self) -> Result<u64, StorageError> {
+        let size = self.syncer.sync_log()?.size;
+        self.durable_size.store(size, Ordering::Release);
+        Ok(size)
+    }
+
     /// Syncs the log, and stores the root head and the receipts. If the quorum is lost for good, no peer can
     /// supply a receipt again.
     pub fn sync_epoch(&self, node: &Node) -> Result<(), StorageError> {
         let (mut stores, log) = (self.stores.lock(), self.log);
         // The view is read first, so that the synced log covers it.
         let Some(epoch) = node.find_copy(log) else { return Ok(()) };
-        let size = self.syncer.sync_log()?.size;
-        self.durable_size.store(size, Ordering::Release);
+        let size = self.sync_entries()?;
         node.driver.send_event(move |driver| driver.machine.handle_log_synced(log, size));
         if let Some(head) = epoch.get_older_head().filter(|_| stores.written_matching_size < epoch.get_matching_size())
         {

@@ -10,6 +10,7 @@ pub use stored_head::{
 };
 
 use crate::{
+    maintenance::MaintenanceSignals,
     node::{Node, join_thread},
     transfer::SourceLinks,
 };
@@ -17,7 +18,7 @@ use anyhow::Context;
 use log_sync::LogSync;
 use orbital_protocol::{LogId, codec};
 use orbital_storage::archive::ObjectStore;
-use orbital_storage::{Directory, EntryLog, LogOptions, LogRecord, StateStore, StoredState};
+use orbital_storage::{Directory, EntryLog, LogOptions, StateStore, StoredState};
 use orbital_validator_proto::OpenedLog;
 use parking_lot::Mutex;
 use std::{
@@ -25,7 +26,6 @@ use std::{
     sync::Arc,
     thread::JoinHandle,
 };
-use tokio_util::sync::CancellationToken;
 
 const STATE_FORMAT_VERSION: u8 = 1;
 const STATE_NAME: &str = "root";
@@ -55,10 +55,8 @@ pub(crate) struct Epoch {
     pub orphaned_branch_count: Mutex<usize>,
     pub log_sync: LogSync,
     pub source_links: SourceLinks,
-    /// The records that were fetched for the scrubber's damaged span.
-    pub repair_records: Mutex<Option<Vec<LogRecord>>>,
     pub threads: Mutex<Vec<JoinHandle<()>>>,
-    maintenance_stop_signal: CancellationToken,
+    pub maintenance: MaintenanceSignals,
 }
 
 impl Epoch {
@@ -94,9 +92,9 @@ impl Epoch {
             orphaned_branch_count: Mutex::new(writer.get_orphaned_branches().len()),
             log_sync,
             source_links: SourceLinks::new(log),
-            repair_records: Mutex::default(),
+
             threads: Mutex::default(),
-            maintenance_stop_signal: CancellationToken::new(),
+            maintenance: MaintenanceSignals::default(),
         });
         let writer = StoredLog::new(node.clone(), epoch.clone(), writer);
         let opened = OpenedLog::verify_log(&node.verifier, log, writer, state, matching_head).with_context(|| {
@@ -104,7 +102,7 @@ impl Epoch {
         })?;
         *epoch.threads.lock() = vec![
             log_sync::spawn_worker(node, &epoch, sync_requests)?,
-            crate::maintenance::spawn_worker(node, &epoch, syncer, epoch.maintenance_stop_signal.clone())?,
+            crate::maintenance::spawn_worker(node, &epoch, syncer)?,
         ];
         node.epochs.write().insert(log, epoch);
         Ok(opened)
@@ -112,7 +110,7 @@ impl Epoch {
 
     /// Stops the threads, after a last sync of the entry log. The driver must have stopped.
     pub fn stop_threads(&self) {
-        self.maintenance_stop_signal.cancel();
+        self.maintenance.stop_signal.cancel();
         self.log_sync.request_stop();
         std::mem::take(&mut *self.threads.lock()).into_iter().for_each(join_thread);
     }

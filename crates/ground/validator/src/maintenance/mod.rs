@@ -5,25 +5,40 @@ mod retention;
 mod scrubbing;
 
 use crate::{epoch::Epoch, node::Node};
-use orbital_storage::LogSyncer;
+use orbital_storage::{LogRecord, LogSyncer};
 use retention::RetentionTask;
 use scrubbing::ScrubTask;
-use std::{sync::Arc, thread::JoinHandle, time::Duration};
+use std::{
+    sync::Arc,
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-/// How soon the thread notices a failed read.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Work that is due within this time is done together.
+const MIN_SLEEP: Duration = Duration::from_millis(50);
 
-/// The thread ends after `stop_signal`. It only logs storage errors: `log-sync` ends the process after a fatal one.
-pub(crate) fn spawn_worker(
-    node: &Arc<Node>,
-    epoch: &Arc<Epoch>,
-    syncer: LogSyncer,
-    stop_signal: CancellationToken,
-) -> std::io::Result<JoinHandle<()>> {
+#[derive(Default)]
+pub(crate) struct MaintenanceSignals {
+    pub stop_signal: CancellationToken,
+    pub wake_signal: Arc<Notify>,
+    repair_records: parking_lot::Mutex<Option<Vec<LogRecord>>>,
+}
+
+impl MaintenanceSignals {
+    /// Passes on the records that were fetched for the scrubber's damaged span.
+    pub fn deliver_repair(&self, records: Vec<LogRecord>) {
+        *self.repair_records.lock() = Some(records);
+        self.wake_signal.notify_one();
+    }
+}
+
+/// The thread only logs storage errors: `log-sync` ends the process after a fatal one.
+pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>, syncer: LogSyncer) -> std::io::Result<JoinHandle<()>> {
     let (thread_node, epoch) = (node.clone(), epoch.clone());
     node.spawn_thread("maintenance", move || {
-        let node = thread_node;
+        let (node, signals) = (thread_node, &epoch.maintenance);
         if epoch.is_mirror {
             crate::mirror::lower_thread_priority();
         }
@@ -31,7 +46,8 @@ pub(crate) fn spawn_worker(
         let mut scrubbing = ScrubTask::new(node.clone(), syncer);
         let mut orphaned_branch_count = 0;
         loop {
-            let stored_count = epoch.orphaned_branch_count.lock();
+            let (mut views, stored_count) = (node.view.subscribe(), epoch.orphaned_branch_count.lock());
+            let mut deadline = None;
             // The view follows a change of branches after a moment.
             if let Some(view) = node.find_copy(epoch.log).filter(|view| view.orphaned_branches.len() == *stored_count) {
                 if orphaned_branch_count != *stored_count {
@@ -41,10 +57,20 @@ pub(crate) fn spawn_worker(
                 }
                 scrubbing.scrub_due_spans(&epoch);
                 retention.iter_mut().for_each(|retention| retention.archive_due_records(&view));
+                deadline = Some(
+                    retention.iter().map(RetentionTask::get_deadline).fold(scrubbing.get_deadline(), Instant::min),
+                );
             }
             drop(stored_count);
-            let sleep = async { tokio::time::sleep(POLL_INTERVAL).await };
-            if node.runtime.block_on(stop_signal.run_until_cancelled(sleep)).is_none() {
+            let wait_for_work = async {
+                match deadline.map(|deadline| deadline.max(Instant::now() + MIN_SLEEP)) {
+                    Some(deadline) => {
+                        drop(tokio::time::timeout_at(deadline.into(), signals.wake_signal.notified()).await)
+                    }
+                    None => drop(views.changed().await),
+                }
+            };
+            if node.runtime.block_on(signals.stop_signal.run_until_cancelled(wait_for_work)).is_none() {
                 return Ok(());
             }
         }

@@ -52,6 +52,10 @@ impl RetentionTask {
         (self.archiver, self.tail_receipt) = (None, None);
     }
 
+    pub fn get_deadline(&self) -> Instant {
+        self.run_at
+    }
+
     pub fn archive_due_records(&mut self, epoch: &EpochView<LogReader>) {
         for _ in 0..MAX_STEPS_PER_CALL {
             if Instant::now() < self.run_at {

@@ -42,15 +42,26 @@ impl ScrubTask {
         self.damages.clear();
     }
 
+    pub fn get_deadline(&self) -> Instant {
+        if self.is_urgent() {
+            Instant::now()
+        } else {
+            self.repair_deadline.into_iter().fold(self.scrub_at, Instant::min)
+        }
+    }
+
+    /// Failed reads take priority over the pace, except while no peer can repair what they hit.
+    fn is_urgent(&self) -> bool {
+        self.damages.is_empty() && self.scrubber.as_ref().is_some_and(Scrubber::has_suspects)
+    }
+
     pub fn scrub_due_spans(&mut self, epoch: &Epoch) {
         let log = epoch.log;
         for _ in 0..MAX_SPANS_PER_CALL {
-            // Failed reads take priority over the pace, except while no peer can repair what they hit.
-            let is_urgent = self.damages.is_empty() && self.scrubber.as_ref().is_some_and(Scrubber::has_suspects);
-            if !is_urgent && Instant::now() < self.scrub_at {
+            if !self.is_urgent() && Instant::now() < self.scrub_at {
                 break;
             }
-            if let Err(error) = self.scrub_span(log) {
+            if let Err(error) = self.scrub_span(epoch) {
                 tracing::error!(%log, %error, "cannot scrub the log");
                 self.scrub_at = Instant::now() + RETRY_DELAY;
             }
@@ -58,9 +69,15 @@ impl ScrubTask {
         self.repair_damages(epoch);
     }
 
-    fn scrub_span(&mut self, log: LogId) -> Result<(), StorageError> {
+    fn scrub_span(&mut self, epoch: &Epoch) -> Result<(), StorageError> {
+        let log = epoch.log;
         // A random start lets a validator that restarts often still cover its whole log.
-        let scrubber = self.scrubber.get_or_insert_with(|| self.syncer.create_scrubber(rand::random()));
+        let scrubber = self.scrubber.get_or_insert_with(|| {
+            let (scrubber, wake_signal) =
+                (self.syncer.create_scrubber(rand::random()), epoch.maintenance.wake_signal.clone());
+            scrubber.set_suspect_listener(move || wake_signal.notify_one());
+            scrubber
+        });
         let pass_count = scrubber.get_pass_count();
         let mut delay = Duration::ZERO;
         let outcome = scrubber.scrub_span();
@@ -91,15 +108,15 @@ impl ScrubTask {
         if scrubber.get_pass_count() > pass_count.max(1) {
             delay += PASS_PAUSE;
         }
-        // Up to one poll interval of unused time carries over, so that the interval does not limit the rate.
-        self.scrub_at = self.scrub_at.max(Instant::now() - super::POLL_INTERVAL).min(Instant::now()) + delay;
+        // Up to `MIN_SLEEP` of unused time carries over, so that it does not limit the rate.
+        self.scrub_at = self.scrub_at.max(Instant::now() - super::MIN_SLEEP).min(Instant::now()) + delay;
         Ok(())
     }
 
     /// Collects the result of the requested repair, and requests the next one.
     fn repair_damages(&mut self, epoch: &Epoch) {
         if let Some(deadline) = &self.repair_deadline {
-            let records = epoch.repair_records.lock().take();
+            let records = epoch.maintenance.repair_records.lock().take();
             if records.is_none() && Instant::now() < *deadline {
                 return;
             }
@@ -110,7 +127,7 @@ impl ScrubTask {
             let [start, end] = damage.get_frontiers().map(Clone::clone);
             let root = end.compute_root().expect("a frontier starts at index 0");
             let end = Checkpoint { log: epoch.log, size: end.get_end(), root };
-            *epoch.repair_records.lock() = None;
+            *epoch.maintenance.repair_records.lock() = None;
             self.node.driver.send_event(move |driver| driver.machine.handle_damage(start, end));
             self.repair_deadline = Some(Instant::now() + REPAIR_TIMEOUT);
         }
