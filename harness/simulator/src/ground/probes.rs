@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(super) struct Probes {
-    /// The newest submission with a receipt in each log that has a single branch, and the end of its entries.
+    /// The newest submission of each log that is root-final, or certified on its only branch, and the end of its entries.
     certified: BTreeMap<LogId, (u64, SharedSubmission)>,
 }
 
@@ -21,7 +21,14 @@ impl Ground {
     pub(super) fn schedule_probes(&mut self, context: &mut Context, id: InstanceId, log: LogId) -> anyhow::Result<()> {
         let Some(epoch) = self.validators[&id].get_view().and_then(|view| view.get_epoch(log)) else { return Ok(()) };
         let (branch, status) = (&epoch.active_branch, epoch.get_root_log().status.clone());
-        let final_size = if self.is_split(log) { epoch.get_matching_size() } else { branch.get_certified_size() };
+        let is_ruled = !status.is_active();
+        if is_ruled {
+            self.probes
+                .certified
+                .retain(|other, (end_index, _)| *other != log || *end_index <= epoch.get_root_log().get_size());
+        }
+        let final_size =
+            if is_ruled || self.is_split(log) { epoch.get_matching_size() } else { branch.get_certified_size() };
         let newest = {
             let entries = branch.reader.lock_log();
             let mut submissions =

@@ -113,6 +113,10 @@ impl RandomRun {
         run.options.has_monotonic_counter = random.random_ratio(1, 3);
         run.add_planner(random);
         run.add_fast_path_faults(random);
+        // The root anchors a branch, and the other one is rolled back, only if no gateway sees both in time.
+        if random.random_ratio(2, 3) {
+            run.options.fork.gateways[random.random_range(0..2)] = Some(Vec::new());
+        }
         run.options.has_mirrors = random.random_ratio(1, 16);
         fleet.get_centers().for_each(|center| run.add_validator_isolation(random, center));
         // Only a log without filler has subscribers.
@@ -194,7 +198,11 @@ impl fmt::Display for RandomRun {
         writeln!(formatter, "{:?}, {:?} passes, {:?}", scenario.fleet, self.shape, scenario.link)?;
         writeln!(formatter, "{:?}, fast_quorum {}", self.parameters, self.fast_quorum)?;
         writeln!(formatter, "Byzantine nodes: {:?}, {:?}", options.byzantine_behavior, options.fork)?;
-        writeln!(formatter, "has_monotonic_counter {}", options.has_monotonic_counter)?;
+        writeln!(
+            formatter,
+            "has_monotonic_counter {}, has_mirrors {}",
+            options.has_monotonic_counter, options.has_mirrors
+        )?;
         let (loss, jitter_ms) = (options.validator_message_loss, options.validator_jitter_ms);
         writeln!(formatter, "validator_message_loss {loss}, validator_jitter_ms {jitter_ms}")?;
         scenario
