@@ -74,7 +74,9 @@ def format_plot(title: str, series: dict[str, list[tuple[float, float]]]) -> str
         )
         elements.append(f'<g fill="{color}" fill-opacity="0.6">{circles}</g>')
         elements.append(format_text(LEFT + 280 * index, 46, f"● {label}", f'fill="{color}"'))
-    elements.append(format_text(WIDTH / 2, HEIGHT - 12, "Two-phase floor of the contact plan (hours)", 'text-anchor="middle"'))
+    elements.append(
+        format_text(WIDTH / 2, HEIGHT - 12, "Two-phase floor of the contact plan (hours)", 'text-anchor="middle"')
+    )
     elements.append(
         format_text(-HEIGHT / 2, 18, "Wait for the root proof (hours)", 'text-anchor="middle" transform="rotate(-90)"')
     )
