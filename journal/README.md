@@ -52,6 +52,8 @@ were not measured with it.
 | | [python-binding](python-binding.md) | One verifier for Rust and Python |
 | | [server-freshness](server-freshness.md) | The HTTP server confirms its state before it answers |
 | | [operator-console](operator-console.md) | Paging on the server, the age of all data, and signing decoded bytes |
+| | [command-dictionary](command-dictionary.md) | Which dictionary decodes a packet, the comparison with Yamcs, and the meaning of UTC |
+| | [campaigns](campaigns.md) | One approval for many orders, and what lowered the forecast's error |
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
 | | [observer](observer.md) | How the observer judges executions, and which mutant each scenario catches |
 | | [random-operators](random-operators.md) | Simulated operators, explanations instead of exemptions, and what wider seeds found |
