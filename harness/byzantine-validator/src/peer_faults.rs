@@ -51,9 +51,9 @@ impl PeerFaults {
         })
     }
 
-    /// Removes the censored submissions that the peer forwards.
+    /// Removes the censored submissions that the peer sends.
     pub fn filter_incoming(&self, mut message: PeerMessage) -> PeerMessage {
-        if let PeerMessage::Ledger(Message::Forward(submissions)) = &mut message
+        if let PeerMessage::Ledger(Message::Forward(submissions) | Message::Disseminate(submissions)) = &mut message
             && self.adversary.get_fault_duration().is_some()
         {
             submissions.retain(|submission| !is_censored(submission.get_client()));
@@ -98,6 +98,7 @@ impl PeerFaults {
                 report.lock = bft::Certificate::create_genesis(&self.config);
             }
             Message::Consensus(bft::Message::Block(block)) => Arc::make_mut(block).position += 1,
+            Message::Disseminate(_) | Message::Runs { .. } => return Vec::new(),
             Message::Share(share) => {
                 share.root = Hash::compute(&share.root.0);
                 let checkpoint = Checkpoint { log: self.log, size: share.size, root: share.root };

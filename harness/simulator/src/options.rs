@@ -49,6 +49,8 @@ pub struct SimulationOptions {
     /// Whether validators mirror another center's logs. No report depends on it, and it slows a run, so only random runs
     /// turn it on (`journal/validator-machine.md`).
     pub has_mirrors: bool,
+    /// Whether validators disseminate small submissions too, as they do under load.
+    pub disseminates_submissions: bool,
     pub configure_fleet: FleetConfigurator,
     pub tuning: Tuning,
     pub routing: Routing,
@@ -58,6 +60,7 @@ impl Default for SimulationOptions {
     fn default() -> Self {
         Self {
             entries_per_s: 20_000,
+            disseminates_submissions: false,
             byzantine_behavior: ByzantineBehavior::Hostile,
             has_monotonic_counter: false,
             fork: ForkOptions::default(),

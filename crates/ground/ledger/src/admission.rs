@@ -18,8 +18,6 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
 const MIN_QUEUE_WEIGHT: usize = 1 << 20;
 /// Up to this waiting weight the load is light. A client may also have this much in urgent submissions at any load.
 const LIGHT_LOAD_WEIGHT: usize = 16 << 10;
-/// Under light load, a submission up to this weight goes to the leader alone: that is one message instead of six.
-const MAX_SMALL_WEIGHT: usize = 5 << 10;
 
 struct Waiter<Ticket> {
     ticket: Ticket,
@@ -44,6 +42,7 @@ struct Uncertified<Ticket> {
 
 pub(crate) struct Admission<Ticket> {
     max_weight: usize,
+    max_small_weight: usize,
     weight: usize,
     clients: BTreeMap<PrincipalId, ClientWaiters<Ticket>>,
     /// The submissions that wait for `window`. One whose waiter is gone is dropped at its turn.
@@ -59,6 +58,7 @@ impl<Ticket> Admission<Ticket> {
     pub fn new(limits: &Limits) -> Self {
         Self {
             max_weight: limits.max_waiting_weight,
+            max_small_weight: limits.max_small_weight,
             weight: 0,
             clients: BTreeMap::new(),
             backlog: FairQueue::default(),
@@ -84,7 +84,7 @@ impl<Ticket> Admission<Ticket> {
     pub fn is_express(&self, submission: &SharedSubmission) -> bool {
         self.has_priority(submission)
             || self.weight < LIGHT_LOAD_WEIGHT
-                && submission.get_weight() <= MAX_SMALL_WEIGHT
+                && submission.get_weight() <= self.max_small_weight
                 && crate::knob("NOINLINE", 0.0) == 0.0
     }
 

@@ -25,6 +25,8 @@ pub struct Limits {
     pub propose_early: bool,
     /// Sends every submission through the leader. `ValidatorConfig::leader_broadcast` says when to set it.
     pub leader_broadcast: bool,
+    /// Under light load, a submission up to this weight goes to the leader alone: that is one message instead of six.
+    pub max_small_weight: usize,
     /// The time from the release of a submission to its commit, above which a validator sends less.
     pub target_latency: Duration,
     /// The shortest time without a commit after which a validator asks for another leader.
@@ -38,6 +40,7 @@ impl Default for Limits {
             max_clock_difference_ms: 30_000,
             propose_early: false,
             leader_broadcast: crate::knob("LEADER", 0.0) > 0.0,
+            max_small_weight: 5 << 10,
             target_latency: Duration::from_millis(crate::knob("TARGET", 30.0) as u64),
             base_timeout: Duration::from_millis(150),
         }

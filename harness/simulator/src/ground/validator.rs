@@ -160,7 +160,10 @@ impl Validator {
             peers: (1..=orbital_scenario::VALIDATOR_COUNT).map(ValidatorId).filter(|peer| *peer != number).collect(),
             identities: vec![ValidatorKey { signer, note_keys: None }],
             verifier: context.keys.create_verifier(),
-            limits: Limits::default(),
+            limits: match options.disseminates_submissions {
+                true => Limits { max_small_weight: 0, ..Limits::default() },
+                false => Limits::default(),
+            },
             heartbeat_interval: None,
             progress_delay: Duration::ZERO,
             anchor_grace_ms: ANCHOR_GRACE_MS,
