@@ -218,12 +218,25 @@ fn deliver_without_return_path() {
             pair.run_to_end();
             assert!(is_subsequence(&pair.nodes[1].received, &sent));
             assert_eq!((&pair.nodes[0].session_events[..], pair.nodes[1].fresh_count), (&[Some(false), None][..], 0));
+            assert!(pair.nodes[0].count_sent_bytes() < 160_000);
             sent_count += sent.len();
             received_count += pair.nodes[1].received.len();
         }
         println!("one-way 100 kB, loss {loss}: {received_count} of {sent_count} messages");
         assert!(received_count * 100 >= sent_count * 98);
     }
+}
+
+#[test]
+fn repeat_short_one_way_transfer_against_heavy_loss() {
+    let is_delivered = |seed: &u64| {
+        let mut pair = Pair::new(ONE_WAY_PLAN, 0.4, *seed);
+        let sent = pair.queue_messages(0, 3_000);
+        pair.run_to_end();
+        pair.nodes[1].received == sent
+    };
+    let delivered_count = (0..100).filter(is_delivered).count();
+    assert!(delivered_count >= 95, "delivered_count {delivered_count}");
 }
 
 #[test]

@@ -132,7 +132,7 @@ mod tests {
             base_sequence: 5,
             requests_acknowledgement: true,
             acknowledgement: Some(Acknowledgement { stream, counter: 7, next_sequence: 8, received_bitmap: Some(2) }),
-            segment: Some(SegmentHeader { sequence_offset: 1, first_message_offset: 2 }),
+            content: crate::frame::Content::Segment(SegmentHeader { sequence_offset: 1, first_message_offset: 2 }),
         }
     }
 

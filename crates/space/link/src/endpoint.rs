@@ -18,7 +18,7 @@ pub enum Event {
     /// The endpoint starts to pull messages for `peer`.
     ///
     /// If `is_two_way`, the peer opens a session too, and every pulled message arrives, in order, until the session
-    /// closes. Otherwise the peer has not answered for 15 to 30 s: messages are sent several times, arrive in order
+    /// closes. Otherwise the peer has not answered for 15 to 30 s: messages are sent with redundancy, arrive in order
     /// or not at all, and no reply is expected.
     SessionOpened { peer: NodeId, is_two_way: bool },
     /// Messages pulled for `peer` may not have arrived, and the peer may have lost what it received. A new session

@@ -1,6 +1,7 @@
-//! The plaintext of a frame: a borsh [`Header`] and the segment's payload.
+//! The plaintext of a frame: a borsh [`Header`] and a segment's payload or a repair symbol.
 
 use crate::cipher::{EncryptedFrame, FORMAT_VERSION};
+use crate::repair::{MAX_GROUP_SEGMENT_COUNT, count_repair_symbols};
 use crate::{MAX_FRAME_SIZE, WINDOW_SIZE};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -43,7 +44,30 @@ pub(crate) struct Header {
     pub base_sequence: u32,
     pub requests_acknowledgement: bool,
     pub acknowledgement: Option<Acknowledgement>,
-    pub segment: Option<SegmentHeader>,
+    pub content: Content,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Content {
+    Empty,
+    Segment(SegmentHeader),
+    /// A symbol is 6 bytes longer than a segment's payload, so its frame has no acknowledgement.
+    Repair(RepairHeader),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RepairHeader {
+    /// The sequence number of the group's first segment minus `base_sequence`.
+    pub sequence_offset: u8,
+    pub segment_count: u8,
+    pub symbol_index: u8,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SegmentData {
+    pub payload: Vec<u8>,
+    /// See [`SegmentHeader::first_message_offset`].
+    pub first_message_offset: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -75,10 +99,19 @@ pub fn check_frame_format(bytes: &[u8]) -> [Result<(), FrameError>; 2] {
 pub(crate) fn decode_frame(plaintext: &[u8]) -> Result<(Header, &[u8]), FrameError> {
     let mut payload = plaintext;
     let header = Header::deserialize(&mut payload).map_err(|_| FrameError::MalformedHeader)?;
-    let is_segment_valid = header.segment.map_or(payload.is_empty(), |segment| {
-        u32::from(segment.sequence_offset) < WINDOW_SIZE && usize::from(segment.first_message_offset) <= payload.len()
-    });
-    if !is_segment_valid || header.base_sequence > header.counter || header.counter > u32::MAX - WINDOW_SIZE {
+    let is_content_valid = match header.content {
+        Content::Empty => payload.is_empty(),
+        Content::Segment(SegmentHeader { sequence_offset, first_message_offset }) => {
+            u32::from(sequence_offset) < WINDOW_SIZE && usize::from(first_message_offset) <= payload.len()
+        }
+        Content::Repair(RepairHeader { sequence_offset, segment_count, symbol_index }) => {
+            (1..=MAX_GROUP_SEGMENT_COUNT).contains(&segment_count.into())
+                && u32::from(sequence_offset) + u32::from(segment_count) <= WINDOW_SIZE
+                && usize::from(symbol_index) < count_repair_symbols(segment_count.into())
+                && !payload.is_empty()
+        }
+    };
+    if !is_content_valid || header.base_sequence > header.counter || header.counter > u32::MAX - WINDOW_SIZE {
         return Err(FrameError::MalformedHeader);
     }
     Ok((header, payload))

@@ -5,7 +5,7 @@ use crate::frame::{FrameError, Header, InstanceId, MAX_OVERHEAD, StreamId, decod
 use crate::pacer::Pacer;
 use crate::receiver::Receiver;
 use crate::round_trip::RoundTripEstimator;
-use crate::sender::Sender;
+use crate::sender::{Selection, Sender};
 use crate::{Event, MAX_FRAME_SIZE};
 use orbital_protocol::{MissionTime, NodeId, X25519PublicKey};
 use std::collections::VecDeque;
@@ -46,6 +46,8 @@ struct Transmitter {
     key_index: Option<usize>,
     is_probe_due: bool,
     is_acknowledgement_due: bool,
+    /// The peer has answered in a one-way session, which ends after the repair symbols of its last group.
+    is_restart_due: bool,
     /// Consecutive probe timeouts.
     timeout_count: u32,
     /// The time of the first of them.
@@ -75,10 +77,15 @@ impl Transmitter {
             key_index,
             is_probe_due: true,
             is_acknowledgement_due: false,
+            is_restart_due: false,
             timeout_count: 0,
             first_timeout_time: MissionTime::ZERO,
             probe_timer_start: None,
         }
+    }
+
+    fn is_stream_finished(&self) -> bool {
+        self.sender.is_exhausted() || (self.is_restart_due && self.sender.is_group_finished())
     }
 
     /// Closes the open session, if any, and opens the one of `mode`.
@@ -162,6 +169,7 @@ impl PeerLink {
         self.last_receive_time = now;
         let previous_stream = self.receiver.as_ref().map(|receiver| receiver.stream);
         if previous_stream != Some(header.stream) {
+            self.flush_receiver(events);
             self.receiver = None;
         }
         self.update_session(now, &header, previous_stream, events);
@@ -181,11 +189,8 @@ impl PeerLink {
 
     /// A session becomes one-way only once its probes have timed out for at least `min_silence_ms`.
     pub fn handle_timeout(&mut self, now: MissionTime, min_silence_ms: u64, events: &mut VecDeque<Event>) {
-        if self.get_expiry_deadline().is_some_and(|deadline| deadline <= now)
-            && let Some(receiver) = &mut self.receiver
-        {
-            let messages = receiver.flush_messages().into_iter();
-            events.extend(messages.map(|bytes| Event::Message { peer: self.id, bytes, is_fresh: false }));
+        if self.get_expiry_deadline().is_some_and(|deadline| deadline <= now) {
+            self.flush_receiver(events);
         }
         if self.get_probe_deadline().is_some_and(|deadline| deadline <= now)
             && let Some(transmitter) = &mut self.transmitter
@@ -205,7 +210,7 @@ impl PeerLink {
                 transmitter.enter_mode(Mode::OneWay, self.id, events);
             }
         }
-        if self.transmitter.as_ref().is_some_and(|transmitter| transmitter.sender.is_exhausted()) {
+        if self.transmitter.as_ref().is_some_and(Transmitter::is_stream_finished) {
             self.restart_stream(events);
         }
     }
@@ -226,24 +231,31 @@ impl PeerLink {
         }
         let payload_size =
             (transmitter.pacer.bytes_per_s as usize).clamp(MIN_FRAME_SIZE, MAX_FRAME_SIZE) - MAX_OVERHEAD;
-        let segment_index = match transmitter.mode {
+        let selection = match transmitter.mode {
             Mode::Handshake => None,
             Mode::TwoWay => transmitter.sender.select_segment(payload_size, pull_message),
-            Mode::OneWay => transmitter.sender.select_redundant_segment(payload_size, pull_message),
+            Mode::OneWay => {
+                let key_count = if transmitter.key_index.is_some() { 1 } else { self.keys.len() };
+                transmitter.sender.select_redundant_content(payload_size, key_count, &mut || {
+                    if transmitter.is_restart_due { None } else { pull_message() }
+                })
+            }
         };
-        if segment_index.is_none() && !transmitter.is_probe_due && !transmitter.is_acknowledgement_due {
+        if selection.is_none() && !transmitter.is_probe_due && !transmitter.is_acknowledgement_due {
             transmitter.pacer.record_idle();
             return None;
         }
 
-        let (mut header, payload) = transmitter.sender.create_frame(segment_index, payload_size);
+        let (mut header, payload) = transmitter.sender.create_frame(selection.as_ref(), payload_size);
         header.requests_acknowledgement |= transmitter.is_probe_due || transmitter.mode != Mode::TwoWay;
-        header.acknowledgement = self.receiver.as_ref().map(Receiver::create_acknowledgement);
+        if !matches!(selection, Some(Selection::Repair { .. })) {
+            header.acknowledgement = self.receiver.as_ref().map(Receiver::create_acknowledgement);
+        }
         // Until the peer has shown which key it knows, consecutive frames try each of them.
         let key_index = transmitter.key_index.unwrap_or((header.counter as usize - 1) % self.keys.len());
         let KeyPair { own_key, outbound, .. } = &self.keys[key_index];
         let is_announcement_due = transmitter.timeout_count >= ANNOUNCEMENT_TIMEOUT_COUNT
-            && (segment_index.is_none() || header.counter as usize % ANNOUNCEMENT_INTERVAL < self.keys.len());
+            && (selection.is_none() || header.counter as usize % ANNOUNCEMENT_INTERVAL < self.keys.len());
         let sender_key = is_announcement_due.then_some(own_key);
         let datagram = outbound.encrypt_frame(frame_numbers, sender_key, &header, payload);
 
@@ -251,7 +263,7 @@ impl PeerLink {
         if header.requests_acknowledgement {
             transmitter.sender.record_request(send_time);
         }
-        if segment_index.is_some() || transmitter.is_probe_due {
+        if selection.is_some() || transmitter.is_probe_due {
             transmitter.probe_timer_start = Some(send_time);
         }
         (transmitter.is_probe_due, transmitter.is_acknowledgement_due) = (false, false);
@@ -261,6 +273,12 @@ impl PeerLink {
     pub fn get_deadline(&self) -> Option<MissionTime> {
         let pacer_deadline = self.transmitter.as_ref().and_then(|transmitter| transmitter.pacer.get_deadline());
         [pacer_deadline, self.get_probe_deadline(), self.get_expiry_deadline()].into_iter().flatten().min()
+    }
+
+    /// Delivers the messages behind segments that will not arrive any more.
+    fn flush_receiver(&mut self, events: &mut VecDeque<Event>) {
+        let messages = self.receiver.iter_mut().flat_map(Receiver::flush_messages);
+        events.extend(messages.map(|bytes| Event::Message { peer: self.id, bytes, is_fresh: false }));
     }
 
     fn get_mode(&self) -> Option<Mode> {
@@ -316,7 +334,10 @@ impl PeerLink {
         let has_restarted = previous_stream.is_some_and(|stream| stream.instance != header.stream.instance);
         match transmitter.mode {
             Mode::Handshake if acknowledgement.is_some() => transmitter.enter_mode(Mode::TwoWay, self.id, events),
-            Mode::OneWay if acknowledgement.is_some() => self.restart_stream(events),
+            Mode::OneWay if acknowledgement.is_some() => match transmitter.sender.is_group_finished() {
+                true => self.restart_stream(events),
+                false => transmitter.is_restart_due = true,
+            },
             Mode::TwoWay if has_restarted => self.restart_stream(events),
             Mode::TwoWay if previous_stream != Some(header.stream) => {
                 transmitter.enter_mode(Mode::TwoWay, self.id, events);

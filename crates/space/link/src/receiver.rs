@@ -1,13 +1,9 @@
 //! The receiving half of a stream: reordering, skipping of abandoned segments, and reassembly of messages.
 
-use crate::frame::{Acknowledgement, Header, StreamId};
+use crate::frame::{Acknowledgement, Content, Header, SegmentData, StreamId};
+use crate::repair::GroupDecoder;
 use crate::{LENGTH_PREFIX_SIZE, MAX_MESSAGE_SIZE};
 use std::collections::BTreeMap;
-
-struct Segment {
-    payload: Vec<u8>,
-    first_message_offset: usize,
-}
 
 pub(crate) struct Receiver {
     pub stream: StreamId,
@@ -15,24 +11,41 @@ pub(crate) struct Receiver {
     pub counter: u32,
     next_sequence: u32,
     /// Segments that wait for an earlier one. Their sequence numbers are within one window of `next_sequence`.
-    waiting_segments: BTreeMap<u32, Segment>,
+    waiting_segments: BTreeMap<u32, SegmentData>,
+    decoder: GroupDecoder,
     /// The stream's bytes from the start of the first incomplete message; `None` after a skipped segment.
     partial_message: Option<Vec<u8>>,
 }
 
 impl Receiver {
     pub fn new(stream: StreamId) -> Self {
-        Self { stream, counter: 0, next_sequence: 0, waiting_segments: BTreeMap::new(), partial_message: None }
+        Self {
+            stream,
+            counter: 0,
+            next_sequence: 0,
+            waiting_segments: BTreeMap::new(),
+            decoder: GroupDecoder::default(),
+            partial_message: None,
+        }
     }
 
     /// Applies a frame whose counter is new, and returns the messages that it completes.
     pub fn handle_frame(&mut self, header: &Header, payload: &[u8]) -> Vec<Vec<u8>> {
         self.counter = header.counter;
-        if let Some(segment) = header.segment {
-            let sequence = header.base_sequence + u32::from(segment.sequence_offset);
-            if sequence >= self.next_sequence {
-                let first_message_offset = usize::from(segment.first_message_offset);
-                self.waiting_segments.insert(sequence, Segment { payload: payload.to_vec(), first_message_offset });
+        match header.content {
+            Content::Empty => {}
+            Content::Segment(segment) => {
+                let data =
+                    SegmentData { payload: payload.to_vec(), first_message_offset: segment.first_message_offset };
+                self.insert_segment(header.base_sequence + u32::from(segment.sequence_offset), data);
+            }
+            Content::Repair(repair) => {
+                let start = header.base_sequence + u32::from(repair.sequence_offset);
+                let sequences = start..start + u32::from(repair.segment_count);
+                let decoded = self.decoder.insert_repair_symbol(sequences.clone(), repair.symbol_index, payload);
+                for (sequence, data) in sequences.zip(decoded.unwrap_or_default()) {
+                    self.insert_segment(sequence, data);
+                }
             }
         }
         self.deliver_segments(header.base_sequence)
@@ -42,7 +55,7 @@ impl Receiver {
     pub fn flush_messages(&mut self) -> Vec<Vec<u8>> {
         let last_sequence = self.waiting_segments.last_key_value().map_or(0, |(&sequence, _)| sequence);
         let messages = self.deliver_segments(last_sequence);
-        self.partial_message = None;
+        (self.partial_message, self.decoder) = (None, GroupDecoder::default());
         messages
     }
 
@@ -51,7 +64,9 @@ impl Receiver {
     }
 
     pub fn has_buffered_bytes(&self) -> bool {
-        self.has_missing_segments() || self.partial_message.as_ref().is_some_and(|bytes| !bytes.is_empty())
+        self.has_missing_segments()
+            || !self.decoder.is_empty()
+            || self.partial_message.as_ref().is_some_and(|bytes| !bytes.is_empty())
     }
 
     pub fn create_acknowledgement(&self) -> Acknowledgement {
@@ -63,6 +78,13 @@ impl Receiver {
             next_sequence: self.next_sequence,
             received_bitmap,
         }
+    }
+
+    fn insert_segment(&mut self, sequence: u32, data: SegmentData) {
+        if sequence >= self.next_sequence {
+            self.waiting_segments.insert(sequence, data.clone());
+        }
+        self.decoder.insert_segment(sequence, data);
     }
 
     /// Consumes segments in order, and skips the missing ones below `base_sequence`.
@@ -81,14 +103,14 @@ impl Receiver {
         }
     }
 
-    fn append_segment(&mut self, segment: &Segment, messages: &mut Vec<Vec<u8>>) {
+    fn append_segment(&mut self, segment: &SegmentData, messages: &mut Vec<Vec<u8>>) {
         let mut bytes = match self.partial_message.take() {
             Some(mut bytes) => {
                 bytes.extend_from_slice(&segment.payload);
                 bytes
             }
-            None if segment.first_message_offset == segment.payload.len() => return,
-            None => segment.payload[segment.first_message_offset..].to_vec(),
+            None if usize::from(segment.first_message_offset) == segment.payload.len() => return,
+            None => segment.payload[segment.first_message_offset.into()..].to_vec(),
         };
         let mut remainder = &bytes[..];
         while let Some((&[low, middle, high], content)) = remainder.split_first_chunk::<LENGTH_PREFIX_SIZE>() {
@@ -112,7 +134,7 @@ impl Receiver {
 mod tests {
     use super::*;
     use crate::WINDOW_SIZE;
-    use crate::frame::SegmentHeader;
+    use crate::frame::{RepairHeader, SegmentHeader, decode_frame};
     use proptest::collection::vec;
     use proptest::prelude::*;
 
@@ -126,10 +148,17 @@ mod tests {
             let mut receiver = Receiver::new(stream);
             for (counter, (base_sequence, sequence_offset, offset, payload)) in (200..).zip(frames) {
                 let first_message_offset = offset % (payload.len() as u16 + 1);
-                let segment = Some(SegmentHeader { sequence_offset, first_message_offset });
-                let header = Header {
-                    stream, counter, base_sequence, requests_acknowledgement: false, acknowledgement: None, segment,
+                let [segment_count, symbol_index] = offset.to_le_bytes().map(|byte| byte % 4);
+                let content = match segment_count {
+                    0 | 3 => Content::Segment(SegmentHeader { sequence_offset, first_message_offset }),
+                    _ => Content::Repair(RepairHeader { sequence_offset, segment_count, symbol_index }),
                 };
+                let header = Header {
+                    stream, counter, base_sequence, requests_acknowledgement: false, acknowledgement: None, content,
+                };
+                if decode_frame(&[borsh::to_vec(&header).unwrap(), payload.clone()].concat()).is_err() {
+                    continue;
+                }
                 receiver.handle_frame(&header, &payload);
                 prop_assert!(receiver.create_acknowledgement().next_sequence >= base_sequence);
                 prop_assert!(receiver.waiting_segments.len() < WINDOW_SIZE as usize);
