@@ -2,8 +2,11 @@
 
 use crate::Message;
 use orbital_command::courier::SignedAttestation;
-use orbital_protocol::NodeId;
+use orbital_protocol::{MissionTime, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// A one-way pass has a briefing every minute, and attestations only this often.
+const MIN_REQUEST_INTERVAL_MS: u64 = 300_000;
 
 /// What is due toward one peer.
 #[derive(Default)]
@@ -16,6 +19,7 @@ struct PeerQueues {
     attestations: BTreeMap<NodeId, SignedAttestation>,
     /// The gateways that have not answered a request for this satellite.
     awaited_gateways: BTreeSet<NodeId>,
+    last_request_time: Option<MissionTime>,
 }
 
 #[derive(Default)]
@@ -33,14 +37,18 @@ impl AttestationExchange {
     }
 
     /// Queues a request to every connected gateway.
-    pub fn request_attestations(&mut self, satellite: NodeId) {
+    pub fn request_attestations(&mut self, now: MissionTime, satellite: NodeId) {
+        let last_request_time = self.sessions.get(&satellite).and_then(|queues| queues.last_request_time);
+        if last_request_time.is_some_and(|time| now.0.abs_diff(time.0) < MIN_REQUEST_INTERVAL_MS) {
+            return;
+        }
         let mut gateways = BTreeSet::new();
         for (gateway, queues) in self.sessions.iter_mut().filter(|(peer, _)| peer.is_center()) {
             queues.outbound_requests.insert(satellite);
             gateways.insert(*gateway);
         }
         if let Some(queues) = self.sessions.get_mut(&satellite) {
-            queues.awaited_gateways = gateways;
+            (queues.awaited_gateways, queues.last_request_time) = (gateways, Some(now));
         }
     }
 

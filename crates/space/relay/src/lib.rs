@@ -18,6 +18,7 @@ mod plans;
 mod radio;
 mod record;
 mod relay;
+mod traffic;
 
 pub use briefings::Briefings;
 pub use message::{MESSAGE_FORMAT_VERSION, Message};

@@ -1,6 +1,7 @@
 //! The composition of radio, root replica and courier.
 
 use crate::attestations::AttestationExchange;
+use crate::traffic::Traffic;
 use crate::{
     Briefings, Message, NodeEvent, NodeSetup, Plans, Radio, RecordName, RecordValue, Records, StoredState, Transmit,
     Write,
@@ -13,20 +14,9 @@ use orbital_root::Replica;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// Root traffic has a pass to itself for this many bytes, so that the gate verifies commands under the newest head.
-const ROOT_HEAD_START_BYTES: usize = 16 * 1024;
-/// After that, it gets this many bytes per byte of the courier while both have something to send.
-const ROOT_WEIGHT: usize = 3;
 /// The courier's records are written at the end of a pass, or this long after the last write.
 const COURIER_WRITE_INTERVAL_MS: u64 = 600_000;
 const COURIER_RECORD_VERSION: u8 = 2;
-
-/// Bytes sent in one session.
-#[derive(Default)]
-struct Traffic {
-    root_bytes: usize,
-    courier_bytes: usize,
-}
 
 /// The layers above the radio.
 struct Protocols {
@@ -183,13 +173,16 @@ impl Relay {
             courier::SessionKind::TwoWayPass | courier::SessionKind::OneWayPass => orbital_root::SessionKind::Pass,
         };
         self.protocols.replica.open_session(now, peer, root_kind);
+        if kind == courier::SessionKind::OneWayPass {
+            self.protocols.replica.mark_session_one_way(peer);
+        }
         self.protocols.courier.open_session(now, peer, kind);
         self.protocols.briefings.open_session(peer, kind);
         if self.setup.node.is_center() {
             self.protocols.attestations.open_session(peer);
         }
         self.protocols.plans.open_session(now, peer, kind);
-        self.protocols.sessions.insert(peer, Traffic::default());
+        self.protocols.sessions.insert(peer, Traffic::new(now));
     }
 
     pub fn close_session(&mut self, peer: NodeId) {
@@ -280,6 +273,11 @@ impl Relay {
                 is_within_limit
             })
         });
+        for transmit in &transmits {
+            if let Some(traffic) = self.protocols.sessions.get_mut(&transmit.peer) {
+                traffic.record_frame(transmit.datagram.len());
+            }
+        }
         let create_request = || Message::Root(self.protocols.replica.create_head_request()).encode_message();
         transmits.extend(self.radio.poll_head_requests(now, create_request));
         transmits
@@ -386,13 +384,17 @@ impl Protocols {
         if self.briefings.is_due(now, peer) {
             self.briefings.record_sent(now, peer);
             if self.node.is_center() && self.courier.has_open_command(peer) {
-                self.attestations.request_attestations(peer);
+                self.attestations.request_attestations(now, peer);
             }
             let head_position = self.replica.get_snapshot().head.header.get_position();
             return Some(Message::Briefing(self.courier.create_briefing(now, peer, head_position)));
         }
-        let is_courier_turn = traffic.root_bytes >= ROOT_HEAD_START_BYTES + ROOT_WEIGHT * traffic.courier_bytes;
-        let urgency = if is_courier_turn { Urgency::Normal } else { Urgency::Immediate };
+        traffic.renew_budget_if_due(now);
+        let remaining_bytes =
+            traffic.get_remaining_bytes(self.replica.get_final_state().registry.committee.members.len());
+        self.replica.set_budget_exhausted(peer, remaining_bytes == 0);
+        self.courier.set_pass_budget(peer, remaining_bytes);
+        let urgency = if traffic.is_courier_turn() { Urgency::Normal } else { Urgency::Immediate };
         let message = (self.courier.poll_message(now, peer, urgency).map(Message::Courier))
             .or_else(|| self.replica.poll_message(now, peer).map(Message::Root))
             .or_else(|| {

@@ -94,8 +94,8 @@ impl LogKnowledge {
     }
 
     /// Returns the anchor that a pass carries next for `missing_path`, and counts it toward the limits.
-    pub fn take_pass_anchor(&mut self, missing_path: &[Arc<PendingAnchor>]) -> Option<Arc<Anchor>> {
-        if self.sent_byte_count >= MAX_SEPARATE_BYTES {
+    pub fn take_pass_anchor(&mut self, missing_path: &[Arc<PendingAnchor>], must_merge: bool) -> Option<Arc<Anchor>> {
+        if must_merge || self.sent_byte_count >= MAX_SEPARATE_BYTES {
             self.merged_count += 1;
             return merge_path(missing_path);
         }

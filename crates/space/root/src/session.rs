@@ -1,6 +1,6 @@
 //! The state of the exchange with one peer.
 
-use crate::{MINUTE_MS, Message, SECOND_MS, summary::Knowledge};
+use crate::{MINUTE_MS, Message, Position, SECOND_MS, summary::Knowledge};
 use orbital_protocol::{Hash, MissionTime, codec};
 use std::collections::VecDeque;
 
@@ -41,6 +41,12 @@ pub(crate) struct Session {
     pub block_streak: usize,
     /// Whether the registry has been sent on a one-way pass.
     pub has_sent_registry: bool,
+    /// Whether this one-way pass sends the blocks from the oldest on, however many they are.
+    pub is_sending_all_blocks: bool,
+    /// See [`crate::Replica::set_budget_exhausted`].
+    pub is_budget_exhausted: bool,
+    /// The highest block that the peer has listed or been sent. A replayed summary does not lower it.
+    pub highest_block: Position,
     /// The last block from this peer. Its branch is exempt from eviction, since a certificate may follow.
     pub last_block: Option<Hash>,
     summary_sent: Option<MissionTime>,
@@ -63,6 +69,10 @@ impl Session {
         self.last_activity = now;
         self.is_summary_due = true;
         self.idle_revision = None;
+    }
+
+    pub fn stop_waiting_for_summary(&mut self, now: MissionTime) {
+        self.one_way_deadline = self.one_way_deadline.map(|_| now);
     }
 
     /// Forgets what was sent, since the end of it may be lost.
@@ -133,6 +143,7 @@ impl Session {
         if needs_reply && !has_crossed {
             self.request_summary();
         }
+        self.highest_block = self.highest_block.max(knowledge.progress.tip);
         self.knowledge = Some(knowledge);
         self.summary_received = Some(now);
         self.one_way_deadline = None;

@@ -4,7 +4,7 @@ use super::queue::{Item, Rank};
 use super::report::{ReportKey, get_required_center_count};
 use super::report_store::{HeldReport, ReportStore};
 use super::reports::StoreId;
-use super::{Courier, Event, ForwardedReport, OVERDUE_MS, Share, Tag};
+use super::{Courier, Event, ForwardedReport, OVERDUE_MS, SessionKind, Share, Tag};
 use crate::HOUR_MS;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -65,6 +65,7 @@ impl Courier {
         &self,
         now: MissionTime,
         peer: NodeId,
+        kind: SessionKind,
         known: &BTreeSet<Tag>,
         is_repetition_due: impl Fn(MissionTime) -> bool,
     ) -> Vec<(Rank, Item)> {
@@ -87,7 +88,11 @@ impl Courier {
                 };
                 if is_offered && is_repetition_due(held.received_at) {
                     let rank = if is_own { Rank::OwnReport } else { Rank::CarriedReport };
-                    items.extend(held.report.clone().map(|report| (rank, Item::Report { report, lifetime_ms })));
+                    items.extend(
+                        held.report
+                            .clone()
+                            .map(|report| (held.received_at, rank, Item::Report { report, lifetime_ms })),
+                    );
                 }
             }
             let (rank, requested): (_, Vec<_>) = match id.satellite == peer {
@@ -100,10 +105,14 @@ impl Courier {
             for held in requested {
                 let proofs = held.proofs.iter().filter(|proof| !known.contains(&proof.get_tag()));
                 let proofs = proofs.take(self.count_missing_proofs(held, known));
-                items.extend(proofs.map(|proof| (rank, Item::Proof(proof.clone()))));
+                items.extend(proofs.map(|proof| (held.received_at, rank, Item::Proof(proof.clone()))));
             }
         }
-        items
+        if kind == SessionKind::OneWayPass {
+            // The budget may end before the list does, and a peer without an inventory most likely lacks the newest.
+            items.sort_by_key(|(received_at, rank, _)| rank.is_carriage().then_some(std::cmp::Reverse(*received_at)));
+        }
+        items.into_iter().map(|(_, rank, item)| (rank, item)).collect()
     }
 
     /// Lists the outcomes that `peer` has signed and may have lost with its disk, newest first.

@@ -5,7 +5,7 @@
 
 use super::bundles::Priority;
 use super::report::{Report, ReportProof};
-use orbital_protocol::{CommandBundle, CommandId, NodeId, PrincipalId};
+use orbital_protocol::{CommandBundle, CommandId, NodeId, PrincipalId, codec};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -99,6 +99,16 @@ impl SendQueue {
 
     pub fn remove_carriage(&mut self) {
         self.items.retain(|((_, rank), _)| !rank.is_carriage());
+    }
+
+    /// Returns about how many bytes the items have that are not carriage.
+    pub fn count_direct_bytes(&self) -> usize {
+        let get_size = |item: &Item| match item {
+            Item::Bundle { bundle, .. } => codec::get_encoded_size(bundle),
+            Item::Report { report, .. } => codec::get_encoded_size(report),
+            Item::Proof(proof) => codec::get_encoded_size(&(&proof.record, &proof.inclusion)),
+        };
+        self.items.iter().filter(|((_, rank), _)| !rank.is_carriage()).map(|(_, item)| get_size(item)).sum()
     }
 
     pub fn is_in_first_round(&self) -> bool {

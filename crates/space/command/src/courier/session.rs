@@ -18,6 +18,8 @@ const BLIND_OVERLAP_CHUNK_COUNT: u32 = 2;
 const MAX_BLOB_REQUEST_COUNT: usize = 256;
 /// Per pass, for data that is neither for the peer nor from this node.
 const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
+/// The budget of the pass does not apply to this part of it, so that other traffic cannot stop all carriage.
+const MIN_CARRIAGE_BYTES: usize = 12 * 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SessionKind {
@@ -60,6 +62,8 @@ pub struct Session {
     queue_revision: Option<u64>,
     routes: Option<CarrierRoutes>,
     carriage_budget: usize,
+    /// See [`Courier::set_pass_budget`].
+    remaining_pass_bytes: usize,
 }
 
 impl Session {
@@ -105,6 +109,7 @@ impl Courier {
             queue_revision: None,
             routes: None,
             carriage_budget: CARRIAGE_BUDGET_BYTES,
+            remaining_pass_bytes: usize::MAX,
         };
         self.sessions.insert(peer, session);
     }
@@ -139,6 +144,16 @@ impl Courier {
                 self.blind_cursors
                     .insert((peer, id), if has_advanced { count + BLIND_OVERLAP_CHUNK_COUNT } else { count });
             }
+        }
+    }
+
+    /// Sets the bytes of frames that the pass may still use. Only data that is for `peer` or from this node exceeds them.
+    pub fn set_pass_budget(&mut self, peer: NodeId, remaining_bytes: usize) {
+        if let Some(session) = self.sessions.get_mut(&peer) {
+            if (session.remaining_pass_bytes == 0) != (remaining_bytes == 0) {
+                session.queue_revision = None;
+            }
+            session.remaining_pass_bytes = remaining_bytes;
         }
     }
 
@@ -228,10 +243,30 @@ impl Courier {
         if urgency == Urgency::Immediate {
             return session.queue.has_urgent_cancellation().then(|| self.pop_queued_message(now, peer, session))?;
         }
+        if self.is_remaining_pass_reserved(peer, session) {
+            session.charge_budget(usize::MAX);
+        }
         session.is_chunk_turn = !session.is_chunk_turn && !session.queue.is_in_first_round();
         (session.is_chunk_turn.then(|| self.select_blob_message(peer, session)).flatten())
             .or_else(|| self.pop_queued_message(now, peer, session))
             .or_else(|| self.select_blob_message(peer, session))
+    }
+
+    /// Returns whether carriage must end, because the data for `peer` and from this node needs the rest of the pass's budget.
+    fn is_remaining_pass_reserved(&self, peer: NodeId, session: &Session) -> bool {
+        let frame_bytes_percent = match session.kind {
+            SessionKind::TwoWayPass => 110,
+            SessionKind::OneWayPass => 155,
+            SessionKind::Wan => return false,
+        };
+        if !(1..=CARRIAGE_BUDGET_BYTES - MIN_CARRIAGE_BYTES).contains(&session.carriage_budget) {
+            return false;
+        }
+        let direct_blobs = (session.blob_requests.iter())
+            .filter(|(id, _)| self.blobs.get_blob(*id).is_some() && self.is_blob_for_peer(*id, peer));
+        let chunk_bytes: u64 = direct_blobs.map(|(_, count)| u64::from(*count) * CHUNK_BYTES as u64).sum();
+        let direct_bytes = chunk_bytes + session.queue.count_direct_bytes() as u64;
+        direct_bytes * frame_bytes_percent / 100 >= session.remaining_pass_bytes as u64
     }
 
     fn select_blob_message(&self, peer: NodeId, session: &mut Session) -> Option<Message> {
@@ -262,7 +297,9 @@ impl Courier {
             .filter(|(_, held)| self.is_repetition_due(peer, session, held.received_at))
             .map(|(command, held)| (*command, held.clone()))
             .collect();
-        candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
+        // The commands of a dead satellite stay overdue for days, and must not take the budget from newer ones.
+        let is_flooded = |held: &HeldBundle| held.get_order().satellite != peer && is_overdue(now, held);
+        candidates.sort_by_key(|(_, held)| (is_flooded(held), held.bundle.leaf.time, held.bundle.index));
         candidates.retain(|(command, held)| self.should_send_bundle(now, peer, session, *command, held));
         let mut items = Vec::new();
         for (command, held) in candidates {
@@ -275,7 +312,7 @@ impl Courier {
             items.push((rank, Item::Bundle { command, operator: held.operator, bundle: held.bundle }));
         }
         let is_repetition_due = |received_at| self.is_repetition_due(peer, session, received_at);
-        items.extend(self.list_report_items(now, peer, &session.known, is_repetition_due));
+        items.extend(self.list_report_items(now, peer, session.kind, &session.known, is_repetition_due));
         items.retain(|(rank, _)| session.carriage_budget > 0 || !rank.is_carriage());
         session.queue.set_items(items);
         if session.kind == SessionKind::OneWayPass {
@@ -304,7 +341,9 @@ impl Courier {
             return false;
         }
         if target == peer || session.kind == SessionKind::Wan {
-            return true;
+            // A target that takes no command would get its whole backlog from every carrier. Gateways always send it.
+            let is_budgeted = node.is_satellite() && session.kind == SessionKind::TwoWayPass && !is_own_cancellation;
+            return !(is_budgeted && session.remaining_pass_bytes == 0 && is_overdue(now, held));
         }
         // An accepted software load still travels, because it entitles carriers to the image.
         let is_accepted = self.find_kind(target, command).is_some();
@@ -389,8 +428,12 @@ impl Courier {
         Some(Message::BlobRequests(requests))
     }
 
+    fn is_blob_for_peer(&self, id: BlobId, peer: NodeId) -> bool {
+        id == self.root.registry.contact_plan || self.bundles.has_load(peer, id)
+    }
+
     fn select_chunk(&self, peer: NodeId, session: &mut Session) -> Option<Message> {
-        let is_for_peer = |id: BlobId| id == self.root.registry.contact_plan || self.bundles.has_load(peer, id);
+        let is_for_peer = |id| self.is_blob_for_peer(id, peer);
         let has_budget = session.carriage_budget > 0;
         let (blob, index, chunk) = session.blob_requests.iter_mut().find_map(|(id, missing_count)| {
             let index = missing_count.checked_sub(1)?;

@@ -96,3 +96,24 @@ fn send_command_to_every_peer_12_hours_after_clock_correction() {
     let results = [1, 12, 13].map(|hour| has_bundles(&run_pass(&mut gateway, from_hours(hour), NodeId(4))));
     assert_eq!(results, [false, false, true]);
 }
+
+#[test]
+fn send_every_direct_command_and_few_carried_ones_beyond_pass_budget() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    for nonce in 0..60 {
+        gateway.insert_bundle(START, Source::Local, ledger.log_order(&create_routine(nonce), &BOTH_OPERATORS)).unwrap();
+    }
+    for (peer, remaining_bytes, expected) in [(TARGET, 0, 60..61), (NodeId(1), 0, 1..30), (NodeId(2), 160_000, 60..61)]
+    {
+        gateway.open_session(START, peer, SessionKind::OneWayPass);
+        gateway.set_pass_budget(peer, remaining_bytes);
+        let count_commands = |message| match message {
+            Message::Bundles { leaves, .. } => leaves.len(),
+            _ => 0,
+        };
+        let messages = std::iter::from_fn(|| gateway.poll_message(START, peer, Urgency::Normal));
+        let command_count: usize = messages.map(count_commands).sum();
+        assert!(expected.contains(&command_count), "peer {peer}: command_count {command_count}");
+    }
+}

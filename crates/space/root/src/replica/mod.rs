@@ -133,6 +133,8 @@ pub struct Replica {
     rejoin_nonce: [u8; 16],
     /// When a withheld vote is signed at the latest.
     vote_deadline: Option<MissionTime>,
+    /// The final head at the last timeout, and the time of the first timeout with that head.
+    observed_head: (crate::Position, MissionTime),
     schedule: Schedule,
     /// Only satellites have one.
     monitor: Option<Monitor>,
@@ -199,6 +201,7 @@ impl Replica {
             has_exchanged_state: false,
             rejoin_nonce: [0; 16],
             vote_deadline: None,
+            observed_head: Default::default(),
             schedule: Schedule::new(now),
             monitor: None,
             changed_plan: None,

@@ -15,8 +15,45 @@ use std::{collections::BTreeMap, sync::Arc};
 
 /// Votes wait for at most this many blocks, so that a slow link finalizes the blocks that it has carried.
 const MAX_BLOCK_STREAK: usize = 32;
+/// A one-way pass sends this many bytes of the newest blocks, and assumes that the peer has the others.
+const MAX_ONE_WAY_BLOCK_BYTES: usize = 64 * 1024;
+/// That may be why the final head stands still. After this long, half of the one-way passes start at the oldest block.
+const STALL_TIMEOUT_MS: u64 = 6 * 60 * crate::MINUTE_MS;
+
+/// What a session may send now.
+#[derive(Clone, Copy)]
+struct SendLimits {
+    kind: SessionKind,
+    block_streak: usize,
+    is_budget_exhausted: bool,
+    /// The blocks up to this position are sent only within the budget. `None`: all blocks are.
+    last_budgeted_block: Option<Position>,
+}
+
+impl SendLimits {
+    fn allows_block(self, block: BlockId) -> bool {
+        !self.is_budget_exhausted || self.last_budgeted_block.is_some_and(|last| Position::from(block) > last)
+    }
+}
 
 impl Replica {
+    /// Reports that no summary will arrive in the open session with `peer`.
+    pub fn mark_session_one_way(&mut self, peer: NodeId) {
+        if let Some(session) = self.sessions.get_mut(&peer) {
+            session.stop_waiting_for_summary(self.now);
+        }
+    }
+
+    /// While the byte budget of its pass is exhausted, `peer` gets no complaints that may lack an honest signer,
+    /// only merged anchors, no block twice, and no old blocks that it is not known to lack.
+    pub fn set_budget_exhausted(&mut self, peer: NodeId, is_exhausted: bool) {
+        if let Some(session) =
+            self.sessions.get_mut(&peer).filter(|session| session.is_budget_exhausted != is_exhausted)
+        {
+            (session.is_budget_exhausted, session.idle_revision) = (is_exhausted, None);
+        }
+    }
+
     /// Returns the next message for `peer`, and assumes that it arrives unless the session closes.
     pub fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
         let session = self.sessions.get_mut(&peer).filter(|session| session.kind.is_some())?;
@@ -30,16 +67,22 @@ impl Replica {
             return None;
         }
         let mut knowledge = session.knowledge.take()?;
-        let (block_streak, kind) = (session.block_streak, session.kind?);
-        let message = self.select_message(&mut knowledge, kind, block_streak);
+        let Session { block_streak, is_budget_exhausted, is_sending_all_blocks, .. } = *session;
+        let last_budgeted_block =
+            (!is_sending_all_blocks || session.summary_received.is_some()).then_some(session.highest_block);
+        let limits = SendLimits { kind: session.kind?, block_streak, is_budget_exhausted, last_budgeted_block };
+        let message = self.select_message(&mut knowledge, limits);
         let (revision, has_new_registry) = (self.revision, self.get_final_state().registry.governance_sequence > 0);
         let session = self.sessions.get_mut(&peer)?;
         session.block_streak = if matches!(message, Some(Message::Block(_))) { block_streak + 1 } else { 0 };
+        if let Some(Message::Block(signed)) = &message {
+            session.highest_block = session.highest_block.max(signed.block.compute_id().into());
+        }
         match &message {
             Some(message) => knowledge.record_message(message),
             // The peer of a one-way pass may have an old registry. It is large, so it goes in a second round.
             None if session.summary_received.is_none() && has_new_registry && !session.has_sent_registry => {
-                session.has_sent_registry = true;
+                (session.has_sent_registry, session.is_sending_all_blocks) = (true, true);
                 session.knowledge = Some(Knowledge::default());
                 return self.poll_message(now, peer);
             }
@@ -50,11 +93,24 @@ impl Replica {
     }
 
     pub(super) fn handle_session_timeouts(&mut self) {
-        let Progress { committee_epoch, registry_hash, .. } = self.get_progress();
+        let Progress { committee_epoch, registry_hash, head, .. } = self.get_progress();
+        let (last_head, head_time) = self.observed_head;
+        self.observed_head = (head, if head == last_head { head_time.min(self.now) } else { self.now });
+        let is_stalled = self.now.get_ms_since(self.observed_head.1) >= STALL_TIMEOUT_MS;
         for session in self.sessions.values_mut() {
             if session.handle_timeout(self.now) {
                 let mut knowledge = Knowledge::default();
                 knowledge.progress = Progress { committee_epoch, registry_hash, ..Progress::default() };
+                // A hash of the time is independent of the periods of any plan.
+                let draw = Hash::compute(&self.now.0.to_le_bytes()).0[0];
+                session.is_sending_all_blocks = is_stalled && draw.is_multiple_of(2);
+                let mut byte_count = 0;
+                for node in self.tree.get_tip_chain().iter().rev().filter(|_| !session.is_sending_all_blocks) {
+                    if byte_count >= MAX_ONE_WAY_BLOCK_BYTES {
+                        knowledge.record_message(&Message::Block(Arc::clone(&node.signed)));
+                    }
+                    byte_count += codec::get_encoded_size(&node.signed);
+                }
                 session.knowledge = Some(knowledge);
             }
         }
@@ -129,7 +185,7 @@ impl Replica {
     }
 
     /// Every message follows what it depends on, so any prefix of a session is useful.
-    fn select_message(&self, peer: &mut Knowledge, kind: SessionKind, block_streak: usize) -> Option<Message> {
+    fn select_message(&self, peer: &mut Knowledge, limits: SendLimits) -> Option<Message> {
         let own = self.get_progress();
         if peer.progress.committee_epoch > own.committee_epoch {
             return None;
@@ -149,18 +205,18 @@ impl Replica {
         if let Some(message) = self.select_heartbeat(peer).or_else(|| self.select_complaints(peer, honest_threshold)) {
             return Some(message);
         }
-        if block_streak.is_multiple_of(MAX_BLOCK_STREAK)
-            && let Some(message) = self.select_endorsement(peer, kind).or_else(|| self.select_votes(peer))
+        if limits.block_streak.is_multiple_of(MAX_BLOCK_STREAK)
+            && let Some(message) = self.select_endorsement(peer, limits.kind).or_else(|| self.select_votes(peer))
         {
             return Some(message);
         }
-        (self.select_block(peer))
-            .or_else(|| self.select_endorsement(peer, kind))
+        (self.select_block(peer, limits))
+            .or_else(|| self.select_endorsement(peer, limits.kind))
             .or_else(|| self.select_votes(peer))
             .or_else(|| self.select_release(peer))
             .or_else(|| self.select_reports(peer))
-            .or_else(|| self.select_item(peer, kind))
-            .or_else(|| self.select_complaints(peer, 1))
+            .or_else(|| self.select_item(peer, limits))
+            .or_else(|| self.select_complaints(peer, 1).filter(|_| !limits.is_budget_exhausted))
     }
 
     fn select_head(&self, peer: &mut Knowledge, own: &Progress) -> Message {
@@ -210,7 +266,7 @@ impl Replica {
     }
 
     /// The certified block's chain precedes the tip's, and endorsed branches follow. They differ only around a view change.
-    fn select_block(&self, peer: &Knowledge) -> Option<Message> {
+    fn select_block(&self, peer: &Knowledge, limits: SendLimits) -> Option<Message> {
         let certified = self.get_certified(Phase::Prepare);
         let is_above_head = |id: &BlockId| id.height > peer.progress.head.height && id.view >= peer.progress.head.view;
         let is_missing = |id: &BlockId| is_above_head(id) && !peer.has_block(id);
@@ -223,7 +279,11 @@ impl Replica {
                 self.tree.list_ancestry(&branch.endorsed.hash).take_while(|node| is_missing(&node.id)).last()
             })
         };
-        certified_node.or_else(tip_node).or_else(branch_node).map(|node| Message::Block(Arc::clone(&node.signed)))
+        certified_node
+            .or_else(tip_node)
+            .or_else(branch_node)
+            .filter(|node| limits.allows_block(node.id))
+            .map(|node| Message::Block(Arc::clone(&node.signed)))
     }
 
     /// Returns the prepare certificate or a batch of votes, for blocks that the peer has.
@@ -263,7 +323,7 @@ impl Replica {
 
     /// The log of which the peer lacks the fewest anchors goes first, so that a flood of one center delays no other.
     /// Evidence follows the anchors of its log, or it would orphan the entries that both branches share.
-    fn select_item(&self, peer: &mut Knowledge, kind: SessionKind) -> Option<Message> {
+    fn select_item(&self, peer: &mut Knowledge, limits: SendLimits) -> Option<Message> {
         let mut missing_paths = Vec::new();
         for (log, path) in self.pool.list_paths() {
             let missing_path = peer.logs.entry(log).or_default().find_missing_path(path);
@@ -278,8 +338,10 @@ impl Replica {
             return Some(Message::Item(item.clone()));
         }
         let (log, path) = missing_paths.into_iter().min_by_key(|(_, path)| path.len())?;
-        let anchor = match kind {
-            SessionKind::Pass => peer.logs.entry(log).or_default().take_pass_anchor(path)?,
+        let anchor = match limits.kind {
+            SessionKind::Pass => {
+                peer.logs.entry(log).or_default().take_pass_anchor(path, limits.is_budget_exhausted)?
+            }
             SessionKind::Wan => Arc::clone(&path[0].anchor),
         };
         Some(Message::Item(Item::Anchor(anchor)))

@@ -120,3 +120,52 @@ fn merge_overlapping_anchors_into_one_item() {
     });
     assert_eq!(items, Some(vec![forge.create_anchor(TestFleet::LOG, 0, 47)]));
 }
+
+const LONG_CHAIN_LENGTH: u64 = 256;
+
+fn start_voter_with_long_chain() -> Replica {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let (mut replica, mut block) = (forge.start_voter(StoredState::Provisioned), forge.get_genesis_block());
+    for height in 0..LONG_CHAIN_LENGTH {
+        block = forge.build_child(&block, 1, height as u16 % 8);
+        deliver(&mut replica, forge.sign_block(&block, None));
+    }
+    replica
+}
+
+fn poll_block_heights(replica: &mut Replica, now: MissionTime, peer: NodeId) -> Vec<u64> {
+    let get_height = |message| match message {
+        Message::Block(signed) => Some(signed.block.compute_id().height),
+        _ => None,
+    };
+    std::iter::from_fn(|| replica.poll_message(now, peer)).filter_map(get_height).collect()
+}
+
+#[test]
+fn exceed_pass_budget_only_for_first_copy_of_each_block() {
+    let (mut replica, peer) = (start_voter_with_long_chain(), NodeId(2));
+    replica.open_session(MissionTime::ZERO, peer, SessionKind::Pass);
+    for (minute, is_exhausted, expected_count) in
+        [(0, true, LONG_CHAIN_LENGTH), (1, true, 0), (2, false, LONG_CHAIN_LENGTH)]
+    {
+        let now = MissionTime(minute * MINUTE_MS);
+        replica.handle_message(now, peer, Message::Summary(Default::default()));
+        replica.set_budget_exhausted(peer, is_exhausted);
+        assert_eq!(poll_block_heights(&mut replica, now, peer).len() as u64, expected_count, "minute {minute}");
+    }
+}
+
+#[test]
+fn start_one_way_pass_at_oldest_block_only_while_stalled() {
+    let (mut replica, peer, mut oldest_count) = (start_voter_with_long_chain(), NodeId(2), 0);
+    for now in (0..40).map(|hour| MissionTime(hour * HOUR_MS)) {
+        replica.open_session(now, peer, SessionKind::Pass);
+        replica.mark_session_one_way(peer);
+        replica.handle_timeout(now);
+        let heights = poll_block_heights(&mut replica, now, peer);
+        assert_eq!(heights, Vec::from_iter(heights[0]..=LONG_CHAIN_LENGTH));
+        assert!(heights[0] > 1 || now.0 >= 6 * HOUR_MS, "now {now}");
+        oldest_count += u32::from(heights[0] == 1);
+    }
+    assert!((8..26).contains(&oldest_count), "oldest_count {oldest_count}");
+}
