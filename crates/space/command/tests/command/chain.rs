@@ -198,10 +198,10 @@ fn encode_chain_and_courier_records_as_known() {
     assert_eq!(
         digests.map(|digest| digest.to_string()),
         [
-            "b38801a67c9783ccc7c2aad3e1fe4846467b3ffb8ffe2df60056b067a786f2b2",
-            "098a2dc931cf0fcf10a0e4e9b3fbefb76d5586f31e36be69e798d33ede9dd9d9",
-            "9b2d6bd7b98f2e8a23b9190321baeb74b27bf4a08d0056f87cc1fd669689f7a8",
-            "06a6b3171c6d24bf6a64c9eddb0c2ae9350df71503061f9afdba7ac119337663"
+            "10b91acc41a4070de2907afe446a09d14e91d003438c3c85e34b56d9cd9b5dc8",
+            "781a3e05e34f873f8671e7d863139f41303e66526f99feee859b6172d45c6e54",
+            "68691bd4676681203e9f1f2f993b9fce565a0dd4d646f37dd19b2ad98b35fd94",
+            "0d6d1538519cfd5953cabe2abccd02108ac069aebb9330c3a162026d2522eb0c"
         ]
     );
 }
