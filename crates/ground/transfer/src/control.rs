@@ -2,7 +2,7 @@
 //!
 //! A proof shows that an entry is in the log, but none shows that a list of entries is complete. So the log's
 //! validators are asked in turn, and a range counts as complete once more of them than can be faulty have listed it.
-//! An entry is stored as soon as one of them proves it, and is proven again after each anchor until the root has ruled.
+//! An entry is stored as soon as one of them proves it, and is proven again under newer anchors until the root has ruled.
 //!
 //! The driver contract is that of [`crate::Replicator`].
 
@@ -11,6 +11,9 @@ use orbital_protocol::*;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The proofs of the entries above the anchor are renewed at most this often. Each renewal costs every validator of every
+/// other center five signature checks per entry, and a faster clock brings several anchors per second.
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 #[must_use]
@@ -35,10 +38,13 @@ pub struct ControlFollower {
     record: EpochRecord,
     /// The complete, root-final size at the start.
     stored_size: u64,
-    /// By validator key: the index below which every entry that the validator listed is stored under `record`.
+    /// By validator key: the index below which every entry that the validator listed is stored.
     listed_sizes: BTreeMap<Ed25519PublicKey, u64>,
-    /// The entries above the final size that are stored under `record`, with whether the root has ruled on each.
+    /// The entries above the final size that need no new proof now, with whether the root has ruled on each.
     proven_indexes: BTreeMap<u64, bool>,
+    /// Whether `record` has changed since the last renewal.
+    has_outdated_proofs: bool,
+    earliest_renewal_at: Duration,
     exchanges: BTreeMap<SourceId, Exchange>,
     next_source_index: usize,
     poll_at: Duration,
@@ -62,6 +68,8 @@ impl ControlFollower {
             stored_size,
             listed_sizes: BTreeMap::new(),
             proven_indexes: BTreeMap::new(),
+            has_outdated_proofs: false,
+            earliest_renewal_at: Duration::ZERO,
             exchanges: BTreeMap::new(),
             next_source_index: first_source_index,
             poll_at: Duration::ZERO,
@@ -73,10 +81,8 @@ impl ControlFollower {
         let record = head.state.get_record(self.get_log()).expect("a newer head names every earlier log");
         self.head = head;
         if record != self.record {
-            let (final_size, anchor_size) = (self.get_final_size(), self.record.checkpoint.size);
-            self.listed_sizes.values_mut().for_each(|size| *size = anchor_size.min(*size));
-            self.proven_indexes.retain(|index, is_ruled| *is_ruled && *index >= final_size);
-            self.record = record;
+            self.discard_unruled_proofs(if record.status.is_active() { record.checkpoint.size } else { u64::MAX });
+            (self.record, self.has_outdated_proofs) = (record, true);
         }
     }
 
@@ -91,6 +97,10 @@ impl ControlFollower {
     pub fn poll_effects(&mut self, now: Duration) -> ControlEffects {
         if self.get_deadline().is_some_and(|deadline| deadline <= now) {
             self.poll_at = now + POLL_INTERVAL;
+            if self.has_outdated_proofs && now >= self.earliest_renewal_at {
+                self.discard_unruled_proofs(u64::MAX);
+                (self.has_outdated_proofs, self.earliest_renewal_at) = (false, now + MIN_RENEWAL_INTERVAL);
+            }
             self.request_indexes();
         }
         std::mem::take(&mut self.effects)
@@ -113,6 +123,13 @@ impl ControlFollower {
     /// Returns the index below which every control entry is stored with a root-final proof.
     pub fn get_final_size(&self) -> u64 {
         self.stored_size.max(self.get_complete_size().min(self.record.checkpoint.size))
+    }
+
+    /// Causes new requests for the entries below `end_index` on which the root had not ruled.
+    fn discard_unruled_proofs(&mut self, end_index: u64) {
+        let (final_size, anchor_size) = (self.get_final_size(), self.record.checkpoint.size);
+        self.listed_sizes.values_mut().for_each(|size| *size = anchor_size.min(*size));
+        self.proven_indexes.retain(|index, is_ruled| *index >= if *is_ruled { final_size } else { end_index });
     }
 
     fn get_log(&self) -> LogId {

@@ -114,3 +114,31 @@ fn store_every_control_entry_and_its_root_proof_despite_two_faulty_sources() {
         );
     }
 }
+
+#[test]
+fn renew_pending_proofs_less_often_than_anchors_arrive() {
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
+    let head = Arc::new(fleet.genesis.create_snapshot());
+    let follower = ControlFollower::new(fleet.create_verifier(), head.clone(), LOG, 0, 0);
+    let (log, now, statuses) = Default::default();
+    let mut network =
+        ControlNetwork { fleet, head: head.clone(), log, follower, now, statuses, alter_response: |_| {} };
+    let mut heads = vec![head];
+    for index in 0..20 {
+        network.append_commands(1);
+        heads.push(Arc::new(network.fleet.finalize_log(&heads[index], &network.log, LOG)));
+    }
+    network.append_commands(1);
+    let mut renewal_seconds = Vec::new();
+    for second in 0..60 {
+        network.head = heads[second.min(20)].clone();
+        network.follower.handle_head(network.head.clone());
+        // Each new proof of the last entry overwrites this value.
+        network.statuses.insert(209, EntryStatus::Contested);
+        network.run_for(Duration::from_secs(1));
+        if network.statuses[&209] == EntryStatus::GroundFinal {
+            renewal_seconds.push(second);
+        }
+    }
+    assert_eq!((renewal_seconds, network.count_entries(EntryStatus::RootFinal)), (vec![0, 1, 16, 31], 20));
+}
