@@ -16,7 +16,7 @@ Only the last was built. The figures of the others are estimates.
 | LTP | It suits the link, but we would still have to add authentication, freshness and pacing. We did not evaluate implementations. |
 | One datagram per message, and summaries repair losses | A message of 10 frames survives 15% loss one time in five. Each repair costs a summary. |
 | A fountain or Reed-Solomon code | Better than repetition in one-way passes (about 1.3x instead of 3x), but it encodes a block of data at once, while we want to choose each message as late as possible. It is the next step if one-way passes become capacity-bound. |
-| Selective repeat with a frame counter, and repetition when no acknowledgement comes | Chosen. |
+| Selective repeat with a frame counter, and repetition when no acknowledgement comes | Chosen. A code [later](#passes-that-were-full) replaced most of the repetition. |
 
 ## Decisions
 
@@ -49,3 +49,37 @@ acknowledgements. A full status is a few bytes, and repeating it also serves a n
 
 - The frame size does not adapt to the bit error rate.
 - A peer that is powered off looks like a one-way pass. The layer above decides how much to send to a silent peer.
+
+## Passes that were full
+
+With dead satellites or one-way passes, the p99 was 460 to 1,000 kB of a 960 kB pass. A count by message type showed 100 to 340 kB
+of messages in those passes, each sent three to five times: blocks, 48 hours of others' outcomes, and the commands of dead satellites.
+
+Simulated pass p99 in kB, one seed each. Each row adds to the one above. "5 dead" is `random` with seed 5; "8 dead" is `one-way`
+with seed 6; "no WAN" is `one-way` with seed 7. The last row also has the fast path, which by itself changes these figures by under 3%.
+
+| Change | `one-way` | `no-quorum` | `ten-byzantine` | 5 dead | 8 dead | no WAN |
+|---|---|---|---|---|---|---|
+| None | 574 | 705 | 511 | 751 | 1,001 | 837 |
+| RaptorQ, a budget of 160 kB, and only the newest 64 KiB of blocks in a one-way pass | 194 | 196 | 328 | 211 | 236 | 186 |
+| Direct data reserves its part; no block twice beyond the budget; newest outcomes first; anchors unmerged | 205 | 199 | 225 | 222 | 251 | 236 |
+| The root does not wait 30 s for a summary in a one-way session; anchors merged again | 204 | 194 | 225 | 210 | 237 | 206 |
+| A budget of 140 kB | 184 | 180 | 206 | 191 | 230 | 181 |
+| Carriers leave out overdue commands beyond the budget (chosen) | 184 | 183 | 190 | 194 | 235 | 181 |
+
+By itself, the code takes a one-way transfer of 100 kB from at least 3 copies to under 1.6 bytes per byte. At 15% loss it delivers
+1,340 of 1,358 messages, where copies delivered 1,354. Short transfers are still repeated, since a recovery command may meet 40% loss.
+The library for RaptorQ has no dependencies; Reed-Solomon was not tried.
+
+| Rejected | Result |
+|---|---|
+| A budget of 125 kB | At most 3 kB less, and the p99 wait of "no WAN" rises by 4.7% instead of 3.0% |
+| 48 KiB of blocks | "8 dead" falls to 210 kB, and its p99 wait rises by 6.1% |
+| A quarter of all one-way passes start at the oldest block | "8 dead" waits 3.7% / 4.5% longer (p50 / p99). Now only a stalled node does so |
+| A hard limit on all data | On paper: a satellite that returns after a long outage would need a second pass before it votes |
+
+Wrong guess: that only silent peers fill passes. In `ten-byzantine` every pass is two-way. The peers there got the same blocks
+repeatedly, and their whole backlog of commands from every carrier.
+
+The cost shows only in the two hardest cases. In "8 dead" the p99 wait for acceptance rises by 4.6%. In "no WAN" the p99 wait for
+the root rises by 3.0%, and that for a logged outcome by 9.6%.
