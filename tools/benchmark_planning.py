@@ -145,7 +145,9 @@ def measure_schedules(arguments: argparse.Namespace, pool: ThreadPoolExecutor, b
             print(f"| {name}, {miss_probability:.0%} missed | {all_waits} | {note} |", flush=True)
 
 
-def measure_expediting(arguments: argparse.Namespace, pool: ThreadPoolExecutor, plan: Path, opportunities: Path) -> None:
+def measure_expediting(
+    arguments: argparse.Namespace, pool: ThreadPoolExecutor, plan: Path, opportunities: Path
+) -> None:
     commands = draw_commands(plan, random.Random(1))[:: max(1, COMMAND_COUNT // arguments.expedited_count)]
     runs = list(pool.map(partial(simulate_expediting, arguments.binary, plan, opportunities), commands))
     late_count = sum(error_h > 5 / 60 for _, _, error_h in runs)
@@ -159,12 +161,16 @@ def measure_problem(arguments: argparse.Namespace, name: str, directory: Path) -
     options = [f"--opportunities={opportunities}", f"--baseline={baseline}", f"--output={optimized}"]
     start_time = time.monotonic()
     report = json.loads(run_orbital(arguments.binary, "plan", "optimize", "--json", *options, *arguments.option))
-    p99s_h = [report["optimized"][key]["p99_s"] / HOUR_S for key in ("as_planned", "with_misses", "with_dead_satellite")]
+    p99s_h = [
+        report["optimized"][key]["p99_s"] / HOUR_S for key in ("as_planned", "with_misses", "with_dead_satellite")
+    ]
     print(
         f"\n{name}: optimized in {time.monotonic() - start_time:.0f} s, to a p99 of {p99s_h[0]:.2f} h (lower bound "
         f"{report['lower_bound_p99_s'] / HOUR_S:.2f}), {p99s_h[1]:.2f} with misses, {p99s_h[2]:.2f} with a dead satellite"
     )
-    print("\n| Plan | Root proof p50 / p99 (h) | On board | p99 over the baseline's two-phase floor |\n|---|---|---|---|")
+    print(
+        "\n| Plan | Root proof p50 / p99 (h) | On board | p99 over the baseline's two-phase floor |\n|---|---|---|---|"
+    )
     with ThreadPoolExecutor(arguments.job_count) as pool:
         if arguments.seed_count:
             measure_schedules(arguments, pool, baseline, optimized)
@@ -175,7 +181,9 @@ def measure_problem(arguments: argparse.Namespace, name: str, directory: Path) -
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("problems", nargs="*", default=["generated"])
-    parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parent.parent / "target/release/orbital")
+    parser.add_argument(
+        "--binary", type=Path, default=Path(__file__).resolve().parent.parent / "target/release/orbital"
+    )
     parser.add_argument("--seed-count", type=int, default=9, help="runs per plan, each with other commands and misses")
     parser.add_argument("--expedited-count", type=int, default=100, help="commands to expedite, each in its own run")
     parser.add_argument("--option", action="append", default=[], help="of the optimizer, as in --option=--seed=2")

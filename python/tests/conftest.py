@@ -49,7 +49,7 @@ class Deployment:
         return server, server.stdout.readline().split()[-1]
 
     def start_main_server(self):
-        self.server, self.url = self.start_server("--listen", "127.0.0.1:0")
+        self.server, self.url = self.start_server("--listen", "127.0.0.1:0", "--opportunities", "plan.ionrc")
 
     def stop_main_server(self):
         if self.server:

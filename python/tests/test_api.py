@@ -9,7 +9,7 @@ import httpx
 import jsonschema
 import pytest
 import yaml
-from conftest import CAMPAIGN_PATH, CENTER, HOUSEKEEPING, wait_until
+from conftest import BURN, CAMPAIGN_PATH, CENTER, HOUSEKEEPING, wait_until
 
 from orbital_ledger import ApiError, Position, create_operator_action
 
@@ -29,17 +29,21 @@ def test_match_openapi_document(deployment, operator, specification):
     http = deployment.open_http("auditor")
     campaign_id, digest = operator.issue_campaign(CAMPAIGN_PATH), http.get("/v1/dictionary").json()["digest"]
     deployment.run_orbital("campaign", "cancel", campaign_id)
+    waiting_id = operator.issue_command(4, BURN)
     for template, operations in specification["paths"].items():
         schema = (
             operations.get("get", {}).get("responses", {}).get("200", {}).get("content", {}).get("application/json")
         )
         if schema:
             parameters = {"from_ms": 0, "to_ms": 3_600_000} if template == "/v1/passes" else {}
-            identifier = campaign_id if "campaigns" in template else command_id
+            identifier = (
+                campaign_id if "campaigns" in template else waiting_id if "expediting" in template else command_id
+            )
             path = template.format(center=CENTER, satellite=4, position="0:0", id=identifier, digest=digest)
             response = http.get(path, params=parameters)
             assert response.status_code == 200 and response.json(), template
             validate_body(specification, schema["schema"], response.json())
+    operator.cancel_command(waiting_id)
     for item in http.get(f"/v1/centers/{CENTER}/entries").json()["items"]:
         position = Position.parse_text(item["position"])
         assert operator.get_entry(position).entry == item["leaf"]["entry"]

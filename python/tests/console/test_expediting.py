@@ -22,11 +22,6 @@ def test_show_gain_and_execute_over_extra_passes(sparse_deployment, page):
     command_id = deployment.create_client("operator-1").issue_command(2, BURN)
     deployment.create_client("operator-2").approve_command(command_id)
     path = f"/v1/commands/{command_id}/expediting"
-    assert "--opportunities" in deployment.open_http("auditor").get(path).json()["message"]
-
-    deployment.stop_main_server()
-    options = ("--listen", "127.0.0.1:0", "--opportunities", "plan.ionrc")
-    deployment.server, deployment.url = deployment.start_server(*options)
     http = deployment.open_http("auditor")
     page.sign_in(deployment)
     page.open_command(command_id)
@@ -35,10 +30,17 @@ def test_show_gain_and_execute_over_extra_passes(sparse_deployment, page):
     assert gain["expedited_on_board_at_ms"] < 24 * HOUR_MS and gain["pass_count"] >= 3
 
     expedite = ("plan", "expedite", "--command", command_id, "--opportunities", "plan.ionrc", "--json")
-    report = json.loads(deployment.run_orbital(*expedite, "--bookings=extra.csv", "--output=cluster/actual.ionrc").stdout)
+    report = json.loads(
+        deployment.run_orbital(*expedite, "--bookings=extra.csv", "--output=cluster/actual.ionrc").stdout
+    )
     deployment.run_orbital("plan", "update", "--add", "extra.csv", "--as", "planner")
     wait_until(lambda: http.get(path).json().get("planned_on_board_at_ms"))
     outcomes = wait_until(lambda: http.get(f"/v1/commands/{command_id}").json()["outcomes"])
-    assert outcomes[0]["kind"] == "accepted" and outcomes[0]["time"] <= report["bookings"][-1]["end_ms"]
+    assert outcomes[0]["kind"] in ("accepted", "executed")
+    assert outcomes[0]["time"] <= report["bookings"][-1]["end_ms"]
     assert http.get(path).json()["code"] == "too-late"
     assert "no pass can expedite it" in deployment.run_orbital(*expedite, check=False).stderr
+
+    deployment.stop_main_server()
+    deployment.server, deployment.url = deployment.start_server("--listen", "127.0.0.1:0")
+    assert "--opportunities" in deployment.open_http("auditor").get(path).json()["message"]

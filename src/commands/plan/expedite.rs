@@ -95,13 +95,16 @@ fn read_offline_request(arguments: &Arguments) -> anyhow::Result<Request> {
     let (opportunities, plan) = (loader.read_plan(&arguments.opportunities)?, loader.read_plan(path)?);
     let nodes = &plan.collect_nodes() | &opportunities.collect_nodes();
     let center = arguments.client.get_selected_center().or(nodes.iter().copied().find(|node| node.is_center()));
-    let command = WaitingCommand {
+    let mut command = WaitingCommand {
         fleet: Fleet::from_nodes(&nodes, arguments.model.parse_fast_quorum(&nodes)?, !arguments.no_wan),
         now: resolve_time(submit, loader.get_context(), plan.get_last_end().unwrap_or_default())?,
         center: center.context("no pass has a center; centers are the nodes from 1001")?,
         target: loader.get_context().names.parse_node(satellite).map_err(anyhow::Error::msg)?,
         votes: CastVotes::default(),
     };
+    if !arguments.model.running_fleet {
+        command.assume_cold_start(&plan);
+    }
     Ok(Request { loader, plan, opportunities, command })
 }
 

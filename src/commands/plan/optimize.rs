@@ -31,9 +31,6 @@ pub struct Arguments {
     /// An SVG plot of the waits [default: the output's path with .svg appended].
     #[arg(long, value_name = "FILE")]
     plot: Option<PathBuf>,
-    /// The gateways are already running at second 0, so the first commands need no extra passes.
-    #[arg(long)]
-    running_fleet: bool,
     /// Ignore commands after this time. Passes move forward, so those commands wait longer [default: the last command
     /// that the baseline finalizes].
     #[arg(long, value_name = "SECONDS", value_parser = parse_mission_seconds)]
@@ -106,7 +103,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         fixed: ContactPlan::new(fixed.iter().chain(listed.get_contacts()).copied()),
         fast_quorum: arguments.model.parse_fast_quorum(&baseline.collect_nodes())?,
         miss_probability: arguments.model.miss_probability,
-        is_fleet_running: arguments.running_fleet,
+        is_fleet_running: arguments.model.running_fleet,
         last_submit: arguments.last_submit_s,
         time_limit: arguments.time_limit,
         seed: arguments.seed,

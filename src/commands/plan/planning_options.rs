@@ -28,6 +28,9 @@ pub struct ModelArguments {
     /// The share of booked passes that do not occur.
     #[arg(long, default_value_t = DEFAULT_MISS_PROBABILITY, value_parser = parse_probability)]
     pub miss_probability: f64,
+    /// The gateways are already running at second 0, so the first commands can use the fast path.
+    #[arg(long)]
+    pub running_fleet: bool,
     /// The fleet's fast quorum: off, high, medium, low, or its number of votes.
     #[arg(long, default_value = "high")]
     fast_quorum: String,

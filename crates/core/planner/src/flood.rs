@@ -71,6 +71,15 @@ impl<'a> Flood<'a> {
     }
 }
 
+/// Returns when the ground first holds a quorum of prepare votes for a block of second 0.
+pub(crate) fn compute_first_sweep_end(fleet: &Fleet, links: &[Link]) -> MissionTime {
+    let mut one_sweep_fleet = fleet.clone();
+    one_sweep_fleet.quorums.fast = Some(fleet.quorums.two_phase);
+    let Some(&center) = fleet.get_centers().first() else { return MissionTime::MAX };
+    let origin = Origin { start: MissionTime::ZERO, center, target: None, votes: &CastVotes::default() };
+    Flood::new(&one_sweep_fleet).replay_command(&origin, links.iter().copied()).root_final
+}
+
 #[derive(Clone, Copy)]
 struct Knowledge<const WORD_COUNT: usize> {
     votes: [[u64; WORD_COUNT]; 3],

@@ -1,8 +1,8 @@
 //! The wait for root finality that a schedule allows: as planned, with missed passes, and with a dead satellite.
 
 use crate::Pass;
-use crate::fleet::{Fleet, Link, Quorums};
-use crate::flood::{CastVotes, Flood, Origin};
+use crate::fleet::{Fleet, Link};
+use crate::flood::{CastVotes, Flood, Origin, compute_first_sweep_end};
 use orbital_protocol::{MissionTime, NodeId};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -122,15 +122,10 @@ impl WaitModel<'_> {
             let arrival = flood.replay_command(&origin, links.iter().copied());
             if target.is_some() { arrival.on_board } else { arrival.root_final }
         };
-        let [one_sweep_fleet, two_phase_fleet] = [Some(self.fleet.quorums.two_phase), None].map(|fast| {
-            let mut fleet = self.fleet.clone();
-            fleet.quorums = Quorums { fast, ..fleet.quorums };
-            fleet
-        });
-        let fast_path_start = match self.is_cold_start {
-            true => replay_command(&mut Flood::new(&one_sweep_fleet), self.submissions.start, None, links),
-            false => self.submissions.start,
-        };
+        let mut two_phase_fleet = self.fleet.clone();
+        two_phase_fleet.quorums.fast = None;
+        let fast_path_start =
+            if self.is_cold_start { compute_first_sweep_end(self.fleet, links) } else { MissionTime::ZERO };
         let (mut flood, mut remaining) = (Flood::new(self.fleet), links);
         let compute_wait = |(start, &target): (MissionTime, &NodeId)| {
             remaining = &remaining[remaining.iter().take_while(|link| link.end <= start).count()..];

@@ -7,8 +7,8 @@ mod backups;
 mod search;
 
 use crate::fleet::{Fleet, Quorums, TRANSFER_MARGIN_MS};
-use crate::flood::{Arrival, CastVotes};
-use crate::pass::{Pass, select_contacts};
+use crate::flood::{Arrival, CastVotes, compute_first_sweep_end};
+use crate::pass::{Pass, list_two_way_passes, select_contacts};
 use crate::{BookingRules, DEFAULT_MISS_PROBABILITY};
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};
@@ -83,6 +83,16 @@ impl WaitingCommand {
         let VoteProgress { fast_voters, prepare_voters, commit_voters, is_prepared, is_final, .. } = progress;
         let votes = CastVotes { pending_proposer, fast_voters, prepare_voters, commit_voters, is_prepared, is_final };
         Self { fleet, now, center, target, votes }
+    }
+
+    /// Assumes that the gateways start at second 0. Until `plan` has brought them a quorum of votes, they endorse no
+    /// block, so a command of that time cannot count on the fast path.
+    pub fn assume_cold_start(&mut self, plan: &ContactPlan) {
+        if self.now
+            < compute_first_sweep_end(&self.fleet, &self.fleet.create_links(&list_two_way_passes(plan.get_contacts())))
+        {
+            self.fleet.quorums.fast = None;
+        }
     }
 }
 

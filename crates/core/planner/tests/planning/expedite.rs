@@ -141,6 +141,17 @@ fn book_only_missing_voters_of_live_command() {
 }
 
 #[test]
+fn disable_fast_path_until_first_sweep_ends() {
+    let plan = create_plan((1..=7).map(|satellite| (u64::from(satellite) * 60, satellite)));
+    let fast_quorums = [299, 300].map(|minute| {
+        let mut command = Problem::new(plan.clone(), plan.clone(), MissionTime(minute * MINUTE_MS)).command;
+        command.assume_cold_start(&plan);
+        command.fleet.quorums.fast
+    });
+    assert_eq!(fast_quorums, [None, Some(7)]);
+}
+
+#[test]
 fn reject_unknown_target() {
     let Problem { plan, opportunities, command } = Problem::from_seed(1);
     let result =

@@ -85,14 +85,22 @@ fn shorten_wait_within_budget_and_above_lower_bound() {
 
 #[test]
 fn shorten_two_phases_of_first_commands_after_cold_start() {
-    let (opportunities, baseline) = create_problem(2);
-    let [cold, running] = [false, true].map(|is_fleet_running| {
+    let sum_waits_ms = |seed, is_fleet_running| -> u64 {
+        let (opportunities, baseline) = create_problem(seed);
         let options = OptimizeOptions { time_limit: Some(Duration::MAX), is_fleet_running, ..Default::default() };
         let plan = run_optimizer(&opportunities, &baseline, &options).unwrap().plan;
-        let topology = Topology::new(&plan, (1..=16).map(NodeId), (1001..=1006).map(NodeId), true);
-        topology.compute_quorum_time(CENTER, CENTER, MissionTime(30 * MINUTE_MS), 11, 2).unwrap()
-    });
-    assert!(cold < running, "{cold} and {running}");
+        let satellites = plan.collect_nodes().into_iter().filter(|node| node.is_satellite()).collect::<Vec<_>>();
+        let quorum = compute_quorum_size(satellites.len());
+        let topology = Topology::new(&plan, satellites, (1001..=1006).map(NodeId), true);
+        let submissions = (0..60).map(|minute| MissionTime(minute * MINUTE_MS));
+        submissions
+            .map(|time| topology.compute_quorum_time(CENTER, CENTER, time, quorum, 2).unwrap().get_ms_since(time))
+            .sum()
+    };
+    // The geometry of a single small fleet may leave no choice.
+    let [cold_ms, running_ms] =
+        [false, true].map(|is_running| (0..3).map(|seed| sum_waits_ms(seed, is_running)).sum::<u64>());
+    assert!(cold_ms < running_ms * 95 / 100, "{cold_ms} and {running_ms}");
 }
 
 #[test]
