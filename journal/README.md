@@ -38,6 +38,8 @@ were not measured with it.
 | | [command-gate](command-gate.md) | At most one execution, despite old disks and wrong clocks |
 | | [command-delivery](command-delivery.md) | Which satellites carry commands, images and outcomes |
 | | [forecast](forecast.md) | Predicting the time of finality and of the uplink |
+| | [pass-optimizer](pass-optimizer.md) | A cheap objective for the wait, a lower bound, and what missed passes cost |
+| | [expediting](expediting.md) | The fewest extra passes for one command, and backups against misses |
 | | [gate-after-start](gate-after-start.md) | What the gate may trust after a start: holds, catch-up, clocks, and who may cancel |
 | | [outcome-chains](outcome-chains.md) | Chained outcomes, kept until they are root-final at two centers |
 | | [command-history](command-history.md) | An index that evicts nothing, and proof that a list is complete |
