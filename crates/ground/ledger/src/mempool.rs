@@ -28,6 +28,10 @@ impl PeerWeights {
         self.0[peer.get_index()]
     }
 
+    pub fn get_total_weight(&self) -> usize {
+        self.0.iter().sum()
+    }
+
     pub fn add_submission(&mut self, origin: Origin, submission: &SharedSubmission) {
         if let Some(peer) = origin.peer {
             self.0[peer.get_index()] += submission.get_weight();
@@ -105,8 +109,8 @@ impl Mempool {
         self.queues.is_empty()
     }
 
-    pub fn get_peer_weight(&self, peer: ValidatorId) -> usize {
-        self.peer_weights.get_weight(peer)
+    pub fn get_peer_weights(&self) -> &PeerWeights {
+        &self.peer_weights
     }
 
     pub fn get_submission(&self, client: PrincipalId, sequence: u64) -> Option<&SharedSubmission> {

@@ -61,8 +61,8 @@ pub struct SubmitLimits {
     pub max_submission_count: usize,
     /// Encoded size.
     pub max_bytes: usize,
-    /// While validators refuse submissions as overloaded, new ones are refused once the oldest unsent one has waited
-    /// this long. During an outage only the other two bounds apply.
+    /// While validators refuse submissions as overloaded, new ones are refused if they would wait longer than this to
+    /// be sent. During an outage only the other two bounds apply.
     pub max_overload_delay: Duration,
 }
 

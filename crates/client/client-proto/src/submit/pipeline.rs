@@ -294,3 +294,25 @@ impl Pipeline {
         (self.position, self.transmission) = (None, None);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuse_before_queue_holds_more_than_drains_in_max_overload_delay() {
+        let mut pipeline = Pipeline::new(SubmitLimits::default());
+        pipeline.shrink_window(Duration::ZERO);
+        let (log, mut max_wait) = (LogId { center: orbital_protocol::NodeId::FIRST_CENTER, epoch: 0 }, Duration::ZERO);
+        // Ten submissions arrive for each that leaves.
+        for time_ms in 1..3_000 {
+            let now = Duration::from_millis(time_ms);
+            let submission = Submission { log, client: PrincipalId(1), sequence: 0, entries: Vec::new() };
+            let _refused = pipeline.queue_submission(now, submission, Box::new(drop));
+            if let Some(sent) = pipeline.queued.pop_front_if(|_| time_ms % 10 == 0) {
+                max_wait = max_wait.max(now - sent.queue_time);
+            }
+        }
+        assert!((200..400).contains(&max_wait.as_millis()), "max_wait is {max_wait:?}");
+    }
+}

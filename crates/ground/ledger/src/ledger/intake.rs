@@ -13,6 +13,9 @@ use std::time::Duration;
 /// Submissions that arrive while this many jobs run form the next batch. A finished job counts until the driver has
 /// handled its result, so the limit exceeds the number of verification threads.
 const MAX_ADMISSION_JOB_COUNT: usize = 6;
+/// Once the peers' submissions weigh this much, each peer gets only its reserve. It bounds a lagging validator's memory.
+const SHARED_PEER_WEIGHT: usize = 24 << 20;
+const RESERVED_PEER_WEIGHT: usize = 2 << 20;
 /// How long a submission may wait in the mempool for a missing predecessor.
 const STRANDED_TIMEOUT: Duration = Duration::from_secs(10);
 /// The weight of the overdue submissions that are shown to all validators at a time. More would congest a slow link.
@@ -80,21 +83,29 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         submissions: Vec<SharedSubmission>,
         is_disseminated: bool,
     ) {
-        // An honest peer sends its own clients' submissions, and relays a few of others.
-        let max_weight = self.limits.max_waiting_weight + 4 * MAX_BATCH_WEIGHT;
         let origin = Origin { peer: Some(sender), is_disseminated };
         for submission in submissions {
             let (client, sequence) = (submission.get_client(), submission.get_sequence());
-            let weight = self.mempool.get_peer_weight(sender) + self.unverified_weights.get_weight(sender);
             if self.mempool.get_submission(client, sequence).is_some() {
                 if !is_disseminated {
                     self.unforwarded.extend(self.mempool.watch_submissions(self.now, client, sequence));
                 }
-            } else if weight + submission.get_weight() <= max_weight && sequence >= self.log.get_next_sequence(client) {
+            } else if self.has_peer_capacity(sender, submission.get_weight())
+                && sequence >= self.log.get_next_sequence(client)
+            {
                 self.unverified_weights.add_submission(origin, &submission);
                 self.unverified.push_submission(origin, submission);
             }
         }
+    }
+
+    fn has_peer_capacity(&self, peer: ValidatorId, weight: usize) -> bool {
+        let (verified, unverified) = (self.mempool.get_peer_weights(), &self.unverified_weights);
+        let peer_weight = verified.get_weight(peer) + unverified.get_weight(peer) + weight;
+        // An honest peer sends its own clients' submissions, and relays a few of others.
+        let max_weight = self.limits.max_waiting_weight + 4 * MAX_BATCH_WEIGHT;
+        let has_shared_capacity = verified.get_total_weight() + unverified.get_total_weight() < SHARED_PEER_WEIGHT;
+        peer_weight <= max_weight && (peer_weight <= RESERVED_PEER_WEIGHT || has_shared_capacity)
     }
 
     pub(super) fn start_admission_jobs(&mut self) {

@@ -101,9 +101,9 @@ pub struct Ledger<Log, Ticket> {
     forwarded_view: u64,
     inspect_mempool_at: Option<Duration>,
 
-    sent_proposals: VecDeque<proposals::SentProposal>,
-    /// The view that `partial_proposals` and `turnaround` belong to.
+    /// The view that the next three fields belong to.
     observed_view: u64,
+    sent_proposals: VecDeque<proposals::SentProposal>,
     /// The key is the height.
     partial_proposals: BTreeMap<u64, proposals::PartialProposal>,
     turnaround: TurnaroundMonitor,

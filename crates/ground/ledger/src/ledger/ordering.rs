@@ -23,6 +23,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         if self.observed_view != view {
             (self.observed_view, self.partial_proposals, self.turnaround) =
                 (view, Default::default(), Default::default());
+            self.sent_proposals.clear();
             self.admission.window.is_leader = self.get_status().leader == Some(self.own_id);
         }
         while self.failure.is_none()

@@ -148,3 +148,21 @@ fn serve_each_run_once_per_follower() {
     }
     assert_eq!(count_sent_copies(&mut network)[0], 1);
 }
+
+#[test]
+fn bound_submissions_of_all_peers_and_keep_a_reserve_for_each() {
+    let mut network = Network::start(7);
+    let mut ledger = network.ledgers.remove(&ValidatorId(7)).unwrap();
+    let mut accepted_mib = Vec::new();
+    for (peer, client) in VALIDATORS[..5].iter().zip(ALL_CLIENTS.map(PrincipalId)) {
+        let submissions = (0..200).map(|sequence| network.create_submission(client, sequence, LARGE_BYTES));
+        ledger.handle_message(*peer, Message::Disseminate(submissions.collect()));
+        let mut weight = 0;
+        while let Some(Effect::Verify(job)) = ledger.poll_effect().unwrap() {
+            weight += job.get_weight();
+            ledger.handle_verified(job.verify_submissions());
+        }
+        accepted_mib.push((weight + (1 << 19)) >> 20);
+    }
+    assert_eq!(accepted_mib, [10, 10, 4, 2, 2]);
+}
