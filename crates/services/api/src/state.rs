@@ -15,12 +15,15 @@ use orbital_orders::Dictionaries;
 use orbital_protocol::{CommandOrder, Hash, Hashed, LogId, NodeId, Registry, codec::hash_value};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
+use std::time::Duration;
 use std::{
     collections::{HashMap, hash_map},
     path::PathBuf,
     sync::{Arc, OnceLock},
 };
 use tokio::sync::{Semaphore, watch};
+
+const DICTIONARY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct ServerState {
     pub client: Client,
@@ -77,7 +80,13 @@ impl ServerState {
         let registry = self.client.get_session().get_head().state.registry.clone();
         let mut dictionaries = self.dictionaries.lock().clone();
         if !dictionaries.list_missing(&registry, orders).is_empty() {
-            dictionaries.load_missing(&registry, orders, |id| self.client.get_dictionary(id)).await;
+            // A gateway that hangs must not delay every report by the whole request timeout. This allows 1 MB/s.
+            let download_blob = |id: orbital_protocol::BlobId| async move {
+                let timeout = DICTIONARY_TIMEOUT + Duration::from_micros(id.size.into());
+                let result = tokio::time::timeout(timeout, self.client.get_dictionary(id)).await;
+                result.map_err(|_| "no gateway answered".to_owned())?.map_err(|error| error.to_string())
+            };
+            dictionaries.load_missing(&registry, orders, download_blob).await;
             self.dictionaries.lock().clone_from(&dictionaries);
         }
         (dictionaries, registry)
