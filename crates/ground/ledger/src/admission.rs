@@ -74,7 +74,7 @@ impl<Ticket> Admission<Ticket> {
     pub fn has_capacity(&self, submission: &SharedSubmission) -> bool {
         let client_weight = self.get_client_weight(submission.get_client());
         let mut max_weight = self.max_weight;
-        if client_weight > 0 && !self.has_priority(submission) && crate::knob("STATIC", 0.0) == 0.0 {
+        if client_weight > 0 && !self.has_priority(submission) {
             max_weight = max_weight.min(self.window.estimate_weight(MAX_QUEUE_DELAY).max(MIN_QUEUE_WEIGHT));
         }
         client_weight < max_weight.saturating_sub(self.weight)
@@ -83,14 +83,11 @@ impl<Ticket> Admission<Ticket> {
     /// Returns whether a new submission goes to the leader at once, past the backlog and the window.
     pub fn is_express(&self, submission: &SharedSubmission) -> bool {
         self.has_priority(submission)
-            || self.weight < LIGHT_LOAD_WEIGHT
-                && submission.get_weight() <= self.max_small_weight
-                && crate::knob("NOINLINE", 0.0) == 0.0
+            || self.weight < LIGHT_LOAD_WEIGHT && submission.get_weight() <= self.max_small_weight
     }
 
     fn has_priority(&self, submission: &SharedSubmission) -> bool {
         submission.is_urgent()
-            && crate::knob("NOURGENT", 0.0) == 0.0
             && self.get_client_weight(submission.get_client()) + submission.get_weight() <= LIGHT_LOAD_WEIGHT
     }
 

@@ -39,9 +39,9 @@ impl Default for Limits {
             max_waiting_weight: 8 << 20,
             max_clock_difference_ms: 30_000,
             propose_early: false,
-            leader_broadcast: crate::knob("LEADER", 0.0) > 0.0,
+            leader_broadcast: false,
             max_small_weight: 5 << 10,
-            target_latency: Duration::from_millis(crate::knob("TARGET", 30.0) as u64),
+            target_latency: Duration::from_millis(30),
             base_timeout: Duration::from_millis(150),
         }
     }

@@ -41,15 +41,5 @@ pub use message::{Message, Share};
 pub use orbital_bft::{Mode, SyncId};
 pub use verification::{VerificationJob, VerificationResult};
 
-/// Reads the environment variable `ORBITAL_X_{name}`, which selects a variant of an experiment.
-pub fn knob(name: &str, default: f64) -> f64 {
-    static VALUES: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(key, value)| Some((key.strip_prefix("ORBITAL_X_")?.to_owned(), value.parse().ok()?)))
-            .collect()
-    });
-    VALUES.iter().find(|(key, _)| key == name).map_or(default, |(_, value)| *value)
-}
-
 /// A record of the write-ahead log.
 pub type WalRecord = orbital_bft::Record<Batch>;

@@ -300,9 +300,7 @@ impl Mempool {
             }
             turns.push_back(items);
         }
-        if weight < min_weight
-            && !(selected.iter().any(|submission| submission.is_urgent()) && crate::knob("NOURGENT", 0.0) == 0.0)
-        {
+        if weight < min_weight && !selected.iter().any(|submission| submission.is_urgent()) {
             return Vec::new();
         }
         self.next_client = next_client.unwrap_or(self.next_client);

@@ -56,7 +56,7 @@ impl TurnaroundMonitor {
     }
 
     pub fn get_min_timeout(&self) -> Duration {
-        self.voting_time * crate::knob("TIMEOUTS", TIMEOUT_VOTING_TIME_COUNT as f64) as u32
+        self.voting_time * TIMEOUT_VOTING_TIME_COUNT
     }
 
     /// Returns when the evidence expires.
@@ -78,8 +78,6 @@ impl TurnaroundMonitor {
     }
 
     fn is_slow_for(&self, duration: Duration, min_score: u32) -> bool {
-        self.score >= min_score
-            && self.slow_period.is_some_and(|(start, end)| end - start >= duration)
-            && crate::knob("NOMONITOR", 0.0) == 0.0
+        self.score >= min_score && self.slow_period.is_some_and(|(start, end)| end - start >= duration)
     }
 }

@@ -72,14 +72,11 @@ impl SendWindow {
     /// Returns when the next burst may leave. A window that stays full opens after `timeout`, because a faulty client
     /// or leader can fill it with submissions that never commit.
     pub fn get_release_time(&self, timeout: Duration) -> Duration {
-        if crate::knob("NOWINDOW", 0.0) > 0.0 {
-            return Duration::ZERO;
-        }
         if self.weight < self.max_weight { self.next_release_at } else { self.last_release_at + timeout }
     }
 
     pub fn get_burst_weight(&self) -> usize {
-        self.max_weight / crate::knob("BURSTS", BURST_COUNT as f64) as usize
+        self.max_weight / BURST_COUNT
     }
 
     /// Returns the weight that the current rate commits in `duration`.
@@ -88,14 +85,13 @@ impl SendWindow {
     }
 
     pub fn record_release(&mut self, now: Duration, weight: usize) {
-        if self.weight >= self.max_weight && crate::knob("NOWINDOW", 0.0) == 0.0 {
+        if self.weight >= self.max_weight {
             (self.weight, self.counted_since) = (0, now);
         }
         self.weight += weight;
         self.round.peak_weight = self.round.peak_weight.max(self.weight);
-        let interval = Duration::from_secs_f64(
-            weight.min(self.max_weight) as f64 / self.get_weight_per_s() / crate::knob("GAIN", PACING_GAIN),
-        );
+        let interval =
+            Duration::from_secs_f64(weight.min(self.max_weight) as f64 / self.get_weight_per_s() / PACING_GAIN);
         self.next_release_at = self.next_release_at.max(now.saturating_sub(MAX_PACING_CREDIT)) + interval;
         self.last_release_at = now;
     }
@@ -132,28 +128,13 @@ impl SendWindow {
             let mean_weight =
                 round.committed_weight as f64 * round_count / round.origins.count_validators().max(1) as f64;
             let max_weight = (self.max_weight as f64 * factor) as usize + INCREASE_WEIGHT;
-            self.max_weight = max_weight
-                .max((mean_weight * crate::knob("FAIR", MIN_FAIR_SHARE) * factor.min(1.0)) as usize)
-                .clamp(MIN_WEIGHT, MAX_WEIGHT);
-        }
-        if crate::knob("TRACE", 0.0) > 0.0 {
-            eprintln!(
-                "WINDOW {} {} {} {} {}",
-                now.as_millis(),
-                self.latency.as_micros(),
-                self.base_latency.as_micros(),
-                self.max_weight >> 10,
-                round.peak_weight >> 10
-            );
+            self.max_weight =
+                max_weight.max((mean_weight * MIN_FAIR_SHARE * factor.min(1.0)) as usize).clamp(MIN_WEIGHT, MAX_WEIGHT);
         }
     }
 
     fn get_target(&self) -> Duration {
-        self.min_target.max(self.base_latency * 3 / 2).mul_f64(if self.is_leader {
-            crate::knob("YIELD", LEADER_TARGET_FACTOR)
-        } else {
-            1.0
-        })
+        self.min_target.max(self.base_latency * 3 / 2).mul_f64(if self.is_leader { LEADER_TARGET_FACTOR } else { 1.0 })
     }
 
     fn get_weight_per_s(&self) -> f64 {

@@ -224,7 +224,7 @@ fn create_machine_config(
         limits: Limits {
             max_clock_difference_ms,
             propose_early: config.propose_early,
-            leader_broadcast: config.leader_broadcast || defaults.leader_broadcast,
+            leader_broadcast: config.leader_broadcast,
             ..defaults
         },
         heartbeat_interval: Some(HEARTBEAT_INTERVAL),

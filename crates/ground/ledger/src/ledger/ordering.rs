@@ -74,8 +74,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                 let is_parent_certified = slot.parent.height <= self.replica.get_status().highest_committed.height;
                 let in_flight_count =
                     if self.limits.propose_early && is_parent_certified { 0 } else { slot.ancestors.len() };
-                let min_weight =
-                    crate::knob("STEP", 128.0) as usize * 1024 * in_flight_count.min(MAX_WEIGHT_STEP_COUNT);
+                let min_weight = LOADED_BATCH_WEIGHT * in_flight_count.min(MAX_WEIGHT_STEP_COUNT);
                 let max_inline_weight = if self.limits.leader_broadcast { usize::MAX } else { LOADED_BATCH_WEIGHT };
                 self.mempool.select_submissions(self.now, min_weight, max_inline_weight, |client| {
                     tip.get_next_sequence(&self.log, client)
@@ -101,7 +100,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     /// Hashes a large block's leaves in a job while the validators vote.
     fn prepare_append(&mut self, parent: BlockId, batch: &Batch) {
         let first_index = self.log.get_batch_start(parent.position, batch.time);
-        if batch.get_weight() < MIN_PREPARED_WEIGHT || crate::knob("NOPREPARE", 0.0) > 0.0 {
+        if batch.get_weight() < MIN_PREPARED_WEIGHT {
             return;
         }
         if let Some(preparation) = self.log.prepare_batch(first_index, batch.time, &batch.submissions) {

@@ -124,9 +124,6 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                 }
             }
             if !run_indexes.is_empty() {
-                if crate::knob("TRACE", 0.0) > 0.0 {
-                    eprintln!("REQUEST {} {height} {}", self.now.as_millis(), run_indexes.len());
-                }
                 self.send_message(leader, Message::RunRequest { block: partial.proposal.id, run_indexes });
             }
             if partial.proposal.is_oversized() {

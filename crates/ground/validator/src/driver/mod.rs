@@ -54,8 +54,7 @@ impl DriverHandle {
 }
 
 pub(crate) fn spawn_driver(node: &Arc<Node>, queues: DriverQueues) -> std::io::Result<JoinHandle<()>> {
-    let verify_thread_count = (std::thread::available_parallelism()?.get() - 1)
-        .clamp(1, orbital_ledger::knob("THREADS", MAX_VERIFY_THREAD_COUNT as f64) as usize);
+    let verify_thread_count = (std::thread::available_parallelism()?.get() - 1).clamp(1, MAX_VERIFY_THREAD_COUNT);
     let thread_node = node.clone();
     node.spawn_thread("consensus", move || {
         let runtime = tokio::runtime::Builder::new_current_thread()
