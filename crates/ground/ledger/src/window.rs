@@ -4,7 +4,7 @@
 //! disk of a quorum. Holding it at a target keeps the excess at its origin, where it delays no vote and no command, and
 //! where it can still be refused. `journal/ground-dissemination.md` has the measurements.
 
-use crate::ValidatorMask;
+use crate::{ValidatorMask, batch::estimate_transmission_time};
 use std::time::Duration;
 
 const MIN_WEIGHT: usize = 32 << 10;
@@ -24,6 +24,7 @@ const BURST_COUNT: usize = 6;
 const PACING_GAIN: f64 = 1.25;
 /// How much of a late timer the next bursts make up for.
 const MAX_PACING_CREDIT: Duration = Duration::from_millis(2);
+const MAX_BACKOFF_EXPONENT: u32 = 3;
 
 /// The samples from one adjustment until the commit of a submission that was released after it.
 #[derive(Default)]
@@ -44,6 +45,8 @@ pub(crate) struct SendWindow {
     /// The weight that was released since `counted_since`, and is neither committed nor rejected.
     weight: usize,
     counted_since: Duration,
+    /// How often a full window has opened by its timeout since the last commit.
+    expiry_count: u32,
     last_release_at: Duration,
     next_release_at: Duration,
     /// The mean of the last round.
@@ -61,6 +64,7 @@ impl SendWindow {
             max_weight: INITIAL_WEIGHT,
             weight: 0,
             counted_since: Duration::ZERO,
+            expiry_count: 0,
             last_release_at: Duration::ZERO,
             next_release_at: Duration::ZERO,
             latency: target_latency / 16,
@@ -72,7 +76,11 @@ impl SendWindow {
     /// Returns when the next burst may leave. A window that stays full opens after `timeout`, because a faulty client
     /// or leader can fill it with submissions that never commit.
     pub fn get_release_time(&self, timeout: Duration) -> Duration {
-        if self.weight < self.max_weight { self.next_release_at } else { self.last_release_at + timeout }
+        if self.weight < self.max_weight {
+            self.next_release_at
+        } else {
+            self.last_release_at + (timeout + estimate_transmission_time(self.weight)) * (1 << self.expiry_count)
+        }
     }
 
     pub fn get_burst_weight(&self) -> usize {
@@ -86,7 +94,8 @@ impl SendWindow {
 
     pub fn record_release(&mut self, now: Duration, weight: usize) {
         if self.weight >= self.max_weight {
-            (self.weight, self.counted_since) = (0, now);
+            (self.weight, self.counted_since, self.max_weight) = (0, now, (self.max_weight / 4).max(MIN_WEIGHT));
+            self.expiry_count = (self.expiry_count + 1).min(MAX_BACKOFF_EXPONENT);
         }
         self.weight += weight;
         self.round.peak_weight = self.round.peak_weight.max(self.weight);
@@ -111,6 +120,7 @@ impl SendWindow {
     pub fn record_latency(&mut self, now: Duration, released_at: Duration) {
         self.round.latency_sum += now - released_at;
         self.round.sample_count += 1;
+        self.expiry_count = 0;
         if released_at < self.round.started_at {
             return;
         }

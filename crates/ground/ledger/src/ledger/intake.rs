@@ -3,7 +3,7 @@
 use super::Ledger;
 use crate::{
     Effect, LedgerLog, Message, Outcome, Rejection, Reply, SharedSubmission, VerificationJob,
-    batch::MAX_BATCH_WEIGHT,
+    batch::{MAX_BATCH_WEIGHT, estimate_transmission_time},
     mempool::Origin,
     verification::{JOB_WEIGHT, Purpose, split_by_weight},
 };
@@ -20,6 +20,8 @@ const RESERVED_PEER_WEIGHT: usize = 2 << 20;
 const STRANDED_TIMEOUT: Duration = Duration::from_secs(10);
 /// The weight of the overdue submissions that are shown to all validators at a time. More would congest a slow link.
 const MAX_OVERDUE_WEIGHT: usize = 32 << 10;
+/// Retransmissions are this many of their transmission times apart, so that they cannot sustain a congestion.
+const RETRANSMISSION_SPACING: u32 = 16;
 /// A validator that finds the leader slow shows the others this many submissions per timeout.
 const PROBE_COUNT_PER_TIMEOUT: u32 = 4;
 
@@ -169,7 +171,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         let (status, timeout) = (self.get_status(), self.replica.get_status().timeout);
         if std::mem::replace(&mut self.forwarded_view, status.view) != status.view {
             let pending = self.mempool.list_clients().flat_map(|client| self.mempool.list_forwardable(client));
-            let unknown = pending.filter(|(_, origin)| !origin.is_disseminated);
+            let unknown = pending.filter(|(_, origin)| origin.peer.is_some() || !origin.is_disseminated);
             self.unforwarded.extend(unknown.map(|(submission, _)| submission.clone()));
         }
         let submissions = std::mem::take(&mut self.unforwarded);
@@ -191,7 +193,6 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         let timeout = self.replica.get_status().timeout;
         let interval = timeout / 2;
         if self.is_due(self.inspect_mempool_at) {
-            self.inspect_mempool_at = None;
             self.mempool.remove_stranded(self.now.saturating_sub(STRANDED_TIMEOUT));
             let overdue = self.mempool.list_overdue(self.now.saturating_sub(interval));
             let oldest = split_by_weight(overdue.iter().cloned(), MAX_OVERDUE_WEIGHT).next();
@@ -200,6 +201,11 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             let is_broadcast = |submission| oldest.iter().flatten().any(|other| other == submission);
             self.unforwarded
                 .extend(pending.map(|(submission, _)| submission).filter(|item| !is_broadcast(*item)).cloned());
+            let broadcast_weight: usize = oldest.iter().flatten().map(SharedSubmission::get_weight).sum();
+            let forwarded_weight: usize = self.unforwarded.iter().map(SharedSubmission::get_weight).sum();
+            let transmission_time =
+                estimate_transmission_time(broadcast_weight + forwarded_weight / self.validator_count);
+            self.inspect_mempool_at = Some(self.now + interval.max(transmission_time * RETRANSMISSION_SPACING));
             self.effects.extend(oldest.map(Message::Forward).map(Effect::Broadcast));
             self.forward_submissions();
         }

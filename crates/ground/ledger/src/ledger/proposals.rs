@@ -10,7 +10,7 @@ use orbital_protocol::{PrincipalId, ValidatorId, compute_quorum_size};
 use std::time::Duration;
 
 /// A follower waits for a run from its origin for the timeout over this, and then asks the leader.
-const REQUEST_DELAY_DIVISOR: u32 = 6;
+const REQUEST_DELAY_DIVISOR: u32 = 3;
 /// How long a client's submissions stay inline after more followers than can be faulty have lacked one.
 const INLINE_PERIOD: Duration = Duration::from_secs(2);
 
@@ -85,7 +85,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         }
         self.measure_turnaround(id.height, proposal.runs.iter().filter_map(SubmissionRun::get_start));
         let arrived_at = self.partial_proposals.get(&id.height).map_or(self.now, |partial| partial.arrived_at);
-        let request_at = Some(arrived_at + self.limits.base_timeout / REQUEST_DELAY_DIVISOR);
+        let request_at = Some(arrived_at + self.replica.get_status().timeout / REQUEST_DELAY_DIVISOR);
         let is_run_requested = vec![false; proposal.runs.len()];
         self.partial_proposals
             .insert(id.height, PartialProposal { proposal, arrived_at, request_at, is_run_requested });

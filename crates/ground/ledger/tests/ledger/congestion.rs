@@ -81,10 +81,23 @@ fn fill_capped_links_fairly_and_keep_view_and_command_latency_under_sudden_overl
 
 #[test]
 fn keep_view_under_overload_with_largest_submissions() {
-    let mut load = Load::new(NS_PER_BYTE);
-    load.run_load(5_000, &VALIDATORS, 256_000, 30);
-    assert_eq!(load.get_view(), 1);
-    assert!(ALL_CLIENTS.map(PrincipalId).all(|client| load.latencies[&client].len() > 20));
+    for (ns_per_byte, min_commit_count) in [(NS_PER_BYTE, 20), (2 * NS_PER_BYTE, 10)] {
+        let mut load = Load::new(ns_per_byte);
+        load.run_load(5_000, &VALIDATORS, 256_000, 30);
+        assert_eq!(load.get_view(), 1, "ns_per_byte is {ns_per_byte}");
+        assert!(ALL_CLIENTS.map(PrincipalId).all(|client| load.latencies[&client].len() > min_commit_count));
+    }
+}
+
+#[test]
+fn keep_throughput_on_links_that_are_slower_than_timeouts_expect() {
+    // The links have 67 and 25 Mbit/s, and carry at most 379 and 607 submissions.
+    for (ns_per_byte, byte_count, interval_ms, min_commit_count) in [(120, 256_000, 85, 320), (320, 60_000, 20, 380)] {
+        let mut load = Load::new(ns_per_byte);
+        load.run_load(10_000, &VALIDATORS, byte_count, interval_ms);
+        let commit_count: usize = ALL_CLIENTS.map(|client| load.latencies[&PrincipalId(client)].len()).sum();
+        assert!(commit_count > min_commit_count, "commit_count is {commit_count} at ns_per_byte {ns_per_byte}");
+    }
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn propose_inline_after_origin_has_withheld_submission_from_followers() {
     });
     for sequence in 0..3 {
         network.submit_at(ValidatorId(2), create_large_submission(&network, sequence));
-        network.run_for(Duration::from_millis(50));
+        network.run_for(Duration::from_millis(70));
         assert_eq!(network.get_status(ValidatorId(7)).size, sequence + 1);
         assert_eq!(*request_count.borrow(), 5);
     }
