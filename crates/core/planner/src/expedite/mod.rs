@@ -85,12 +85,12 @@ impl WaitingCommand {
         Self { fleet, now, center, target, votes }
     }
 
-    /// Assumes that the gateways start at second 0. Until `plan` has brought them a quorum of votes, they endorse no
-    /// block, so a command of that time cannot count on the fast path.
+    /// Assumes that the gateways start with `plan`, if it begins at second 0. Until it has brought them a quorum of
+    /// votes, they endorse no block, so a command of that time cannot count on the fast path.
     pub fn assume_cold_start(&mut self, plan: &ContactPlan) {
-        if self.now
-            < compute_first_sweep_end(&self.fleet, &self.fleet.create_links(&list_two_way_passes(plan.get_contacts())))
-        {
+        let links = self.fleet.create_links(&list_two_way_passes(plan.get_contacts()));
+        let begins_at_zero = links.first().is_some_and(|link| link.start.0 <= BookingRules::default().max_interval_ms);
+        if begins_at_zero && self.now < compute_first_sweep_end(&self.fleet, &links) {
             self.fleet.quorums.fast = None;
         }
     }

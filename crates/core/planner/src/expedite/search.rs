@@ -134,7 +134,8 @@ impl<'a> Search<'a> {
             let mut best = ((arrival.on_board.max(goal), selection.len(), arrival), selection.clone());
             for move_index in 0..MOVE_COUNT {
                 let temperature = 0.4 * 0.03_f64.powf(f64::from(move_index) / f64::from(MOVE_COUNT));
-                let changed = self.change_selection(&selection, &arrival, &mut random);
+                let changed =
+                    self.change_selection(&selection, self.draw_last_start(&arrival, goal, &mut random), &mut random);
                 let changed_arrival = self.replay_links(&mut flood, self.list_links(&changed));
                 let rank = (changed_arrival.on_board.max(goal), changed.len(), changed_arrival);
                 if rank < best.0 {
@@ -151,11 +152,20 @@ impl<'a> Search<'a> {
         (0..CHAIN_COUNT).into_par_iter().map(run_chain).min().expect("CHAIN_COUNT is not 0").1
     }
 
+    /// Returns the latest start of the pass that a move adds. Far from `goal`, some moves add only early passes,
+    /// because late ones would take too many moves to migrate forward.
+    fn draw_last_start(&self, arrival: &Arrival, goal: MissionTime, random: &mut SmallRng) -> MissionTime {
+        match random.random_range(0..3) {
+            0 => arrival.on_board,
+            1 => arrival.root_final,
+            _ => arrival.root_final.min(goal.add_ms(self.get_wait_ms(goal))),
+        }
+    }
+
     /// Removes a pass, adds one in place of those in its way, or does both.
-    fn change_selection(&self, selection: &Selection, arrival: &Arrival, random: &mut SmallRng) -> Selection {
+    fn change_selection(&self, selection: &Selection, last_start: MissionTime, random: &mut SmallRng) -> Selection {
         let mut changed = selection.clone();
-        let useful_count =
-            self.count_candidates_until(if random.random_ratio(2, 3) { arrival.root_final } else { arrival.on_board });
+        let useful_count = self.count_candidates_until(last_start);
         let added = (useful_count > 0 && random.random_ratio(5, 6)).then(|| random.random_range(0..useful_count));
         if let Some(added) = added {
             let satellite = self.candidates[added].0.satellite;

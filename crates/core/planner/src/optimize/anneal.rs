@@ -60,7 +60,11 @@ impl<'a> Chain<'a> {
             (Criterion::create_with_misses(satellite_count, fast_quorum, model.miss_probability), fast_weight),
             (Criterion::create_with_misses(satellite_count, quorums.two_phase, model.miss_probability), phase_weight),
         ];
-        let last_submit_ms = model.submissions.end.get_ms_since(model.submissions.start) as u32;
+        let mut last_submit_ms = model.submissions.end.get_ms_since(model.submissions.start) as u32;
+        if quorums.fast.is_none() {
+            // A coverage measures one sweep, and the last command needs a second one.
+            last_submit_ms = last_submit_ms.midpoint(problem.duration_ms);
+        }
         let create_coverage = |(criterion, weight)| Coverage::new(criterion, weight, satellite_count, last_submit_ms);
         Self {
             schedule: Schedule::new(problem, baseline),

@@ -92,6 +92,8 @@ pub enum OptimizeError {
     LastSubmitOutOfRange { last_submit: MissionTime, start: MissionTime, end: MissionTime },
     #[error("the fixed passes conflict: {0}")]
     FixedPasses(Violation),
+    #[error("the budget does not fit the least interval and the slew time, which the baseline breaks: {0}")]
+    DenseBaseline(Violation),
     #[error("the baseline is not feasible, and no feasible schedule was found: {0}")]
     Infeasible(Violation),
 }
@@ -134,9 +136,10 @@ pub fn optimize_plan(
             .chain(schedules.par_iter().filter(is_feasible).map(|passes| (passes, model.measure_waits(passes))))
             .min_by(|(_, first), (_, second)| compute_score(first).total_cmp(&compute_score(second)));
     let Some((passes, optimized)) = best else {
-        return Err(OptimizeError::Infeasible(
-            constraints.check_schedule(&schedules[0]).expect_err("none is feasible"),
-        ));
+        return Err(match constraints.check_bookings(&baseline_passes) {
+            Err(conflict @ Violation::RadioConflict { .. }) => OptimizeError::DenseBaseline(conflict),
+            _ => OptimizeError::Infeasible(constraints.check_schedule(&schedules[0]).expect_err("none is feasible")),
+        });
     };
     Ok(OptimizeReport {
         plan: select_contacts(&bookable, passes.iter().copied()),

@@ -152,6 +152,13 @@ fn disable_fast_path_until_first_sweep_ends() {
 }
 
 #[test]
+fn collect_all_votes_soon_after_plan_has_ended() {
+    let problem = Problem { plan: ContactPlan::default(), ..Problem::from_seed(5) };
+    let report = problem.expedite_command(ExpediteOptions { miss_probability: 0.0, ..Default::default() });
+    assert_eq!(Some(report.with_bookings.on_board.unwrap()), report.earliest_on_board);
+}
+
+#[test]
 fn reject_unknown_target() {
     let Problem { plan, opportunities, command } = Problem::from_seed(1);
     let result =

@@ -104,6 +104,15 @@ fn shorten_two_phases_of_first_commands_after_cold_start() {
 }
 
 #[test]
+fn shorten_wait_without_fast_path() {
+    let (opportunities, baseline) = create_problem(0);
+    let options =
+        OptimizeOptions { time_limit: Some(Duration::MAX), fast_quorum: FastQuorum::Off, ..Default::default() };
+    let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
+    assert!(report.optimized.as_planned.p99_s < 0.9 * report.baseline.as_planned.p99_s);
+}
+
+#[test]
 fn return_feasible_plan_at_any_time_limit() {
     for (seed, time_limit_ms) in [(1, 0), (2, 1), (4, 10), (5, 100)] {
         let (opportunities, baseline) = create_problem(seed);
@@ -147,6 +156,7 @@ fn name_cause_of_unsolvable_problem() {
     assert_eq!(get_error(&empty, &baseline, &empty), OptimizeError::NoOpportunities);
     let error = get_error(&opportunities, &baseline, &opportunities);
     assert!(matches!(error, OptimizeError::FixedPasses(Violation::RadioConflict { .. })), "{error}");
+    assert!(matches!(get_error(&opportunities, &opportunities, &empty), OptimizeError::DenseBaseline(_)));
     let too_few = select_passes(&baseline, |index| index > 0);
     let error = get_error(&too_few, &baseline, &empty);
     assert!(matches!(error, OptimizeError::Infeasible(Violation::WrongPassCount { .. })), "{error}");
