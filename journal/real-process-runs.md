@@ -69,3 +69,32 @@ The demo took 153 s on 2 cores that other jobs also used, and 46 s at speed 900 
 One run at speed 1,500 without a workload, at commit `ac14a1c`, beside test runs: 5.93 / 7.72 h against the simulator's
 5.69 / 7.69 h. 280 commands were executed and the forked center refused its 20. The root named validators 1, 2 and 3, and there
 was no violation and no view change.
+
+## Why real processes wait longer than the simulator
+
+**Mirrors did quadratic work.** On 8 cores, with only 200 entries per second and center, the validators' service threads grew from
+0.6 to 2.4 cores as commands accumulated, and the run queue reached 420. The profile showed Ed25519 checks. Each new anchor made each
+of 42 validators fetch, verify and store a proof of every pending control entry of five other centers. An anchor arrives in a pass,
+so the burst competes with that pass. Such proofs are now renewed at most every 15 s, which changes little at real speed.
+
+The first 29 hours of `short` at speed 600 and 120,000 entries/s, on 32 idle cores, one run each. The simulator gives 3.97 / 5.26 h.
+
+| Commit | Wait p50 / p99 (h) | Above the simulator | CPU-seconds in 191 s |
+|---|---|---|---|
+| `4cd3e3d` | 4.92 / 6.40 | 24% / 22% | 4,894 |
+| `5d6e10a`, with the limit | 4.38 / 5.70 | 10% / 8% | 4,847 |
+
+**The rest is probably wall time multiplied by the speed.** It is older than mirrors. At speed 600, 25 ms of computing or waiting for a
+core is 15 s, and the simulator counts none of it. Adding such delays to the simulator, without the fast path, gives gaps of that size:
+
+| Added delay per message | p50 / p99 |
+|---|---|
+| 5 s on space links | +0.3% / +1.3% |
+| 15 s on space links | +0.7% / +1.8% |
+| 15 s between gateways | +0.3% / +6.2% |
+| Both, 15 s | +1.0% / +17.6% |
+
+This is no proof. The last two rows include a view change, which real processes do not have, and no row explains the p50.
+
+Wrong guess: disk syncs. On 8 cores the waits were 7.16 / 8.75 h on disk and 8.48 / 10.73 h in memory, while half the speed gave
+5.26 / 6.21 h. The run with 301 satellites was not repeated.
