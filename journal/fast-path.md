@@ -83,7 +83,9 @@ Endorsements and releases multiplied the states: 4.0 million for the trees of 3 
 single tree of 4. Satellites influence each other only through signatures, so the search now treats all states with one sequence of
 signatures as a group, which leaves 0.29 million. Resumption needs real replicas, so it is checked from every state with 2
 blocks, and from one state per combination of signatures with 3. One false alarm came from the model itself, which identified
-a disk by its heights and so confused two conflicting certificates.
+a disk by its heights and so confused two conflicting certificates. Under `lock_rule = reports` it found that a satellite whose disk
+comes back after it has signed a rejoin request cannot report while that request is certified but not final. It has lost a disk,
+so the model counts it toward `f`; the rule is unchanged.
 
 | Mutant `root-fast-*` | Caught by |
 |---|---|
@@ -93,5 +95,6 @@ a disk by its heights and so confused two conflicting certificates.
 | `vote-without-certificate`, `vote-in-any-view-if-unlocked` | A root that does not resume, in a tree of 2 |
 | `votes-across-views`, `proposal-is-endorsement`, `endorses-without-nonce`, `endorses-two-chains`, `vote-across-gateway-change`, `vote-for-committee-change`, `proposer-ignores-endorsement`, `denial-while-rejoining`, `readmits-without-lock`, `emergency-release-by-default` | A test of that rule |
 
-The model has four satellites, no honest endorser and no readmission. Those rest on the tests of the rules, and on the simulator's
+The model has four satellites, no honest endorser and no readmission. A rejoin together with denials takes 3 blocks in 2 views, and
+that search exceeded 100,000 replica states, with no violation until then. Those cases rest on the tests of the rules, and on the simulator's
 seeds, which draw all quorums, a withholding gateway and equivocating gateways.

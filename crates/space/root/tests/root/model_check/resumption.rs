@@ -3,7 +3,7 @@
 //! Several replicas of the search share the keys of one satellite. So the gateway receives each replica's signatures
 //! under a key of its own, and the replicas receive certificates but no single votes.
 
-use super::tree::*;
+use super::{shape::BlockKind, tree::*};
 use crate::forge::*;
 use orbital_protocol::*;
 use orbital_root::*;
@@ -33,7 +33,10 @@ struct Participant {
 /// Checks that a new anchor becomes final, and that every satellite then votes. Returns all statuses otherwise.
 pub fn check_resumption(tree: &ModelTree<'_>, mut replicas: Vec<(NodeId, Replica)>) -> Result<(), Vec<Status>> {
     // A rejoining satellite counts toward `f`, so the Byzantine satellite copies an intact one instead.
-    if replicas.iter().any(|(_, replica)| !replica.is_voting()) {
+    // Under `Reports`, so does one that has lost its disk and got it back while its request is not final.
+    let has_open_request = tree.forge.genesis.registry.parameters.lock_rule == LockRule::Reports
+        && tree.shape.has_any_kind(&[BlockKind::EarlierRejoin]);
+    if has_open_request || replicas.iter().any(|(_, replica)| !replica.is_voting()) {
         replicas.push(replicas.iter().find(|(node, _)| *node == INTACT_SATELLITE).unwrap().clone());
     }
     let mut aliases = list_other_satellites(WIPED_SATELLITE);
