@@ -1,7 +1,7 @@
 //! What an attacker with the key of every gateway can sign.
 
 use orbital_protocol::*;
-use orbital_root::{Authorization, Block, Endorsement, EndorsementStatement, Item, Message, Replica, SignedBlock};
+use orbital_root::{Authorization, Block, EndorsementStatement, Item, Message, Replica, SignedBlock};
 use std::sync::Arc;
 
 /// Returns a child of the tip of `replica` and its endorsement. Children of one tip with different values of `variant`

@@ -13,6 +13,17 @@ pub struct Readmission {
     /// The highest view that any node reported. The satellites may have voted in it, so they vote only in later ones.
     pub view: View,
     pub requests: Vec<ReadmittedRequest>,
+    /// The highest reported block above `base` that can have fast votes. It replaces the lost fast locks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub endorsement: Option<Box<Endorsement>>,
+}
+
+/// The aggregated endorsement shares of every gateway in the registry of the block's parent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endorsement {
+    pub block: BlockId,
+    pub signature: BlsSignature,
 }
 
 /// The nonce ties the decision to one loss of state: a satellite draws a new one at each start.

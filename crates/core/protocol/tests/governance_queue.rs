@@ -203,7 +203,8 @@ fn match_known_encoding() {
     let key = Ed25519PublicKey([0xaa; 32]);
     let base = BlockId { committee_epoch: 1, view: View { term: 2, rank: 3 }, height: 4, hash: Hash([0xbb; 32]) };
     let requests = vec![ReadmittedRequest { satellite: NodeId(5), nonce: [0xcc; 16] }];
-    let readmission = ReadmitSatellites(Readmission { base, view: View { term: 6, rank: 7 }, requests });
+    let readmission =
+        ReadmitSatellites(Readmission { base, view: View { term: 6, rank: 7 }, requests, endorsement: None });
     let signed = fleet.sign_queued_governance(
         0,
         9,
@@ -212,7 +213,7 @@ fn match_known_encoding() {
     let (key_hex, hash_hex, nonce_hex) = ("aa".repeat(32), "bb".repeat(32), "cc".repeat(16));
     let expected = format!(
         "0000000000000000 04000000 01 50000000 0e {key_hex} 0f 01000000 020000000300 0400000000000000 {hash_hex} \
-         060000000700 01000000 0500 {nonce_hex} 0d 0900000000000000"
+         060000000700 01000000 0500 {nonce_hex} 00 0d 0900000000000000"
     );
     assert_eq!(hex::encode(codec::encode(&signed.operation)), expected.replace(' ', ""));
 

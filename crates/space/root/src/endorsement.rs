@@ -23,23 +23,24 @@ pub struct EndorsementShare {
     pub signature: BlsSignature,
 }
 
-/// The aggregated shares of every gateway in the registry of the block's parent.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Endorsement {
-    pub block: BlockId,
-    pub signature: BlsSignature,
+/// Returns the registry whose gateways endorse `block`, if `tree` holds the block.
+pub(crate) fn get_endorsing_registry<'a>(tree: &'a BlockTree, block: &BlockId) -> Option<&'a Registry> {
+    Some(&tree.get_parent(&tree.get_parent_id(block)?.hash)?.state.registry)
 }
 
-impl Endorsement {
-    /// `registry` is that of the block's parent.
-    pub(crate) fn verify(&self, context: &CryptoContext, registry: &Registry) -> Result<(), CertificateError> {
-        if self.block.view.rank != 0 {
-            return Err(CertificateError::Malformed("the endorsed block is not the sequencer's"));
-        }
-        let keys = registry.centers.values().map(|center| &center.gateway.bls).collect();
-        let message = context.compute_message(&EndorsementStatement(self.block));
-        verify_groups(context, &[BlsGroup { keys, message }], &self.signature)
+pub(crate) fn verify_endorsement(
+    context: &CryptoContext,
+    tree: &BlockTree,
+    Endorsement { block, signature }: &Endorsement,
+) -> Result<(), CertificateError> {
+    if block.view.rank != 0 {
+        return Err(CertificateError::Malformed("the endorsed block is not the sequencer's"));
     }
+    let registry = get_endorsing_registry(tree, block).filter(|_| tree.contains_block(block));
+    let registry = registry.ok_or(CertificateError::Malformed("the endorsed block is unknown"))?;
+    let keys = registry.centers.values().map(|center| &center.gateway.bls).collect();
+    let message = context.compute_message(&EndorsementStatement(*block));
+    verify_groups(context, &[BlsGroup { keys, message }], signature)
 }
 
 /// The latest shares of each gateway, oldest first. They are verified only as an aggregate, since a gateway that sends

@@ -42,7 +42,7 @@ pub use block::{Block, BlockError, Equivocation, Parent, Position, SignedBlock};
 pub use config::{ReplicaConfig, Tuning};
 pub use denial::{Denial, Denials, ReleaseCertificate};
 pub use durable::{DurableState, RestoreError, StoredState};
-pub use endorsement::{Endorsement, EndorsementShare, EndorsementStatement};
+pub use endorsement::{EndorsementShare, EndorsementStatement};
 pub use fleet::create_fleet_spec;
 pub use heartbeat::{Heartbeat, SignedHeartbeat};
 pub use item::Item;

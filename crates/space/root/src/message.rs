@@ -1,8 +1,8 @@
 //! The messages between replicas. Each one except the summary verifies on its own, so no relay is trusted.
 
 use crate::{
-    Complaints, Denials, Endorsement, EndorsementShare, Equivocation, Item, ReleaseCertificate, SignedBlock,
-    SignedHeartbeat, SignedReport, Summary, ViewCertificate,
+    Complaints, Denials, EndorsementShare, Equivocation, Item, ReleaseCertificate, SignedBlock, SignedHeartbeat,
+    SignedReport, Summary, ViewCertificate,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;

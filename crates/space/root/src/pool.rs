@@ -79,8 +79,16 @@ impl Pool {
 
     /// Lists since when each item has waited that the tip lacks and could apply, with the center of an anchor.
     pub fn list_waits(&self) -> impl Iterator<Item = (Option<NodeId>, MissionTime)> {
-        let anchors = self.logs.iter().filter_map(|(log, graph)| Some((Some(log.center), graph.get_wait_start()?)));
-        anchors.chain(self.applicable_keys.iter().map(|key| (None, self.items[key].1)))
+        self.list_waits_without(None)
+    }
+
+    /// The same without the items that `center` can create at will: its anchors and its gateway's rejoin request.
+    pub fn list_waits_without(&self, center: Option<NodeId>) -> impl Iterator<Item = (Option<NodeId>, MissionTime)> {
+        let logs = self.logs.iter().filter(move |(log, _)| Some(log.center) != center);
+        let anchors = logs.filter_map(|(log, graph)| Some((Some(log.center), graph.get_wait_start()?)));
+        let keys = (self.applicable_keys.iter())
+            .filter(move |key| !matches!(key, ItemKey::Rejoin { satellite, .. } if Some(*satellite) == center));
+        anchors.chain(keys.map(|key| (None, self.items[key].1)))
     }
 
     /// Returns the start of the longest wait in [`Self::list_waits`].

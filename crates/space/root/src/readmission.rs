@@ -1,9 +1,17 @@
 //! What gateways report about a stopped root, and the readmission or emergency release that follows from their reports.
 
-use crate::{Denial, Denials, Parent, ViewCertificate, get_first_view};
+use crate::{
+    Denial, Denials, Parent, SignedBlock, ViewCertificate,
+    endorsement::{is_fast_votable, verify_endorsement},
+    get_first_view,
+    tree::{BlockTree, Node},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Every part verifies on its own, so a faulty reporter can only omit.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -13,6 +21,10 @@ pub struct RecoveryReport {
     pub rejoins: Vec<SignedRejoin>,
     /// The denials of the blocks at which endorsed branches fork.
     pub denials: Vec<Denials>,
+    /// The highest endorsement of each branch.
+    pub endorsements: Vec<Endorsement>,
+    /// The blocks from the final head to the tip and to each of `endorsements`, parents first.
+    pub blocks: Vec<Arc<SignedBlock>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -57,7 +69,32 @@ pub fn plan_readmission(
         return Err(NoRejoinError { report_count: reports.len() });
     }
     let requests = nonces.into_iter().map(|(satellite, nonce)| ReadmittedRequest { satellite, nonce }).collect();
-    Ok(Readmission { base, view, requests })
+    let endorsements = reports.iter().filter_map(|report| find_highest_endorsement(context, head, &base, report));
+    let endorsement = endorsements.max_by_key(|endorsement| endorsement.block).map(Box::new);
+    Ok(Readmission { base, view, requests, endorsement })
+}
+
+/// Returns the highest valid endorsement in `report` for which the certified block `base` allows a fast vote.
+fn find_highest_endorsement(
+    context: &CryptoContext,
+    head: &RootSnapshot,
+    base: &BlockId,
+    report: &RecoveryReport,
+) -> Option<Endorsement> {
+    let mut tree = BlockTree::new(Arc::new(head.clone()));
+    for signed in &report.blocks {
+        // An endorsement covers the hashes of these blocks, so their own signatures need no verification.
+        if let Some(parent) = tree.get_parent(&signed.block.parent_hash)
+            && let Ok((header, state)) = signed.block.execute(context, parent, |_| true)
+        {
+            let (id, signed) = (header.compute_id(), Arc::clone(signed));
+            tree.insert_node(Arc::new(Node { id, header, state, signed, arrival: MissionTime::ZERO }));
+        }
+    }
+    (report.endorsements.iter().copied())
+        .filter(|Endorsement { block, .. }| block.height > base.height && is_fast_votable(&tree, base, block))
+        .filter(|endorsement| verify_endorsement(context, &tree, endorsement).is_ok())
+        .max_by_key(|endorsement| endorsement.block)
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -2,7 +2,9 @@
 
 use super::{Replica, Verdict, receive::Outcome};
 use crate::{
-    Endorsement, EndorsementShare, EndorsementStatement, MINUTE_MS, Message, SessionKind, safety::extends_mark,
+    EndorsementShare, EndorsementStatement, MINUTE_MS, Message, SessionKind,
+    endorsement::{get_endorsing_registry, verify_endorsement},
+    safety::extends_mark,
     summary::Knowledge,
 };
 use orbital_protocol::*;
@@ -29,6 +31,11 @@ impl Replica {
         self.fast_evidence.endorsements.keys().rev().copied().filter(|block| self.tree.is_on_tip_chain(block))
     }
 
+    /// Lists the endorsed blocks that cover the fast locks which this node knows of.
+    pub(super) fn list_relayed_endorsements(&self) -> impl Iterator<Item = BlockId> {
+        self.list_tip_endorsements().take(1).chain(self.list_rival_branches().into_iter().map(|branch| branch.endorsed))
+    }
+
     /// Lets a gateway sign its share for the tip.
     pub(super) fn endorse_tip(&mut self) {
         let block = self.tree.get_tip().id;
@@ -41,7 +48,8 @@ impl Replica {
         if !is_due {
             return;
         }
-        let Some(signer) = self.get_endorsing_registry(&block).and_then(|registry| self.find_signer(registry)) else {
+        let Some(signer) = get_endorsing_registry(&self.tree, &block).and_then(|registry| self.find_signer(registry))
+        else {
             return;
         };
         self.vote_state.fast.last_endorsed = Some(block);
@@ -60,7 +68,7 @@ impl Replica {
         if !is_new {
             return Verdict::Ignored;
         }
-        let endorsement = (self.get_endorsing_registry(&share.block))
+        let endorsement = (get_endorsing_registry(&self.tree, &share.block))
             .and_then(|registry| self.endorsement_shares.aggregate_shares(&self.context, registry, share.block));
         if let Some(endorsement) = endorsement
             && let Err(error) = self.receive_endorsement(&endorsement)
@@ -78,7 +86,7 @@ impl Replica {
         if !self.has_fast_quorum() || self.fast_evidence.endorsements.contains_key(&block) {
             return Ok(Verdict::Ignored);
         }
-        endorsement.verify(&self.context, self.get_endorsing_registry(&block).expect("the tree holds the block"))?;
+        verify_endorsement(&self.context, &self.tree, endorsement)?;
         self.fast_evidence.endorsements.insert(block, endorsement.signature);
         if self.tree.has_branches() {
             self.select_tip(Vec::new());
@@ -110,9 +118,5 @@ impl Replica {
         let certified = self.get_justified_base();
         self.has_own_nonce(self.get_final_state())
             || (self.has_own_nonce(certified.state) && self.tree.is_on_tip_chain(&certified.id))
-    }
-
-    fn get_endorsing_registry(&self, block: &BlockId) -> Option<&Registry> {
-        Some(&self.tree.get_parent(&self.tree.get_parent_id(block)?.hash)?.state.registry)
     }
 }

@@ -38,14 +38,12 @@ impl Replica {
             })
     }
 
-    /// The anchors of the center of `gateway` do not count, since it could keep them from the proposer. Nor do those of
+    /// The items of the center of `gateway` do not count, since it could keep them from the proposer. Nor do the anchors of
     /// a center that its own interval holds back.
     fn has_overdue_item(&self, gateway: NodeId, view_start: MissionTime) -> bool {
         let interval_ms = self.get_block_interval_ms();
-        let is_counted = |center| {
-            center != gateway && self.get_center_interval_ms(center) <= interval_ms.max(RESPONSE_TIMEOUT_MS / 3)
-        };
-        let waits = self.pool.list_waits().filter(|(center, _)| center.is_none_or(is_counted));
+        let is_counted = |center| self.get_center_interval_ms(center) <= interval_ms.max(RESPONSE_TIMEOUT_MS / 3);
+        let waits = self.pool.list_waits_without(Some(gateway)).filter(|(center, _)| center.is_none_or(is_counted));
         let longest_wait_ms = waits.map(|(_, start)| self.now.get_ms_since(start.max(view_start))).max();
         longest_wait_ms >= Some(interval_ms.saturating_mul(2).saturating_add(MIN_WAIT_MS))
     }

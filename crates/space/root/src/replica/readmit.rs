@@ -11,7 +11,13 @@ impl Replica {
             Item::Rejoin(signed) if signed.request.satellite.is_satellite() => Some(SignedRejoin::clone(signed)),
             _ => None,
         });
+        let endorsements: Vec<_> = (self.list_relayed_endorsements())
+            .map(|block| Endorsement { block, signature: self.fast_evidence.endorsements[&block] })
+            .collect();
+        let nodes = self.tree.list_chains(endorsements.iter().map(|endorsement| endorsement.block.hash));
         RecoveryReport {
+            blocks: nodes.into_iter().map(|node| Arc::clone(&node.signed)).collect(),
+            endorsements,
             prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| (**certificate).clone()),
             view_certificate: self.view_certificate.as_deref().cloned(),
             rejoins: rejoins.collect(),
@@ -28,8 +34,9 @@ impl Replica {
         self.pool.list_operations()
     }
 
-    /// Resumes voting once the readmission's view has ended and its base has arrived.
+    /// Resumes voting once the readmission's view has ended and its base and endorsed block have arrived.
     pub(super) fn advance_readmission(&mut self) {
+        self.adopt_readmitted_endorsements();
         if !self.vote_state.is_suspended() {
             return;
         }
@@ -38,6 +45,9 @@ impl Replica {
             self.is_named_in(readmission)
                 && self.view > readmission.view
                 && (certified == readmission.base || Position::from(certified) > readmission.base.into())
+                && readmission.endorsement.as_deref().is_none_or(|Endorsement { block, .. }| {
+                    Position::from(certified) >= (*block).into() || self.fast_evidence.endorsements.contains_key(block)
+                })
         };
         let Some(view) = self.find_readmission(is_due).map(|readmission| readmission.view) else { return };
         let own_vote = self.get_votes(Phase::Commit).get_vote(self.config.node);
@@ -68,13 +78,26 @@ impl Replica {
         base.expect("the tree keeps the certified block").state.get_incarnation(satellite)
     }
 
+    /// A faulty gateway may have shown an endorsement only to governance.
+    fn adopt_readmitted_endorsements(&mut self) {
+        let endorsements = self.list_readmissions().filter_map(|readmission| readmission.endorsement.as_deref());
+        for endorsement in endorsements.copied().collect::<Vec<_>>() {
+            if let Err(error) = self.receive_endorsement(&endorsement) {
+                tracing::debug!(node = %self.config.node, %error, "rejected the endorsement of a readmission");
+            }
+        }
+    }
+
     fn is_named_in(&self, readmission: &Readmission) -> bool {
         self.vote_state.is_rejoining && readmission.has_request(self.config.node, &self.rejoin_nonce)
     }
 
     fn find_readmission(&self, is_selected: impl Fn(&Readmission) -> bool) -> Option<&Readmission> {
-        let mut readmissions = self.pool.list_operations().flat_map(|(_, signed)| signed.operation.list_readmissions());
-        readmissions
-            .find(|readmission| readmission.base.committee_epoch == self.get_epoch() && is_selected(readmission))
+        self.list_readmissions().find(|readmission| is_selected(readmission))
+    }
+
+    fn list_readmissions(&self) -> impl Iterator<Item = &Readmission> {
+        let readmissions = self.pool.list_operations().flat_map(|(_, signed)| signed.operation.list_readmissions());
+        readmissions.filter(|readmission| readmission.base.committee_epoch == self.get_epoch())
     }
 }

@@ -11,10 +11,18 @@ use super::{
 };
 use crate::{Denial, Denials, Message, ReleaseCertificate, endorsement::is_fast_votable, summary::Knowledge};
 use orbital_protocol::*;
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
+use std::{
+    cell::LazyCell,
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// A node relays this many conflicting branches at a time. Each release makes room for another.
 const MAX_BRANCH_COUNT: usize = 4;
+/// This many of them are the highest, whatever the votes. Byzantine satellites can show each node other votes, and a
+/// release needs one pair of rivals on which all nodes agree.
+const COMMON_BRANCH_COUNT: usize = 2;
 
 /// A chain on which satellites may hold fast locks.
 #[derive(Clone, Copy)]
@@ -55,7 +63,7 @@ impl Replica {
         let contested = self.list_contested_blocks();
         self.apply_emergency_releases(&contested);
         let (certified, mut vote_state) = (self.get_certified(Phase::Prepare), std::mem::take(&mut self.vote_state));
-        vote_state.release_fast_lock(&self.tree, certified, |block| self.is_released(block));
+        vote_state.release_fast_lock(&self.tree, certified, |block| self.find_lowest_release(block).is_some());
         self.vote_state = vote_state;
         for block in contested {
             self.sign_denial(block);
@@ -96,10 +104,18 @@ impl Replica {
         {
             return Some(Message::Release(Arc::clone(certificate)));
         }
-        self.denials.iter().filter(|(block, _)| is_needed(block)).find_map(|(&block, signatures)| {
+        self.list_relayed_denials().filter(|(block, _)| is_needed(block)).find_map(|(&block, signatures)| {
             let missing = signatures.iter().filter(|(signer, _)| !peer.has_denial(&block, **signer));
             let signatures = collect_batch(missing.map(|(signer, signature)| (*signer, *signature)))?;
             Some(Message::Denials(Denials { block, signatures }))
+        })
+    }
+
+    /// Lists the denials that a peer can use: those of contested blocks, and those behind an emergency release.
+    pub(super) fn list_relayed_denials(&self) -> impl Iterator<Item = (&BlockId, &BTreeMap<NodeId, BlsSignature>)> {
+        let contested = LazyCell::new(|| self.list_contested_blocks());
+        (self.denials.iter()).filter(move |(block, _)| {
+            self.fast_evidence.releases.get(block) == Some(&None) || contested.contains(block)
         })
     }
 
@@ -116,8 +132,8 @@ impl Replica {
         let certified = self.get_certified(Phase::Prepare);
         let mut branches: Vec<EndorsedBranch> = Vec::new();
         for &endorsed in self.fast_evidence.endorsements.keys().rev().filter(|block| block.view == certified.view) {
-            let mut ancestry = self.tree.list_ancestry(&endorsed.hash).map(|node| node.id);
-            let Some(lock) = ancestry.find(|block| !self.is_released(block)) else { continue };
+            let released = self.find_lowest_release(&endorsed);
+            let lock = released.and_then(|block| self.tree.get_parent_id(block)).unwrap_or(endorsed);
             if lock.height > certified.height
                 && !branches.iter().any(|branch| self.tree.is_ancestor(&lock, &branch.lock))
                 && is_fast_votable(&self.tree, &certified, &endorsed)
@@ -127,8 +143,13 @@ impl Replica {
             }
         }
         let locks: Vec<_> = branches.iter().map(|branch| branch.lock).collect();
-        branches.sort_by_cached_key(|branch| Reverse((self.has_exclusive_vote(branch, &locks), branch.lock)));
-        branches.truncate(MAX_BRANCH_COUNT);
+        let get_priority = |branch: &EndorsedBranch| Reverse((self.has_exclusive_vote(branch, &locks), branch.lock));
+        if branches.len() > MAX_BRANCH_COUNT {
+            branches.sort_by_key(|branch| Reverse(branch.lock));
+            branches[COMMON_BRANCH_COUNT..].sort_by_cached_key(get_priority);
+            branches.truncate(MAX_BRANCH_COUNT);
+        }
+        branches.sort_by_cached_key(get_priority);
         branches
     }
 
@@ -152,9 +173,9 @@ impl Replica {
     }
 
     /// A fast vote counts for its ancestors in its view, so the release of one of those covers `block` too.
-    fn is_released(&self, block: &BlockId) -> bool {
+    fn find_lowest_release(&self, block: &BlockId) -> Option<&BlockId> {
         let mut releases = self.fast_evidence.releases.keys();
-        releases.any(|released| released.view == block.view && self.tree.is_ancestor(released, block))
+        releases.find(|released| released.view == block.view && self.tree.is_ancestor(released, block))
     }
 
     fn sign_denial(&mut self, block: BlockId) {

@@ -171,11 +171,9 @@ impl Replica {
             receiver_denial: (self.denials.iter().rev()).find_map(|(&block, signatures)| {
                 Some(Denials { block, signatures: vec![(peer, *signatures.get(&peer)?)] })
             }),
-            endorsements: (self.list_tip_endorsements().take(1))
-                .chain(self.list_rival_branches().into_iter().map(|branch| branch.endorsed))
-                .map(|block| get_block_key(&block.hash))
-                .collect(),
-            denials: (self.denials.iter())
+            endorsements: self.list_relayed_endorsements().map(|block| get_block_key(&block.hash)).collect(),
+            denials: self
+                .list_relayed_denials()
                 .map(|(block, signatures)| {
                     (get_block_key(&block.hash), create_signer_bitmap(signatures.keys().copied()))
                 })

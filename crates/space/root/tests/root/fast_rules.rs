@@ -291,15 +291,7 @@ fn complain_earlier_if_view_misses_fast_lock() {
         let Fixture { forge, mut replica, .. } = fixture;
         for hour in 1..300 {
             let time = MissionTime(hour * HOUR_MS);
-            let heartbeat = Heartbeat { source: Proposer::Sequencer, time, silent_proposers: Vec::new() };
-            let shares = forge.sign_as_gateways(forge.fleet.context.compute_message(&heartbeat));
-            let authorization =
-                Authorization::aggregate(&forge.fleet.context, &forge.genesis.registry, &shares).unwrap();
-            replica.handle_message(
-                time,
-                PEER,
-                Message::Heartbeat(Arc::new(SignedHeartbeat { heartbeat, authorization })),
-            );
+            replica.handle_message(time, PEER, forge.sign_sequencer_heartbeat(time));
             if replica.get_status().is_complaining {
                 return hour;
             }

@@ -141,6 +141,13 @@ impl Forge {
         gateways.map(|&gateway| (gateway, self.create_signer(gateway).sign_bls(&message))).collect()
     }
 
+    pub fn sign_sequencer_heartbeat(&self, time: MissionTime) -> Message {
+        let heartbeat = Heartbeat { source: Proposer::Sequencer, time, silent_proposers: Vec::new() };
+        let shares = self.sign_as_gateways(self.fleet.context.compute_message(&heartbeat));
+        let authorization = Authorization::aggregate(&self.fleet.context, &self.genesis.registry, &shares).unwrap();
+        Message::Heartbeat(Arc::new(SignedHeartbeat { heartbeat, authorization }))
+    }
+
     pub fn endorse_block(&self, block: &TestBlock) -> Message {
         let message = self.fleet.context.compute_message(&EndorsementStatement(block.get_id()));
         self.aggregate_endorsement(block, &self.sign_as_gateways(message))

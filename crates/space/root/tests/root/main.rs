@@ -1,6 +1,7 @@
 //! Tests of the root replica through its public interface.
 
 mod deadlines;
+mod fast_faults;
 mod fast_fleet;
 mod fast_rules;
 mod forge;

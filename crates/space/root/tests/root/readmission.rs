@@ -173,6 +173,8 @@ fn plan_from_the_highest_valid_report() {
             view_certificate: Some(Arc::unwrap_or_clone(certificate)),
             rejoins: rejoins.clone(),
             denials: Vec::new(),
+            endorsements: Vec::new(),
+            blocks: Vec::new(),
         }
     };
     let mut reports = [create_report(1, QUORUM), create_report(0, QUORUM), create_report(2, &[3, 4])];
