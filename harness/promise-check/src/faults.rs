@@ -16,12 +16,22 @@ pub struct Faults {
     /// Periods in which fewer than a quorum of the satellites run.
     pub root_outages: Vec<Outage>,
     pub disk_losses: Vec<DiskLoss>,
+    /// Each counts as a disk loss over the whole run.
+    pub wiped_satellites: Vec<NodeId>,
 }
 
 impl Default for Faults {
     fn default() -> Self {
-        let (forks, center_outages, root_outages, disk_losses) = Default::default();
-        Self { max_stall_ms: 10_000, max_clock_skew_ms: 100, forks, center_outages, root_outages, disk_losses }
+        let (forks, center_outages, root_outages, disk_losses, wiped_satellites) = Default::default();
+        Self {
+            max_stall_ms: 10_000,
+            max_clock_skew_ms: 100,
+            forks,
+            center_outages,
+            root_outages,
+            disk_losses,
+            wiped_satellites,
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use orbital_scenario::*;
 const LOG: LogId = TestFleet::LOG;
 const TARGET: NodeId = NodeId(1);
 const PASS_START: MissionTime = MissionTime::from_seconds(100);
+const RUN_END: MissionTime = MissionTime::from_seconds(1000);
 const NOW: MissionTime = MissionTime::from_seconds(200);
 
 struct History {
@@ -21,19 +22,24 @@ struct History {
 impl History {
     /// Four satellites, all in contact with one center from `PASS_START`, and one command for `TARGET`.
     fn new(fault_kind: Option<FaultKind>) -> Self {
+        Self::with_passes(fault_kind, FastQuorum::High, |_| (PASS_START, RUN_END))
+    }
+
+    /// `get_pass` returns the start and end of the only pass of a satellite.
+    fn with_passes(
+        fault_kind: Option<FaultKind>,
+        fast_quorum: FastQuorum,
+        get_pass: impl Fn(NodeId) -> (MissionTime, MissionTime),
+    ) -> Self {
         let size = FleetSize { satellite_count: 4, center_count: 1 };
-        let (start, end) = (PASS_START, MissionTime::from_seconds(1000));
         let directions = size.get_satellites().flat_map(|node| [(node, LOG.center), (LOG.center, node)]);
-        let plan = ContactPlan::new(directions.map(|(sender, receiver)| Contact {
-            start,
-            end,
-            sender,
-            receiver,
-            bytes_per_s: 1,
+        let plan = ContactPlan::new(directions.map(|(sender, receiver)| {
+            let (start, end) = get_pass(sender.min(receiver));
+            Contact { start, end, sender, receiver, bytes_per_s: 1 }
         }));
         let scenario = Scenario {
             fleet: size,
-            duration: end,
+            duration: RUN_END,
             seed: 1,
             actual: plan.clone(),
             plan,
@@ -42,7 +48,7 @@ impl History {
             ground: GroundNetwork::default(),
             faults: fault_kind.into_iter().map(|kind| Fault { kind, start_s: 0.0, end_s: None }).collect(),
         };
-        let fleet = TestFleet::create_stand_in(&scenario.create_fleet_spec());
+        let fleet = TestFleet::create_stand_in(&FleetSpec { fast_quorum, ..scenario.create_fleet_spec() });
         Self {
             observer: Observer::new(&scenario, fleet.create_verifier()),
             genesis: fleet.genesis.create_snapshot(),
@@ -282,6 +288,27 @@ fn detect_execution_before_any_pass() {
     history.log_command();
     history.execute_command(MissionTime::from_seconds(90), TARGET);
     history.assert_violation(Promise::P5, "before 3 satellites");
+}
+
+#[test]
+fn detect_execution_after_one_sweep_only_before_fast_path_is_enabled() {
+    for (enabling_time, is_violation_expected) in [(MissionTime::ZERO, false), (RUN_END, true)] {
+        // The target has the last of four consecutive passes.
+        let mut history = History::with_passes(None, FastQuorum::Off, |satellite| {
+            let start = PASS_START.add_ms(20_000 * u64::from(4 - satellite.0));
+            (start, start.add_ms(10_000))
+        });
+        let head = history.fleet.finalize_block(&history.genesis, |state| {
+            let actions = vec![GovernanceAction::EnableFastPath { quorum: FastQuorum::High }];
+            state.apply_governance(&history.fleet.context, &history.fleet.sign_governance(0, actions)).unwrap();
+        });
+        history.observer.observe_head(enabling_time, TARGET, &head);
+        history.log_command();
+        history.execute_command(NOW, TARGET);
+        let violations = history.observer.create_report().violations;
+        let has_violation = violations.iter().any(|violation| violation.description.contains("before 3 satellites"));
+        assert_eq!(has_violation, is_violation_expected, "{violations:?}");
+    }
 }
 
 #[test]

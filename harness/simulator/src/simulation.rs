@@ -142,6 +142,24 @@ impl Simulation {
         (readmission.requests.len() > committee.members.len() - committee.get_quorum_size()).then_some(readmission)
     }
 
+    /// Fails if a running gateway knows a higher certified block or view than `readmission` names. A defect in the plan
+    /// must not make the lost votes look like a fault outside the model.
+    pub fn check_readmission(&self, Readmission { base, view, .. }: &Readmission) -> anyhow::Result<()> {
+        for center in self.context.scenario.fleet.get_centers() {
+            let Some(replica) = self.get_relay(center).map(Relay::get_replica) else { continue };
+            let certificate = replica.create_recovery_report().prepare_certificate;
+            let head = replica.get_snapshot().head.header.compute_id();
+            let certified = certificate.map_or(head, |certificate| certificate.compute_block_id());
+            let status = replica.get_status();
+            anyhow::ensure!(
+                certified <= *base && (status.committee_epoch, status.view) <= (base.committee_epoch, *view),
+                "the readmission names base {base:?} and view {view}, but gateway {center} has {certified:?} and {}",
+                status.view
+            );
+        }
+        Ok(())
+    }
+
     /// Counts the satellites that `readmission` makes faulty, because they had voted above what the gateways reported.
     pub fn count_faulty_readmitted_satellites(&self, readmission: &Readmission) -> usize {
         self.space.lost_votes.count_faulty_satellites(readmission)

@@ -104,7 +104,7 @@ impl Checker<'_> {
                 && unix_ms <= loss.end_ms.saturating_add(skew_ms)
         });
         let admits_loss = |link: &ChainLink| matches!(link.event, ChainEvent::Start { is_disk_current: false, disk_time } if (disk_time..=link.time).contains(&execution.time));
-        is_declared
+        (is_declared || self.run.faults.wiped_satellites.contains(&node))
             && self.list_control_entries().any(|(log, index, entry)| {
                 entry.get_link().is_some_and(|signed| admits_loss(&signed.link) && self.is_link_signed(node, signed))
                     && self.is_anchored(Location { log, index })

@@ -121,9 +121,10 @@ impl Observer {
             for &(time, kind) in &record.decisions {
                 // A confirmation also expires once its command no longer waits.
                 let confirmed = order.compute_confirmed_id().and_then(|id| self.orders.get(&id));
-                let is_obsolete = confirmed.is_some_and(|confirmed| {
-                    confirmed.decisions.iter().any(|(end, kind)| *end <= time && kind.is_terminal())
-                });
+                let is_obsolete = kind == OutcomeKind::Expired
+                    && confirmed.is_some_and(|confirmed| {
+                        confirmed.decisions.iter().any(|(end, kind)| *end <= time && kind.is_terminal())
+                    });
                 if matches!(kind, OutcomeKind::Expired | OutcomeKind::Missed)
                     && !is_obsolete
                     && self.is_refusal_early(order, time)
@@ -196,7 +197,8 @@ impl Observer {
             });
             let quorum_size = self.root.quorum_sizes.iter().copied().fold(scenario.fleet.get_root_quorum(), usize::min);
             let start = MissionTime(command.submit_time.0.saturating_sub(FLOOR_TOLERANCE_MS));
-            let fast_size = self.root.fast_quorum_sizes.first().copied();
+            let has_fast_path = self.root.fast_path_start.is_some_and(|time| time <= accepted_time);
+            let fast_size = self.root.fast_quorum_sizes.first().copied().filter(|_| has_fast_path);
             let floor =
                 topology.compute_finality_time(command.center, command.satellite, start, quorum_size, fast_size);
             if floor.is_none_or(|floor| floor > accepted_time.add_ms(FLOOR_TOLERANCE_MS)) {

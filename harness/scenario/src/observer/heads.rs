@@ -26,6 +26,8 @@ pub(super) struct RootRecords {
     /// The quorum sizes of the committees in final heads.
     pub quorum_sizes: BTreeSet<usize>,
     pub fast_quorum_sizes: BTreeSet<usize>,
+    /// When the first head with a fast quorum was seen, or zero if genesis has one.
+    pub fast_path_start: Option<MissionTime>,
     /// How many distinct heads were first seen with a fast certificate.
     pub fast_head_count: usize,
 }
@@ -76,6 +78,9 @@ impl Observer {
         let committee = &snapshot.state.registry.committee;
         self.root.quorum_sizes.insert(committee.get_quorum_size());
         self.root.fast_quorum_sizes.extend(committee.get_certificate_size(Phase::Fast));
+        if !self.root.fast_quorum_sizes.is_empty() {
+            self.root.fast_path_start.get_or_insert(if committee.epoch == 0 { MissionTime::ZERO } else { now });
+        }
         let phase = snapshot.head.certificate.as_ref().map(|certificate| certificate.phase);
         self.root.fast_head_count += usize::from(phase == Some(Phase::Fast));
         self.check_ancestry(now, snapshot);

@@ -5,7 +5,10 @@ use super::disruption::{Disruption, Operation};
 use crate::{DiskState, Simulation};
 use anyhow::{Context, bail, ensure};
 use orbital_protocol::*;
-use orbital_scenario::{CommandKind, CommandReport, CommandStatus, FaultKind, Operators, Report, ScenarioCommand};
+use orbital_scenario::{
+    CommandKind, CommandReport, CommandStatus, Fault, FaultKind, Operators, Report, ScenarioCommand,
+};
+use std::ops::RangeInclusive;
 
 impl RandomRun {
     /// Fails if `report` has a violation, or if a command, a sample or a governance operation has not completed.
@@ -71,7 +74,9 @@ impl RandomRun {
                 OutcomeKind::Expired => may_expire,
                 OutcomeKind::Missed => may_miss || self.has_only_forged_times(&command),
                 OutcomeKind::Unauthorized => is_revoked,
-                OutcomeKind::EffectUnknown => is_cancelled || may_expire || may_miss || is_revoked,
+                OutcomeKind::EffectUnknown => {
+                    (is_cancelled || may_expire || may_miss || is_revoked) && self.may_precede_boot(&command)
+                }
                 OutcomeKind::WrongIncarnation => has_lost_disk,
                 _ => false,
             };
@@ -86,18 +91,47 @@ impl RandomRun {
         // The gate also accepts a software load whose image is incomplete.
         let is_late = command.kind == CommandKind::SoftwareLoad
             || result.accepted_s.is_none_or(|accepted_s| accepted_s > execute_time.to_fractional_seconds());
-        let has_fault = self.scenario.faults.iter().filter(|fault| fault.get_start() <= execute_time).any(|fault| {
-            let is_overlapping = fault.get_end().is_none_or(|end| end >= command.submit_time);
-            // The gate remembers a peer's time after that peer's fault has ended.
-            matches!(fault.kind, FaultKind::ClockSkew { .. })
-                || (is_overlapping && fault.kind.get_nodes().contains(&command.satellite))
+        is_late
+            || self.has_skewed_time_source(command.satellite, execute_time)
+            || self.is_interrupted(command.satellite, command.submit_time..=execute_time)
+    }
+
+    /// Tests whether the gate can take a command for older than its boot. Otherwise it knows that the command never ran.
+    fn may_precede_boot(&self, command: &ScenarioCommand) -> bool {
+        let may_forge_time = |fault: &Fault| matches!(fault.kind, FaultKind::StationByzantine { .. });
+        self.is_interrupted(command.satellite, command.submit_time..=MissionTime::MAX)
+            || self.has_skewed_time_source(command.satellite, MissionTime::MAX)
+            || self.scenario.faults.iter().any(may_forge_time)
+    }
+
+    /// Tests whether the clock of `satellite` is wrong before `end`, or that of a center, or that of a satellite in a
+    /// contact with it. The gate remembers a time after the fault has ended.
+    fn has_skewed_time_source(&self, satellite: NodeId, end: MissionTime) -> bool {
+        self.scenario.faults.iter().filter(|fault| fault.get_start() <= end).any(|fault| {
+            let FaultKind::ClockSkew { nodes, .. } = &fault.kind else { return false };
+            let fault_end = fault.get_end().map_or(end, |fault_end| fault_end.min(end));
+            nodes.iter().any(|node| *node == satellite || node.is_center())
+                || self.scenario.actual.get_contacts().iter().any(|contact| {
+                    contact.receiver == satellite
+                        && nodes.contains(&contact.sender)
+                        && contact.start.max(fault.get_start()) <= contact.end.min(fault_end)
+                })
+        })
+    }
+
+    /// Tests whether `satellite` has a fault or restarts at some time in `period`.
+    fn is_interrupted(&self, satellite: NodeId, period: RangeInclusive<MissionTime>) -> bool {
+        let has_fault = self.scenario.faults.iter().any(|fault| {
+            fault.kind.get_nodes().contains(&satellite)
+                && fault.get_start() <= *period.end()
+                && fault.get_end().is_none_or(|end| end >= *period.start())
         });
-        let has_restart = self.disruptions.iter().any(|(time, disruption)| {
-            (command.submit_time..=execute_time).contains(time)
-                && matches!(disruption, Disruption::NodeRestart(node, _) | Disruption::Governance(_, Operation::RotateKey(node))
-                    if *node == command.satellite)
-        });
-        is_late || has_fault || has_restart
+        has_fault
+            || self.disruptions.iter().any(|(time, disruption)| {
+                period.contains(time)
+                    && matches!(disruption, Disruption::NodeRestart(node, _) | Disruption::Governance(_, Operation::RotateKey(node))
+                        if *node == satellite)
+            })
     }
 
     /// Tests whether every gateway is Byzantine at a command's time, and has had a pass with its target since it became

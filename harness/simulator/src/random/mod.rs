@@ -157,6 +157,7 @@ impl RandomRun {
                 && readmission.requests != readmitted_requests
             {
                 tracing::debug!(now = %simulation.get_time(), ?readmission);
+                simulation.check_readmission(&readmission)?;
                 readmitted_requests.clone_from(&readmission.requests);
                 faulty_count = faulty_count.max(simulation.count_faulty_readmitted_satellites(&readmission));
                 simulation

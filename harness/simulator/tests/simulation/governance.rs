@@ -102,7 +102,10 @@ fn count_readmitted_satellites_as_faulty_only_below_their_lost_votes() {
     simulation.run_to_hour(18.0);
     let readmission = simulation.plan_readmission().unwrap();
     assert_eq!(simulation.count_faulty_readmitted_satellites(&readmission), 0);
-    assert_eq!(simulation.count_faulty_readmitted_satellites(&Readmission { base: genesis_block, ..readmission }), 4);
+    simulation.check_readmission(&readmission).unwrap();
+    let obsolete = Readmission { base: genesis_block, ..readmission };
+    assert_eq!(simulation.count_faulty_readmitted_satellites(&obsolete), 4);
+    assert!(simulation.check_readmission(&obsolete).is_err());
 }
 
 #[test]
