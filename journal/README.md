@@ -27,6 +27,7 @@ were not measured with it.
 | | [root-proposer](root-proposer.md) | Who proposes blocks, how often, and how many may be in flight |
 | | [sequencer](sequencer.md) | The gateways as one proposer, and how little that gains without a fault |
 | | [fast-path](fast-path.md) | Finality in one sweep: four quorums compared, and the rules that needed repair |
+| | [fast-path-review](fast-path-review.md) | An independent reading of the fast path and of relaxed checks: five defects |
 | | [root-lock-rule](root-lock-rule.md) | Two lock rules, compared and model-checked |
 | | [pass-prediction](pass-prediction.md) | Passes from orbital elements, and plans that keep their UTC times |
 | | [plan-changes](plan-changes.md) | Differences that bypass the root, and bounds on a malicious planner |

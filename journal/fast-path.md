@@ -55,12 +55,14 @@ None of these changes weakens the safety argument.
    the proposer another report than the locked satellites, so that the proposer builds on a release that they never see. A
    satellite now signs the denial of one block, at a fork of two endorsed branches. Equal statements aggregate into a
    certificate of 107 bytes that every node can verify. The price is that a new branch needs a new sweep of denials. Branches
-   with a fast vote therefore come first, so that gateways cannot prolong a halt by endorsing more blocks.
+   with a fast vote therefore come first, so that gateways cannot prolong a halt by endorsing more blocks. The two
+   highest are always kept too, because nodes can disagree on the votes ([fast-path-review](fast-path-review.md)).
 2. **"Extend the highest endorsed block" can halt the root.** A branch that changes the gateways can be endorsed by the new set
    and be higher than the branch on which satellites are locked, although each set has an honest member. The proposer now
    considers only endorsed blocks that allow a fast vote.
 3. **Readmission lost fast locks.** A block can now be final while no honest node has a prepare certificate for it, so the
-   certified base of a readmission is not enough. A readmitted satellite locks on the highest endorsed block that it holds, and
+   certified base of a readmission is not enough. The readmission carries the highest reported endorsement. A satellite
+   waits for that block, locks on the highest endorsed one, and
    signs neither fast votes nor denials until its rejoin is final.
 4. **The emergency release names only its block.** It is an ordinary pending governance operation. The conflicting endorsed
    blocks and the `f + 1` denials are relayed anyway, and each node checks that it holds them.

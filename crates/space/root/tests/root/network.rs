@@ -60,7 +60,8 @@ pub struct Network {
     pub log_sizes: BTreeMap<LogId, u64>,
     /// Every final block that some node has had as its head, by height.
     pub final_hashes: BTreeMap<u64, Hash>,
-    parents: HashMap<Hash, Hash>,
+    /// The parent of every block that has been sent or injected.
+    pub parents: HashMap<Hash, Hash>,
     events: BTreeMap<(MissionTime, u64), Event>,
     event_count: u64,
     links: BTreeMap<(NodeId, NodeId), Link>,

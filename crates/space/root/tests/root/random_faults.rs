@@ -126,6 +126,7 @@ fn inject_endorsed_block(network: &mut Network, rng: &mut ChaCha8Rng, satellite:
     }
     let size = parent.state.chain.logs[&log].get_size();
     let block = forge.extend_parent(parent, view, vec![forge.create_anchor(log, size, size + rng.random_range(1..4))]);
+    network.parents.insert(block.get_id().hash, block.header.parent_hash);
     let votes = Phase::ALL.map(|phase| forge.sign_votes(phase, &block, &network.byzantine_voters)).concat();
     for message in [forge.sign_block(&block, None), forge.endorse_block(&block), Message::Votes(votes)] {
         replica.handle_message(network.now, NodeId(998), message);
