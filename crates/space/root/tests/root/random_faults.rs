@@ -171,7 +171,13 @@ fn run_fast_path_seed(seed: u64) -> [bool; 2] {
         coverage[1] |= list_messages(replica).iter().any(|message| matches!(message, Message::Release(_)));
     }
     network.byzantine_voters.clear();
-    network.wait_for_finality(500);
+    // A full pool merges anchors. Like the validators, repeat the newest one on top of the final one.
+    let (log, size) = (get_log(0), network.log_sizes[&get_log(0)]);
+    let get_final_size = |network: &Network| network.replicas[&PEER].get_final_state().chain.logs[&log].get_size();
+    while let Some(final_size) = Some(get_final_size(&network)).filter(|final_size| *final_size < size) {
+        network.submit_item(PEER, &network.forge.create_anchor(log, final_size, size));
+        network.wait_until(250, |network| get_final_size(network) > final_size);
+    }
     coverage
 }
 
