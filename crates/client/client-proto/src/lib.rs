@@ -22,6 +22,7 @@ mod error;
 mod forecast;
 mod gateway;
 mod governance;
+mod latency;
 mod machine;
 mod mirror;
 mod mirror_report;

@@ -181,7 +181,9 @@ impl Client {
             }
         };
         let first_index = self.get_preferred_validator(center);
-        let mut remaining_indexes = (0..slots.len()).map(|offset| (first_index + offset) % slots.len());
+        let mut indexes = Vec::from_iter((0..slots.len()).map(|offset| (first_index + offset) % slots.len()));
+        indexes.sort_by_cached_key(|index| self.get_session().is_slow(center, *index));
+        let mut remaining_indexes = indexes.into_iter();
         // An unknown center may be known after the first connection has brought a newer head.
         let initial_count =
             self.list_voters(center, query.log).first().map_or(1, |voters| query.agreement.get_answer_count(voters));

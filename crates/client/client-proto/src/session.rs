@@ -1,6 +1,7 @@
 //! The state that all clients of one process share.
 
 use crate::channel::Channel;
+use crate::latency::CenterLatencies;
 use crate::mirror::Outages;
 use crate::trust::TrustStore;
 use crate::{ClientError, Clock};
@@ -75,6 +76,7 @@ pub(crate) struct SessionState {
     /// Per center, held by the task that polls for a newer head on behalf of all waiters.
     pub head_pollers: BTreeMap<NodeId, futures::lock::Mutex<()>>,
     pub gateways: Vec<GatewayAddress>,
+    pub latencies: BTreeMap<NodeId, Mutex<CenterLatencies>>,
     pub outages: Outages,
     pub statistics: Mutex<SessionStatistics>,
     pub next_monitor_time: Mutex<Duration>,
@@ -97,9 +99,14 @@ impl Session {
         for address in options.validators {
             validators.entry(address.center).or_default().push(ValidatorSlot { address, channel: Default::default() });
         }
+        let latency_margin = options.timeouts.failover / 25;
         Self(Arc::new(SessionState {
             trust: TrustStore::new(genesis, options.scheme),
             timeouts: options.timeouts,
+            latencies: validators
+                .iter()
+                .map(|(center, slots)| (*center, CenterLatencies::new(slots.len(), latency_margin).into()))
+                .collect(),
             head_pollers: validators.keys().map(|center| (*center, Default::default())).collect(),
             validators,
             gateways: options.gateways,
@@ -153,6 +160,11 @@ impl Session {
         StandardUniform: Distribution<T>,
     {
         self.0.random.lock().random()
+    }
+
+    /// Returns whether the receipts of the validator with `index` in the addresses of `center` have been slow.
+    pub(crate) fn is_slow(&self, center: NodeId, index: usize) -> bool {
+        self.0.latencies[&center].lock().is_slow(index, (self.0.clock)())
     }
 
     pub(crate) fn get_slots(&self, center: NodeId) -> Result<&[ValidatorSlot], ClientError> {

@@ -9,6 +9,7 @@ use crate::tree::AcceptedTree;
 use futures::{FutureExt, select_biased};
 use orbital_protocol::ledger::{CertifiedTree, ClientMessage, CommittedRun, Refusal, Request, Response, ServerMessage};
 use orbital_protocol::{LogId, RootSnapshot};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,19 +22,24 @@ const MAX_INITIAL_TIMEOUT_COUNT: u32 = 20;
 const MAX_LATENCY_ESTIMATE: Duration = Duration::from_millis(500);
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(2);
+/// The interval between two moves to a faster validator doubles within this range, in case no validator is faster.
+const MOVE_INTERVALS: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(32);
 
 /// Adapts the timeout to the latency of receipts, so that a saturated or distant center causes no failovers.
+#[derive(Default)]
 pub(super) struct AdaptiveTimeout {
     minimum: Duration,
     /// Follows an increase at once and a decrease slowly.
     latency: Duration,
     /// Validators that were left for silence since the last receipt.
     expiry_count: u32,
+    next_move_time: Duration,
+    move_interval: Duration,
 }
 
 impl AdaptiveTimeout {
     pub fn new(minimum: Duration) -> Self {
-        Self { minimum, latency: Duration::ZERO, expiry_count: 0 }
+        Self { minimum, ..Self::default() }
     }
 
     pub fn get_timeout(&self) -> Duration {
@@ -48,6 +54,13 @@ impl AdaptiveTimeout {
         }
     }
 
+    fn record_move(&mut self, now: Duration) {
+        let is_repeated = now < self.next_move_time + self.move_interval.max(self.latency * 8);
+        self.move_interval = if is_repeated { self.move_interval * 2 } else { Duration::ZERO }
+            .clamp(*MOVE_INTERVALS.start(), *MOVE_INTERVALS.end());
+        self.next_move_time = now + self.move_interval;
+    }
+
     fn record_latency(&mut self, latency: Duration) {
         self.latency = latency.max((self.latency * 7 + latency) / 8).min(MAX_LATENCY_ESTIMATE);
         self.expiry_count = 0;
@@ -58,6 +71,8 @@ impl AdaptiveTimeout {
 pub(super) enum ConnectionEnd {
     /// A relayed submission has its result, and the connection can carry the next one.
     Idle,
+    /// Another validator may give receipts sooner.
+    Slow,
     Failed(ClientError),
     /// A refusal of the oldest submission, which repeating it at this validator cannot change.
     Refused {
@@ -238,7 +253,7 @@ impl<'a> SubmitConnection<'a> {
     }
 
     /// Recomputes the leaves from the client's own submissions, and checks that the certified tree holds them.
-    async fn handle_committed_run(&mut self, run: CommittedRun) -> Result<(), ClientError> {
+    async fn handle_committed_run(&mut self, run: CommittedRun) -> Result<(), ConnectionEnd> {
         let end_sequence = run.first_sequence.saturating_add(run.submission_count.into());
         let submissions = self.shared.pipeline.lock().list_signed(run.first_sequence..end_sequence);
         let Some((first_submission, send_time)) = submissions.first() else { return Ok(()) };
@@ -252,8 +267,11 @@ impl<'a> SubmitConnection<'a> {
         let checkpoint = tree.certificate.get_checkpoint();
         let leaf_hashes = submissions.iter().flat_map(|(submission, _)| submission.hash_leaves(run.time));
         run.proof.verify(leaf_hashes, checkpoint.size, checkpoint.root).map_err(ClientError::from_invalid_answer)?;
-        let latency = self.shared.client.get_time() - *send_time;
+        let now = self.shared.client.get_time();
+        let latency = now - *send_time;
         self.timeout.record_latency(latency);
+        // Another validator may not have this receipt yet, and would delay a read of these entries.
+        self.shared.client.0.preferred_validators.lock().insert(self.log.center, self.link.index);
         let mut first_index = run.proof.get_first_index();
         for (submission, _) in &submissions {
             let entry_count = submission.entries.len() as u32;
@@ -274,7 +292,13 @@ impl<'a> SubmitConnection<'a> {
         }
         // A validator that doles out receipts one by one restarts the timeout each time, so their age is limited too.
         if latency > self.timeout.get_timeout() * MAX_RESPONSIVE_TIMEOUT_COUNT {
-            return Err(self.create_timeout_error(latency));
+            return Err(self.create_timeout_error(latency).into());
+        }
+        let latencies = &self.shared.client.get_session().0.latencies[&self.log.center];
+        let is_move_advised = latencies.lock().record_receipt(self.link.index, *send_time, now);
+        if is_move_advised && now >= self.timeout.next_move_time && !self.shared.pipeline.lock().has_backlog() {
+            self.timeout.record_move(now);
+            return Err(ConnectionEnd::Slow);
         }
         self.shared.send_submissions(usize::MAX);
         self.restart_timeout();

@@ -86,15 +86,32 @@ impl<'a> Driver<'a> {
 
     pub async fn use_validator(&mut self, log: LogId) -> Result<(), ClientError> {
         let session = self.shared.client.get_session();
-        let mut link = match self.route.idle_link.take().filter(|link| link.channel.is_usable()) {
+        let (shared, Route { candidates, timeout, idle_link }) = (self.shared, &mut self.route);
+        let mut link = match idle_link.take().filter(|link| link.channel.is_usable()) {
             Some(link) => link,
-            None => self.connect_validator().await?,
+            None => Self::connect_validator(shared, candidates, timeout.get_timeout()).await?,
         };
-        let (slot, key) = (&session.get_slots(log.center)?[link.index], link.channel.key);
-        let end = SubmitConnection::run_connection(self.shared, slot, &mut link, log, &mut self.route.timeout).await;
+        let slots = session.get_slots(log.center)?;
+        let end = loop {
+            let end = SubmitConnection::run_connection(shared, &slots[link.index], &mut link, log, timeout).await;
+            if shared.is_relay() || !matches!(end, ConnectionEnd::Slow) {
+                break end;
+            }
+            // The slow validator stays in use until the next one has accepted a connection.
+            let dial = Self::connect_validator(shared, candidates, timeout.get_timeout());
+            link = select_biased! {
+                end = SubmitConnection::run_connection(shared, &slots[link.index], &mut link, log, timeout).fuse() => break end,
+                next_link = dial.fuse() => next_link.inspect_err(|_| shared.pipeline.lock().detach_connection())?,
+            };
+        };
+        let (slot, key) = (&slots[link.index], link.channel.key);
         let error = match &end {
             ConnectionEnd::Idle => {
                 self.route.idle_link = Some(link);
+                return Ok(());
+            }
+            ConnectionEnd::Slow => {
+                tracing::debug!(%log, number = %slot.address.number, "leaving a validator for a faster one");
                 return Ok(());
             }
             ConnectionEnd::Failed(error) => error.clone(),
@@ -106,7 +123,7 @@ impl<'a> Driver<'a> {
         match end {
             ConnectionEnd::Failed(error @ ClientError::ConflictingHeads { .. }) => Err(error),
             ConnectionEnd::Failed(error) if self.shared.is_relay() && error.is_ruling() => Err(error),
-            ConnectionEnd::Idle | ConnectionEnd::Failed(_) => Ok(()),
+            ConnectionEnd::Idle | ConnectionEnd::Slow | ConnectionEnd::Failed(_) => Ok(()),
             ConnectionEnd::Refused { sequence, refusal } => self.resolve_refusal(key, log, sequence, refusal).await,
         }
     }
@@ -145,31 +162,36 @@ impl<'a> Driver<'a> {
     }
 
     /// Dials the next validator, and further ones while none has answered.
-    async fn connect_validator(&mut self) -> Result<ValidatorLink, ClientError> {
-        let client = &self.shared.client;
-        let slots = client.get_session().get_slots(self.shared.center)?;
+    async fn connect_validator(
+        shared: &SharedState,
+        candidates: &mut VecDeque<usize>,
+        hedge_delay: Duration,
+    ) -> Result<ValidatorLink, ClientError> {
+        let client = &shared.client;
+        let slots = client.get_session().get_slots(shared.center)?;
+        let is_slow = |index: &usize| client.get_session().is_slow(shared.center, *index);
+        candidates.make_contiguous().sort_by_cached_key(is_slow);
         let mut dials = FuturesUnordered::new();
         let mut errors = Vec::new();
         while errors.len() < slots.len() {
             if dials.len() + errors.len() < slots.len() {
-                let index = self.route.candidates[0];
-                self.route.candidates.rotate_left(1);
+                let index = candidates[0];
+                candidates.rotate_left(1);
                 dials.push(async move { (index, client.dial_validator(slots[index].address).await) });
             }
-            let timeout =
-                if dials.len() + errors.len() < slots.len() { self.route.timeout.get_timeout() } else { Duration::MAX };
+            let timeout = if dials.len() + errors.len() < slots.len() { hedge_delay } else { Duration::MAX };
             match client.limit_time(timeout, dials.next()).await.flatten() {
                 Some((index, Ok(channel))) => return Ok(ValidatorLink { index, channel, tree: None }),
                 Some((_, Err(error))) => errors.push(error),
                 None => {}
             }
         }
-        if !self.shared.is_relay() {
+        if !shared.is_relay() {
             // The key may have been revoked. A query applies the rule for refusals.
-            client.refresh_head_from(self.shared.center).await?;
+            client.refresh_head_from(shared.center).await?;
         }
         let failures = errors.iter().map(ToString::to_string).collect::<Vec<_>>().join("; ");
-        Err(ClientError::Unreachable { center: self.shared.center, failures })
+        Err(ClientError::Unreachable { center: shared.center, failures })
     }
 
     async fn resolve_refusal(

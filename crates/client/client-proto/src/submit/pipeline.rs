@@ -132,6 +132,11 @@ impl Pipeline {
             Some(Transmission { channel, next_sequence: 0, sent_count: 0, sent_bytes: 0, is_paused: false });
     }
 
+    /// Returns whether the pipeline's own load explains a high latency, and would be costly to send again.
+    pub fn has_backlog(&self) -> bool {
+        !self.queued.is_empty() || self.byte_count > MAX_WINDOW_BYTES / 8
+    }
+
     pub fn is_connected(&self) -> bool {
         self.transmission.is_some()
     }
