@@ -210,9 +210,10 @@ impl Ground {
             Err(error) => error,
         };
         tracing::debug!(now = %context.now, ?id, %center, %error, "a submission failed");
-        // A command that was in flight is never replayed.
         let has_newer_epoch = matches!(error, ClientError::UnknownResult { log, .. } | ClientError::Forked(log) if log < self.get_current_log(center));
-        let is_repeatable = !matches!((&item.entry, &error), (Entry::Command(_), ClientError::UnknownResult { .. }));
+        // A second copy of a command is harmless, but one that may have lost a fork is never replayed.
+        let is_repeatable = !context.scenario.does_center_fork(center)
+            || !matches!((&item.entry, &error), (Entry::Command(_), ClientError::UnknownResult { .. }));
         if matches!(item.origin, Origin::Gateway { .. }) || (has_newer_epoch && is_repeatable) {
             self.failed_items.push((center, item));
         } else if let Origin::Harness(Subject::Command(index)) = item.origin {
