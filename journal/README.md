@@ -48,6 +48,8 @@ were not measured with it.
 | | [courier-fairness](courier-fairness.md) | Fair order in the courier's and the gateway's bounded lists |
 | | [flight-integration](flight-integration.md) | An outcome for a command handler that never answers, and a run against cFS |
 | Clients | [client-trust](client-trust.md) | What a client verifies, and how many unproven answers it needs |
+| | [client-machine](client-machine.md) | One client for processes and for the simulator |
+| | [client-latency](client-latency.md) | Slow validators, and one submission through each interface |
 | | [client-speed](client-speed.md) | Pacing, the choice of validator, and overload |
 | | [http-api](http-api.md) | A server that holds no author's key, and its search index |
 | | [mission-control-gate](mission-control-gate.md) | Giving bare CCSDS packets an author and a target |
