@@ -16,6 +16,7 @@ were not measured with it.
 | | [ground-signatures](ground-signatures.md) | Ed25519 tables per key, and the cache misses that first cancelled their gain |
 | | [ground-ledger](ground-ledger.md) | Strict blocks, fair admission, catch-up and leases for reads |
 | | [ground-latency](ground-latency.md) | The roofline of latency and throughput, and what each change gained |
+| | [validator-machine](validator-machine.md) | One validator for the process and the simulator, and the mutants that its seeds catch |
 | | [anchors](anchors.md) | Compact ranges, anchor sizes that follow from the log, and one tree per epoch |
 | Storage | [entry-log](entry-log.md) | One stream of records, from which every index is derived |
 | | [disk-writes](disk-writes.md) | Direct I/O, frequent writes of the entry log, and recovery after a failed `fsync` |

@@ -95,8 +95,9 @@ Five more rounds of 10 s at `d2bfa3a` separated scrubbing from the control copie
 | No scrubbing of the mirror | 19.6, 20.1, 20.2, 20.4, 20.3 | 20.2 |
 | No control copies | 37.2, 20.3, 19.0, 19.1, 19.1 | 19.1 |
 
-- No single cause was found. The control copies account for about a third of the cost, although the workload submits no
-  control entries, so their polls are the next thing to examine. Signature checks, serving chunks, the mirror's direct writes
+- No single cause was found. The control copies account for about a third of the cost. Their polls were suspected, but they are
+  not empty: 1.5% of the workload's submissions are commands, and each validator fetches and verifies a proof of every command of four
+  centers. Signature checks, serving chunks, the mirror's direct writes
   and lock contention were not isolated.
 - The first guess was that the mirror's syncs stall the write-ahead logs. But p50 rises by the same share as p99, and removing
   the syncs saved 0.8 of 3.5 ms, which is within the spread. The validators keep 20 cores busy and issue about 40,000 writes/s
