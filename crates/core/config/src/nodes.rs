@@ -76,9 +76,9 @@ pub struct ValidatorConfig {
     /// How fast the scrubber rereads and rehashes the stored log.
     #[serde(default = "ValidatorConfig::get_default_scrub_rate")]
     pub scrub_bytes_per_s: NonZeroU64,
-    /// Starts the next small block one sync earlier, which lowers the median latency by about 15% for 18% more CPU. Off
-    /// by default, because it raises the latency where validators compete for cores or for a disk. Set it where each
-    /// validator has its own machine. See `journal/ground-latency.md`.
+    /// A leader proposes small blocks early by itself where a round of votes takes 0.7 ms or more. This starts them one
+    /// sync earlier on a faster network too. Off by default, because there it gains 0.4 ms for 18% more CPU, and loses
+    /// where validators share cores. Set it only if that fraction of a millisecond matters. See `journal/ground-latency.md`.
     #[serde(default)]
     pub propose_early: bool,
     /// Sends every submission through the leader, which spares the followers' uplinks. Off by default, because the

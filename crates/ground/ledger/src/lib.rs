@@ -25,6 +25,7 @@ mod ledger;
 mod log;
 mod mempool;
 mod message;
+mod pacing;
 mod receipts;
 mod tip;
 mod turnaround;

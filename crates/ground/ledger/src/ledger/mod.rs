@@ -112,6 +112,7 @@ pub struct Ledger<Log, Ticket> {
     /// The state after the block that was last proposed or validated.
     tip: Option<Tip>,
     block_jobs: BTreeMap<BlockId, ordering::BlockJobs>,
+    pacer: crate::pacing::BlockPacer,
     /// When this validator learned that the root has replaced its set.
     closing_since: Option<Duration>,
     /// A proposed closing block that waits for that news.
@@ -183,6 +184,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             probe_allowed_at: Duration::ZERO,
             tip: None,
             block_jobs: BTreeMap::new(),
+            pacer: Default::default(),
             closing_since: None,
             deferred_closing: None,
             durable_size,

@@ -40,7 +40,12 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                     self.effects.push_back(Effect::Broadcast(message));
                     self.send_deferred_shares();
                 }
-                ConsensusEffect::Append(record) => self.effects.push_back(Effect::AppendWal(record)),
+                ConsensusEffect::Append(record) => {
+                    if let orbital_bft::Record::Lock(lock) = &record {
+                        self.pacer.record_lock(self.now, lock.vote.block.height);
+                    }
+                    self.effects.push_back(Effect::AppendWal(record));
+                }
                 ConsensusEffect::Sync(sync_id) => self.effects.push_back(Effect::SyncWal(sync_id)),
                 ConsensusEffect::Validate { id, block, ancestors } => self.validate_block(id, &block, &ancestors),
                 ConsensusEffect::Commit { id, block } => {
@@ -72,8 +77,11 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                 vec![SharedSubmission::new(SignedSubmission::create_closing(self.log_id))]
             } else {
                 let is_parent_certified = slot.parent.height <= self.replica.get_status().highest_committed.height;
+                let in_flight_weight: usize = slot.ancestors.iter().map(|block| block.payload.get_weight()).sum();
+                let is_due = in_flight_weight <= crate::pacing::MAX_PACED_WEIGHT
+                    && self.pacer.is_block_due(self.now, is_parent_certified);
                 let in_flight_count =
-                    if self.limits.propose_early && is_parent_certified { 0 } else { slot.ancestors.len() };
+                    if is_due || (self.limits.propose_early && is_parent_certified) { 0 } else { slot.ancestors.len() };
                 let min_weight = LOADED_BATCH_WEIGHT * in_flight_count.min(MAX_WEIGHT_STEP_COUNT);
                 let max_inline_weight = if self.limits.leader_broadcast { usize::MAX } else { LOADED_BATCH_WEIGHT };
                 self.mempool.select_submissions(self.now, min_weight, max_inline_weight, |client| {
@@ -92,6 +100,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             let Ok(id) = self.replica.propose(self.now, batch.clone(), position) else { return };
             tip.apply_batch(id, &batch);
             self.turnaround.record_proposal(self.now, id.height, None);
+            self.pacer.record_proposal(self.now, id.height, batch.get_weight());
             self.prepare_append(slot.parent, &batch);
             self.drain_replica();
         }

@@ -191,3 +191,36 @@ fn propose_small_block_before_parent_is_applied_only_with_propose_early() {
         network.check_logs();
     }
 }
+
+#[test]
+fn pipeline_small_blocks_by_measured_round_trip() {
+    let mut network = Network::start(1);
+    network.max_delay_us = 200;
+    let (sender, commit_votes) = std::sync::mpsc::channel();
+    network.filter = Box::new(move |source, recipient, message| {
+        if let (1, 2, Message::Consensus(orbital_bft::Message::Vote { vote, .. })) = (source.0, recipient.0, &message)
+            && vote.phase == orbital_bft::Phase::Commit
+        {
+            sender.send(()).unwrap();
+        }
+        Some(message)
+    });
+    let mut sequences = 0..;
+    // With one block in flight, 200 ms hold at most 33 blocks at a delay of 2 ms.
+    for (delay_ms, expected_counts) in [(2, 70..110), (6, 8..14)] {
+        network.links.iter_mut().for_each(|link| link.extra_delay = Duration::from_millis(delay_ms));
+        for sequence in sequences.by_ref().take(130) {
+            network.submit_and_run(LEADER, network.create_submission(CLIENTS[0], sequence, 8));
+        }
+        assert_eq!(commit_votes.try_iter().count(), 130);
+        for sequence in sequences.by_ref().take(100) {
+            network.submit_at(LEADER, network.create_submission(CLIENTS[0], sequence, 8));
+            network.run_for(Duration::from_millis(2));
+        }
+        let block_count = commit_votes.try_iter().count();
+        assert!(expected_counts.contains(&block_count), "{block_count} blocks at a delay of {delay_ms} ms");
+        network.run_until_idle();
+        commit_votes.try_iter().for_each(drop);
+    }
+    network.check_logs();
+}

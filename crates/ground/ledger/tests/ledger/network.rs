@@ -54,6 +54,8 @@ pub struct Network {
     pub now: Duration,
     pub filter: Filter,
     pub loss: f64,
+    /// Each message, sync and job takes from 100 microseconds to this.
+    pub max_delay_us: u64,
     pub links: [Link; 7],
     limits: Limits,
     pub replies: Vec<Reply<ValidatorId>>,
@@ -83,6 +85,7 @@ impl Network {
             now: Duration::from_secs(100),
             filter: Box::new(|_, _, message| Some(message)),
             loss: 0.0,
+            max_delay_us: 1_000,
             links: Default::default(),
             limits,
             replies: Vec::new(),
@@ -253,7 +256,7 @@ impl Network {
 
     fn schedule_event_after(&mut self, time: Duration, id: ValidatorId, event: Event) {
         self.event_count += 1;
-        let delay = Duration::from_micros(self.random.random_range(100..1_000));
+        let delay = Duration::from_micros(self.random.random_range(100..self.max_delay_us));
         self.events.insert((time + delay, self.event_count), (id, event));
     }
 
