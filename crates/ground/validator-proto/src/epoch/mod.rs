@@ -45,6 +45,8 @@ pub(crate) struct Epoch<Log: EpochLog, Ticket> {
     transfer_deadline: Option<Duration>,
     /// The last one that the transfer stage was given.
     catch_up_target: Option<Checkpoint>,
+    /// They wait for a poll without other effects, so that the request for their successors leaves first.
+    fetched_records: Option<Vec<orbital_transfer::LogRecord>>,
 }
 
 impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
@@ -84,6 +86,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             finality_deadline: Deadline { monotonic_time: None, mission_time: None },
             transfer_deadline: None,
             catch_up_target: None,
+            fetched_records: None,
         };
         matching_heads.into_iter().for_each(|head| epoch.adopt_matching_head(head));
         epoch
@@ -231,13 +234,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             match event {
                 TransferEvent::Effect(effect) => effects.log_effects.push((log, effect)),
                 TransferEvent::Appended(appended) => self.record_append(appended, Duration::ZERO),
-                TransferEvent::CatchUp(records) => {
-                    if let Ok(consensus) = self.get_consensus() {
-                        consensus.ledger.handle_records(&records);
-                    }
-                    // The stage must learn whether the ledger has taken them.
-                    self.transfer.request_job();
-                }
+                TransferEvent::CatchUp(records) => self.fetched_records = Some(records),
                 TransferEvent::BranchChanged { active, orphaned, end } => {
                     let (new_branch, receipt) = (Some(active.reader.clone()), active.receipt.clone());
                     self.progress = Progress { new_branch, end: Some(end), control_leaves: None, receipt };
@@ -263,6 +260,16 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
 
     pub fn poll_effects(&mut self, clocks: Clocks, head: &Arc<RootSnapshot>, effects: &mut Effects<Log, Ticket>) {
         let log = self.view.log;
+        if self.fetched_records.is_some() && !effects.log_effects.is_empty() {
+            return;
+        }
+        if let Some(records) = self.fetched_records.take() {
+            if let Ok(consensus) = self.get_consensus() {
+                consensus.ledger.handle_records(&records);
+            }
+            // The stage must learn whether the ledger has taken them.
+            self.transfer.request_job();
+        }
         // Only more than two faulty validators can commit a block that does not fit the log. The validator goes on to
         // serve reads and to learn the root's ruling. A failing disk stops it through the driver.
         if let Err(error) = self.poll_consensus(clocks, effects) {

@@ -2,10 +2,9 @@
 
 use crate::node::{Node, run_blocking};
 use anyhow::anyhow;
-use bytes::Bytes;
-use orbital_net::{Connection, Frame, PeerKey, Service};
+use orbital_net::{Connection, PeerKey, Service};
 use orbital_protocol::{LogId, Signer};
-use orbital_transfer::{LogRequest, SourceId, SourceReply};
+use orbital_transfer::{ChunkRequest, LogRequest, LogResponse, SourceId, SourceReply};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,9 +18,16 @@ const MAX_TREE_RESPONSE_BYTES: usize = 1 << 20;
 /// This validator's key and the key that was requested of the source. A change of either needs a new connection.
 type DialedKeys = (PeerKey, Option<PeerKey>);
 
+struct SourceLink {
+    keys: DialedKeys,
+    connection: Connection,
+    /// A request that was sent ahead, so that the source reads a chunk while the one before it is verified.
+    prefetch: Option<LogRequest>,
+}
+
 pub(crate) struct SourceLinks {
     log: LogId,
-    idle_connections: Mutex<BTreeMap<SourceId, (DialedKeys, Connection)>>,
+    idle_connections: Mutex<BTreeMap<SourceId, SourceLink>>,
 }
 
 impl SourceLinks {
@@ -33,8 +39,7 @@ impl SourceLinks {
     pub async fn send_request(&self, node: &Node, source: SourceId, request: LogRequest) -> Option<SourceReply> {
         let result = tokio::time::timeout(REQUEST_TIMEOUT, self.exchange_messages(node, source, &request)).await;
         match result.unwrap_or_else(|timeout| Err(timeout.into())) {
-            Ok(reply) if reply.1.len() <= MAX_INLINE_DECODE_BYTES => decode_reply(source, reply),
-            Ok(reply) => run_blocking(move || decode_reply(source, reply)).await,
+            Ok(reply) => Some(reply),
             Err(error) => {
                 tracing::debug!(log = %self.log, %source, "cannot request log data: {error:#}");
                 None
@@ -51,36 +56,54 @@ impl SourceLinks {
         node: &Node,
         source: SourceId,
         request: &LogRequest,
-    ) -> anyhow::Result<(PeerKey, Bytes)> {
-        let (keys, frame) = (self.select_keys(node, source), Frame::encode_message(&(self.log, request)));
+    ) -> anyhow::Result<SourceReply> {
+        let keys = self.select_keys(node, source);
         let max_frame_bytes = match request {
             LogRequest::MatchingHead | LogRequest::Proofs(_) => orbital_net::MAX_FRAME_BYTES,
             _ => MAX_TREE_RESPONSE_BYTES,
         };
-        let idle = self.idle_connections.lock().remove(&source);
-        let mut idle = idle.filter(|(dialed_keys, _)| *dialed_keys == keys).map(|(_, connection)| connection);
-        loop {
+        let mut idle = self.idle_connections.lock().remove(&source).filter(|link| link.keys == keys);
+        let (mut connection, payload) = loop {
             let was_idle = idle.is_some();
-            let mut connection = match idle.take() {
-                Some(connection) => connection,
-                None => self.dial_source(node, source, keys.1).await?,
+            let (mut connection, prefetch) = match idle.take() {
+                Some(link) => (link.connection, link.prefetch),
+                None => (self.dial_source(node, source, keys.1).await?, None),
             };
             connection.reader.set_max_frame_bytes(max_frame_bytes);
             let exchange = async {
-                connection.writer.write_frames([&frame]).await?;
+                if prefetch.as_ref() != Some(request) {
+                    connection.writer.write_message(&(self.log, request)).await?;
+                    if prefetch.is_some() {
+                        connection.reader.read_frame().await?;
+                    }
+                }
                 connection.reader.read_frame().await
             };
             match exchange.await {
-                Ok(payload) => {
-                    let key = connection.peer_key;
-                    self.idle_connections.lock().insert(source, (keys, connection));
-                    return Ok((key, payload));
-                }
+                Ok(payload) => break (connection, payload),
                 // The source closes idle connections.
                 Err(_) if was_idle => {}
                 Err(error) => return Err(error.into()),
             }
+        };
+        let is_small = payload.len() <= MAX_INLINE_DECODE_BYTES;
+        let decode_response = move || orbital_net::decode_message(&payload);
+        let response = if is_small { decode_response() } else { run_blocking(decode_response).await };
+        let response = response.inspect_err(|error| tracing::warn!(%source, %error, "ignored a malformed response"))?;
+        let prefetch = match (request, &response) {
+            (LogRequest::Records(request), LogResponse::Records(chunk))
+                if chunk.get_end_index() < request.tree_size =>
+            {
+                Some(LogRequest::Records(ChunkRequest { from_index: chunk.get_end_index(), ..*request }))
+            }
+            _ => None,
+        };
+        if let Some(request) = &prefetch {
+            connection.writer.write_message(&(self.log, request)).await?;
         }
+        let key = connection.peer_key;
+        self.idle_connections.lock().insert(source, SourceLink { keys, connection, prefetch });
+        Ok(SourceReply { key, response })
     }
 
     fn select_keys(&self, node: &Node, source: SourceId) -> DialedKeys {
@@ -107,15 +130,5 @@ impl SourceLinks {
             };
         }
         Err(error)
-    }
-}
-
-fn decode_reply(source: SourceId, (key, payload): (PeerKey, Bytes)) -> Option<SourceReply> {
-    match orbital_net::decode_message(&payload) {
-        Ok(response) => Some(SourceReply { key, response }),
-        Err(error) => {
-            tracing::warn!(%source, %error, "ignored a malformed response");
-            None
-        }
     }
 }
