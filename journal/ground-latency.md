@@ -247,3 +247,47 @@ The 30-minute run could not be made on an idle machine. Its latency followed the
 Untried: votes within a fixed quorum of five, which would save a third of the writes but wait for the slowest of the five; serving clients on the
 consensus thread, which would save two switches; and a machine with fast wake-ups and disks with forced unit access, where the same code may meet
 the targets.
+
+## Pipelining by the measured round trip
+
+Users had to choose `propose_early` by hand. The leader now keeps the fastest of its last 128 rounds from a small proposal to its
+prepare certificate. On one machine that was 0.4 to 0.5 ms even under heavy other load, with medians of 0.9 to 1.3 ms. Between machines it was 2.2 to
+3.7 ms. So the minimum separates the network's delay from contention, and the median would not.
+
+Seven 4-core virtual machines on a tunneled network, `nominal` for 7 s, three alternating rounds, each variant fixed by a temporary switch. In every run each machine
+timed 100 UDP echoes and 100 syncs. The floor, 3.5 round trips and 2 syncs by the medians, was 10.4 to 15.3 ms.
+
+| Variant | p50, ms | p99, ms | Median of p50; p99 over the floor |
+|---|---|---|---|
+| One small block in flight | 24.9, 23.3, 21.1 | 42.0, 42.0, 33.2 | 1.92; 3.47 |
+| Propose on the parent's certificate | 21.5, 22.9, 19.4 | 36.0, 35.6, 31.1 | 1.81; 2.92 |
+| **That, and a block every 2 ms (chosen)** | 18.4, 20.4, 18.2 | 31.1, 36.5, 32.5 | 1.55; 2.62 |
+| A block every 0.5 ms | 20.8, 23.7, 18.9 | 35.0, 39.1, 32.2 | 1.65; 2.81 |
+| On the certificate, with clients on the consensus thread | 18.7, 20.6, 17.9 | 29.5, 34.4, 29.9 | 1.70; 2.84 |
+
+The goals of 1.3 and 2.0 are **missed**. More blocks lengthen the round trip itself, which also flatters their ratio, and the 90th percentile of a
+round trip was about 1.8 times its median.
+
+**Deep pipelining at any distance was wrong.** With 8 ms per message in virtual time, throughput fell to an eighth, probably because the send window took
+the latency of the pipelined light load for its base. A leader that was 25 ms slow was not replaced within 2 s. So a block every 2 ms
+applies to rounds of 0.7 to 5 ms, and above that only the proposal on the parent's certificate.
+
+### On one machine
+
+`49cf775` with temporary switches, 6 s of `nominal` on an idle machine, three rounds. The reference ran first and last in each.
+
+| Variant | p50, ms | p99, ms | Read p99, ms | Cores |
+|---|---|---|---|---|
+| Reference | 4.9 to 5.3 | 7.5 to 8.8 | 2.1 to 2.4 | 0.74 |
+| Control entries reach the finality job every 20 ms, not at once | 5.5, 5.1, 5.0 | 9.5, 7.9, 7.9 | 2.2 to 2.4 | 0.73 |
+| Clients' sockets on the consensus thread, which saves two switches | 4.8, 5.2, 4.9 | 8.0, 9.0, 7.7 | 2.6 to 2.7 | 0.72 |
+| Inline verification up to 32 KiB instead of 8 | 4.9, 5.1, 5.2 | 7.4, 8.0, 8.1 | 2.1 to 2.4 | 0.74 |
+| No scrubber | 5.0, 5.4, 5.0 | 7.4, 7.9, 7.8 | 2.0 to 2.3 | 0.73 |
+| Those four together | 4.6, 4.7, 4.9 | 6.6, 7.0, 7.3 | 2.3 to 2.6 | 0.71 |
+| Propose on the parent's certificate | 4.7, 4.7, 4.7 | 7.2, 7.5, 7.6 | 2.2 to 2.6 | 0.87 |
+
+None of the first four is resolved by itself, and none was kept. Clients on the consensus thread gained more between machines, but
+a flood of clients could then delay votes. The goals of 6 ms and 0.5 cores stay **missed**: a faster block only raises the block rate, so
+no saving per block lowers the cores much.
+
+Encryption stays on the consensus thread. In one profile of `saturation` with dissemination, on a busy machine, no cipher function reached 0.6% of that thread.

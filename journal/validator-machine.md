@@ -31,7 +31,8 @@ The ledger had its own chunk messages, retries and choice of sources. It now onl
 and the `Replicator` fetches toward it. The clients' signatures are no longer checked on the consensus thread, and chunks no longer
 share a connection with votes. Each entry is hashed twice, once to verify and once to append, on different threads.
 
-CATCHUP
+The first version read, verified and appended each chunk in turn, and on a busy machine caught up at 235,000 and 274,000 entries/s against
+361,000 to 602,000 before. A link now requests the next chunk as soon as it has decoded one.
 
 ## Making it fast enough to simulate
 
