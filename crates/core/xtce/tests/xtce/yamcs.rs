@@ -77,14 +77,14 @@ fn encode_own_dictionaries_as_yamcs_does() {
     assert_eq!(compare_dictionary(&[Path::new(TEST_DIRECTORY).join("encodings.xml")]), 3);
 }
 
-/// Each directory under `xtce` holds the files of one dictionary.
+/// Each directory under `ORBITAL_XTCE_DICTIONARIES` holds the files of one dictionary.
 #[test]
-#[ignore = "needs Java, ORBITAL_YAMCS_PYTHON and ORBITAL_TEST_DATA"]
+#[ignore = "needs Java, ORBITAL_YAMCS_PYTHON and ORBITAL_XTCE_DICTIONARIES"]
 fn encode_third_party_dictionaries_as_yamcs_does() {
     let list_paths = |directory: &Path| {
         Vec::from_iter(directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect::<BTreeSet<_>>())
     };
-    let directories = list_paths(&Path::new(&std::env::var_os("ORBITAL_TEST_DATA").unwrap()).join("xtce"));
+    let directories = list_paths(Path::new(&std::env::var_os("ORBITAL_XTCE_DICTIONARIES").unwrap()));
     assert!(!directories.is_empty());
     std::thread::scope(|scope| {
         for directory in &directories {
