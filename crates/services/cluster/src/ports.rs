@@ -1,6 +1,6 @@
 //! Port allocation for several clusters on one machine.
 //!
-//! Ports come in blocks below the range from which Linux assigns outgoing ports, so a node's port stays free while
+//! Ports come in blocks outside the range from which Linux assigns outgoing ports, so a node's port stays free while
 //! the node restarts. A listening socket on a block's first port is the lock on that block: it excludes other
 //! processes, needs no file, and is released however its owner exits.
 
@@ -45,15 +45,26 @@ impl PortReservation {
 
     /// Starts at a random block, so that clusters that are initialized now and started later rarely share one.
     fn lock_free_block(&mut self) -> Result<(), ClusterError> {
-        let first_ports = PORT_RANGE.step_by(BLOCK_SIZE.into());
-        let block_count = first_ports.len();
-        let (port, listener) = (first_ports.cycle().skip(rand::random_range(0..block_count)).take(block_count))
+        let mut first_ports: Vec<_> = PORT_RANGE.step_by(BLOCK_SIZE.into()).collect();
+        let start_index = rand::random_range(0..first_ports.len());
+        first_ports.rotate_left(start_index);
+        if let Some((low, high)) = read_outgoing_port_range() {
+            first_ports.sort_by_key(|&port| port <= high && port + BLOCK_SIZE > low);
+        }
+        let (port, listener) = (first_ports.into_iter())
             .find_map(|port| Some((port, TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?)))
             .ok_or(ClusterError::NoFreePort { range: PORT_RANGE })?;
         self.locks.push((port, listener));
         self.unassigned_ports = port + 1..port + BLOCK_SIZE;
         Ok(())
     }
+}
+
+/// Returns the lowest and the highest port that Linux assigns to outgoing connections.
+fn read_outgoing_port_range() -> Option<(u16, u16)> {
+    let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let mut ports = text.split_whitespace().map(|port| port.parse().ok());
+    Some((ports.next()??, ports.next()??))
 }
 
 fn is_port_free(port: u16) -> bool {
