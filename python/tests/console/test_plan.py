@@ -12,7 +12,9 @@ def test_follow_plan_change_and_warn_before_its_end(offline_deployment, page):
     command_id = deployment.create_client("operator-1").issue_command(2, BURN)
 
     def read_remaining_s():
-        values = re.findall(r"^orbital_gateway_plan_remaining_seconds\S* (\d+)", http.get("/metrics").text, re.MULTILINE)
+        values = re.findall(
+            r"^orbital_gateway_plan_remaining_seconds\S* (\d+)", http.get("/metrics").text, re.MULTILINE
+        )
         return max(map(int, values))
 
     def read_forecast_ms():

@@ -116,6 +116,12 @@ fn reject_any_added_genuine_entry() {
 /// The summary is derived again, so any change to the derivation needs a new format version.
 #[test]
 fn verify_file_of_version_1() {
-    let summary = Ledger::new().verify_json(include_str!("version_1.json")).unwrap();
+    let mut ledger = Ledger::new();
+    // The file's genesis has no fast path.
+    ledger.fleet = orbital_fixtures::TestFleet::create_stand_in(&FleetSpec {
+        fast_quorum: FastQuorum::Off,
+        ..FleetSpec::new(7, 2)
+    });
+    let summary = ledger.verify_json(include_str!("version_1.json")).unwrap();
     assert_eq!((summary.is_complete, summary.commands.len()), (true, 2));
 }
