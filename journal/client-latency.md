@@ -22,11 +22,13 @@ A client stayed with its validator while that one answered at all, so one slow f
 
 | Variant | Healthy | +50 ms | 5% loss | 200 disk operations/s |
 |---|---|---|---|---|
-| No moves | 22 | 39, 63 | 32 | 120 |
+| No moves | 22 | 39, 63 | 32, 133 | 120 |
 | Close, then dial the next | 24, 24 | 25, 29, 35 | 49, 54 | 35, 41 |
+| **Dial, then close** (20 minutes later) | 32 | not run | 36, 28 | 31 |
 
-The first version made loss worse, presumably because submissions waited for dials that lost a packet. The slow
-validator now stays in use until the next one has accepted. Asking slow validators last showed no gain for reads under a
+The first version missed the goal under loss, presumably because submissions waited for dials that lost a packet. The slow
+validator now stays in use until the next one has accepted. The last row's healthy run had no run without moves beside it, so
+its increase may be the machines' or the change's. Asking slow validators last showed no gain for reads under a
 delay from the start (p99 53 ms either way), probably because no submitter completes a dial there and so none measures it.
 
 ## One submission
