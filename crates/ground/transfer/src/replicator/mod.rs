@@ -139,9 +139,10 @@ impl Replicator {
         self.sources.start_survey(now);
     }
 
-    /// Sets the tree that consensus needs. Repeat the call once a [`LogWrite::CatchUp`] is appended or refused.
-    pub fn handle_catch_up_target(&mut self, now: Duration, view: &dyn LogView, target: Option<Checkpoint>) {
-        let is_current = |fetch: &Fetch| Some(fetch.target) == target && fetch.frontier.get_end() == view.get_size();
+    /// Sets the tree that consensus needs. `size` is that of the log with each [`LogWrite::CatchUp`] that is still to
+    /// be appended. Repeat the call if one is refused.
+    pub fn handle_catch_up_target(&mut self, now: Duration, size: u64, target: Option<Checkpoint>) {
+        let is_current = |fetch: &Fetch| Some(fetch.target) == target && fetch.frontier.get_end() == size;
         self.fetch.take_if(|fetch| fetch.goal == FetchGoal::CatchUp && !is_current(fetch));
         if target.is_some() && target != self.catch_up_target {
             self.sources.start_survey(now);

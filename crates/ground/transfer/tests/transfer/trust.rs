@@ -34,7 +34,7 @@ fn repair_records_of_a_revoked_key_only_from_three_identical_copies() {
 
 fn assert_catch_up(network: &mut Network, log: &MemoryLog) {
     network.set_logs(1..=2, log);
-    network.replicator.handle_catch_up_target(network.now, &network.local.log, Some(compute_checkpoint(log)));
+    network.replicator.handle_catch_up_target(network.now, 0, Some(compute_checkpoint(log)));
     network.run_for(SETTLING_TIME);
     assert_eq!(network.local.log.get_size(), 0);
     network.set_logs(3..=6, log);

@@ -45,7 +45,9 @@ pub(crate) struct Epoch<Log: EpochLog, Ticket> {
     transfer_deadline: Option<Duration>,
     /// The last one that the transfer stage was given.
     catch_up_target: Option<Checkpoint>,
-    /// They wait for a poll without other effects, so that the request for their successors leaves first.
+    /// The ledger has refused records since the last transfer job started.
+    has_refused_records: bool,
+    /// They are appended during the next transfer job, which verifies their successors.
     fetched_records: Option<Vec<orbital_transfer::LogRecord>>,
 }
 
@@ -86,6 +88,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             finality_deadline: Deadline { monotonic_time: None, mission_time: None },
             transfer_deadline: None,
             catch_up_target: None,
+            has_refused_records: false,
             fetched_records: None,
         };
         matching_heads.into_iter().for_each(|head| epoch.adopt_matching_head(head));
@@ -234,7 +237,10 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             match event {
                 TransferEvent::Effect(effect) => effects.log_effects.push((log, effect)),
                 TransferEvent::Appended(appended) => self.record_append(appended, Duration::ZERO),
-                TransferEvent::CatchUp(records) => self.fetched_records = Some(records),
+                TransferEvent::CatchUp(records) => {
+                    self.append_fetched_records();
+                    self.fetched_records = Some(records);
+                }
                 TransferEvent::BranchChanged { active, orphaned, end } => {
                     let (new_branch, receipt) = (Some(active.reader.clone()), active.receipt.clone());
                     self.progress = Progress { new_branch, end: Some(end), control_leaves: None, receipt };
@@ -260,15 +266,8 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
 
     pub fn poll_effects(&mut self, clocks: Clocks, head: &Arc<RootSnapshot>, effects: &mut Effects<Log, Ticket>) {
         let log = self.view.log;
-        if self.fetched_records.is_some() && !effects.log_effects.is_empty() {
-            return;
-        }
-        if let Some(records) = self.fetched_records.take() {
-            if let Ok(consensus) = self.get_consensus() {
-                consensus.ledger.handle_records(&records);
-            }
-            // The stage must learn whether the ledger has taken them.
-            self.transfer.request_job();
+        if !self.transfer.is_idle() || self.get_fetched_end() >= self.catch_up_target.map(|target| target.size) {
+            self.append_fetched_records();
         }
         // Only more than two faulty validators can commit a block that does not fit the log. The validator goes on to
         // serve reads and to learn the root's ruling. A failing disk stops it through the driver.
@@ -292,7 +291,14 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             self.transfer.request_job();
         }
         if self.transfer.is_job_due() || (self.transfer.is_idle() && is_due(self.transfer_deadline)) {
-            effects.jobs.push(Job(Work::Transfer(log, self.transfer.start_job(clocks, (self.view.clone(), target)))));
+            let has_refused_records = std::mem::take(&mut self.has_refused_records);
+            let size = self
+                .get_fetched_end()
+                .filter(|_| !has_refused_records)
+                .unwrap_or(self.view.active_branch.reader.get_size());
+            effects
+                .jobs
+                .push(Job(Work::Transfer(log, self.transfer.start_job(clocks, (self.view.clone(), size, target)))));
         }
     }
 
@@ -349,6 +355,21 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             self.edit_view().consensus = status;
         }
         Ok(())
+    }
+
+    fn get_fetched_end(&self) -> Option<u64> {
+        Some(self.fetched_records.as_ref()?.last()?.get_indexes().end)
+    }
+
+    fn append_fetched_records(&mut self) {
+        let (end_index, Some(records)) = (self.get_fetched_end(), self.fetched_records.take()) else { return };
+        if let Ok(consensus) = self.get_consensus() {
+            consensus.ledger.handle_records(&records);
+        }
+        if end_index != Some(self.view.active_branch.reader.get_size()) {
+            self.has_refused_records = true;
+            self.transfer.request_job();
+        }
     }
 
     /// The finality stage hears of control entries at once, and of others at `report_at`.

@@ -187,21 +187,21 @@ impl<Log: EpochLog> TransferStage<Log> {
 }
 
 impl<Log: EpochLog> Stage for TransferStage<Log> {
-    /// The second field is the target of a ledger that catches up.
-    type Context = (Arc<EpochView<Log::Reader>>, Option<Checkpoint>);
+    /// The last two fields are the arguments of [`Replicator::handle_catch_up_target`].
+    type Context = (Arc<EpochView<Log::Reader>>, u64, Option<Checkpoint>);
     type Input = TransferInput<Log>;
     type Output = TransferOutput<Log::Reader>;
 
     fn process_inputs(
         &mut self,
         clocks: Clocks,
-        (epoch, target): Self::Context,
+        (epoch, size, target): Self::Context,
         inputs: Vec<Self::Input>,
     ) -> Self::Output {
         let now = clocks.monotonic_time - self.started_at;
         self.machine.handle_sources(self.list_sources(&epoch));
         self.machine.handle_head(now, &self.reader, epoch.get_head().clone(), epoch.get_matching_size());
-        self.machine.handle_catch_up_target(now, &self.reader, target);
+        self.machine.handle_catch_up_target(now, size, target);
         // A reply that was queued before the writer is handled under the newer head too.
         let (writers, others): (Vec<_>, _) =
             inputs.into_iter().partition(|input| matches!(input, TransferInput::Writer(_)));
