@@ -41,6 +41,7 @@ release followed another. The halt needs every node to hold a fast vote for the 
 Those are results of reading. `random_faults.rs` had no fleet with a fast path, and now also injects random endorsed forks into
 committees of 4 to 7, with Byzantine votes, restarts, wiped satellites and gateways, and rekeying. Its first version stalled in
 5 seeds: after more than 256 pending anchors the test network lacked the merged anchor that validators send after each new head.
+With it, 2,000 seeds passed; 1,136 had a fast certificate and 1,947 a release.
 
 An attacker who keeps every gateway key and a Byzantine satellite can go on adding higher branches with a fast vote. That
 prolongs a halt only while it holds the whole ground, and was not tested.
@@ -59,3 +60,6 @@ prolongs a halt only while it holds the whole ground, and was not tested.
 | Wiped satellites in the promise check | Stricter. It had dropped the released key `wiped_satellites`, which now means a loss at any time, under the new rule. |
 | The floor of P5 with a fast path | Too lenient: one sweep sufficed even before the path was enabled. It now applies only afterwards. |
 | Other tests of the fast path's commit | As strict. The new model check keeps the old trees. The sequencer's own tests run without a fast quorum. |
+
+One simulator seed then reported a command as accepted from an orphaned branch. The fork had begun 6 ms after its submission,
+both branches held it, and the observer knew only the losing receipt. The rule now also reads the anchored branch of that log.

@@ -345,6 +345,30 @@ fn detect_execution_from_orphaned_branch() {
 }
 
 #[test]
+fn accept_orphaned_receipt_only_if_anchored_branch_holds_its_command() {
+    for is_on_both_branches in [false, true] {
+        let mut history = History::create_forking();
+        let (orphaned, mut winner) = (history.log_command(), FillerLog::default());
+        let entry = match is_on_both_branches {
+            true => Entry::Command(Box::new(history.command.clone())),
+            false => Entry::OperatorAction { bytes: vec![1] },
+        };
+        let leaf = TestFleet::create_leaf(MissionTime(1), entry);
+        winner.append_leaf(leaf.clone());
+        let head = history.fleet.finalize_block(&history.finalize_branch(&winner), |state| {
+            state.chain.logs.get_mut(&LOG).unwrap().status = EpochStatus::Closed;
+        });
+        history.observer.observe_head(NOW, LOG.center, &head);
+        history.observer.observe_control_entry(LOG, 0, &leaf);
+        history.execute_command(NOW, TARGET);
+        history.read_entry(&orphaned, &history.close_epoch(EpochStatus::Closed));
+        let violations = history.observer.create_report().violations;
+        let has_violation = violations.iter().any(|violation| violation.description.contains("orphaned branch"));
+        assert_eq!(has_violation, !is_on_both_branches, "{violations:?}");
+    }
+}
+
+#[test]
 fn detect_conviction_of_honest_validator() {
     let mut history = History::create_forking();
     let head = history.close_epoch(EpochStatus::Forked { culprits: [1, 2, 4].map(ValidatorId).into() });

@@ -23,7 +23,7 @@ impl Observer {
         let (Execution { time, satellite, command }, logs) = (execution, &self.final_logs);
         let list_kinds = || logs.list_outcomes(satellite, command).map(|(kind, _)| kind);
         let has_outcome = list_kinds().any(|kind| matches!(kind, OutcomeKind::Executed | OutcomeKind::Failed));
-        let has_bundle = logs.command_entries.contains(&command) || logs.command_copies.contains(&command);
+        let has_bundle = logs.command_entries.contains_key(&command) || logs.command_copies.contains(&command);
         if has_outcome && has_bundle {
             return Ok(());
         }

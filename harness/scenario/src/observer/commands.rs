@@ -173,7 +173,8 @@ impl Observer {
 
     /// Counts the executed commands that only the copy in a root-final link shows.
     pub(super) fn count_recovered_commands(&self) -> usize {
-        let copies = self.final_logs.command_copies.difference(&self.final_logs.command_entries);
+        let copies =
+            self.final_logs.command_copies.iter().filter(|id| !self.final_logs.command_entries.contains_key(id));
         copies.filter(|&&command| self.was_executed(command) && self.orders[&command].receipt.is_none()).count()
     }
 
@@ -185,7 +186,7 @@ impl Observer {
             if self.scenario.commands[index].kind == crate::CommandKind::Routine {
                 continue;
             }
-            if self.get_entry_status(index) == Some(EntryStatus::Orphaned) {
+            if self.get_entry_status(index) == Some(EntryStatus::Orphaned) && !self.is_on_anchored_branch(index) {
                 let description = format!("command {index} was accepted from an orphaned branch");
                 self.record_violation(accepted_time, Promise::Command, description);
             }
@@ -208,6 +209,13 @@ impl Observer {
                 self.record_violation(accepted_time, Promise::P5, description);
             }
         }
+    }
+
+    /// Both branches of a fork can hold a command, although its client got a receipt from only one.
+    fn is_on_anchored_branch(&self, index: usize) -> bool {
+        let CommandRecord { id, entries, .. } = &self.commands[index];
+        let logs = id.and_then(|id| self.final_logs.command_entries.get(&id));
+        logs.is_some_and(|logs| entries.iter().any(|key| logs.contains(&key.log)))
     }
 
     /// Lists the satellites, Byzantine or not, that have power at some time from `start` to `end`.

@@ -28,7 +28,7 @@ impl Observer {
     pub(super) fn check_execution(&self, execution: Execution) -> Result<(), String> {
         let record = &self.orders[&execution.command];
         let Some(command) = &record.command else { return Ok(()) };
-        let has_entry = record.receipt.is_some() || self.final_logs.command_entries.contains(&execution.command);
+        let has_entry = record.receipt.is_some() || self.final_logs.command_entries.contains_key(&execution.command);
         let mut registries = self.final_logs.registries.iter();
         if !has_entry && registries.all(|(.., registry)| command.order.needs_two_signers(registry)) {
             return Err("it is hazardous and was never logged".to_owned());

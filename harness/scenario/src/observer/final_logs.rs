@@ -15,8 +15,8 @@ pub(super) struct FinalLogs {
     anchors: BTreeMap<LogId, BTreeMap<u64, (Checkpoint, MissionTime)>>,
     /// By center and time, when the center's entries up to that time were root-final.
     finality_times: BTreeMap<(NodeId, MissionTime), MissionTime>,
-    /// The commands that are entries of a log, as opposed to copies in a link.
-    pub command_entries: BTreeSet<CommandId>,
+    /// The commands that are entries of a log, as opposed to copies in a link, with those logs.
+    pub command_entries: BTreeMap<CommandId, BTreeSet<LogId>>,
     pub command_copies: BTreeSet<CommandId>,
     /// By signer and command, when each kind of outcome was first root-final.
     outcomes: BTreeMap<(NodeId, CommandId), BTreeMap<OutcomeKind, MissionTime>>,
@@ -72,7 +72,7 @@ impl Observer {
         let earliest_time = MissionTime(leaf.time.0.saturating_add_signed(-lead_ms));
         self.final_logs.finality_times.entry((log.center, earliest_time)).or_insert(final_time);
         if let Entry::Command(command) = &leaf.entry {
-            self.final_logs.command_entries.insert(command.order.compute_id());
+            self.final_logs.command_entries.entry(command.order.compute_id()).or_default().insert(log);
             self.register_command(command);
         }
         let Some((satellite, point)) = ChainPoint::from_leaf(leaf) else { return };
