@@ -7,7 +7,7 @@ The proposer streams blocks, and a block needs about five hours to become final.
 
 ## Options
 
-The sizes are calculated, not measured. Measured pass sizes are in `docs/root-performance.md`.
+The sizes are calculated, not measured. Measured pass sizes are in [performance](../docs/performance.md#root-finality).
 
 | Option | Vote bytes that a node carries | Verification | Drawback |
 |---|---|---|---|

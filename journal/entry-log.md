@@ -26,7 +26,22 @@ The first full-size run, on the shared development machine (load average 6 to 11
 3,600 bytes and 5.6 ms, rollback 14 ms, restart 1.1 ms, proof p99 1.1 ms, 178 MB resident, 35.8 bytes per entry, 3.4 million
 entries/s. Every target was met by a factor of 3 to 1,000, so the search stayed a plain 16-way descent and the fetch stayed
 sequential (2.4 million entries/s; overlapping request and append would gain perhaps half, not measured).
-`docs/storage.md` has the current figures.
+[Performance](../docs/performance.md#fork-resolution) has the current figures.
+
+The same benchmark while other work kept the load average between 66 and 217. The late fork is
+`--entry-count 100000000 --fork-index 97000001 --winning-count 99000000`. Two of the three runs missed the proof target (6.8 and 7.7 ms).
+
+| Figure | Target | Under load, worst of 3 runs | Late fork under load, 1 run |
+|---|---|---|---|
+| Search, bytes and round trips | under 100 kB | 3,600 in 7 | 3,280 in 7 |
+| Search | under 1 s | 46 ms | 10 ms |
+| Rollback | under 1 s | 49 ms | 48 ms |
+| Restart | under 2 s | 17 ms | 10 ms |
+| Entry with proof, p99 | under 5 ms | **7.7 ms** | 2.4 ms |
+| Resident memory, both stores | under 512 MiB each | 179 MiB | 178 MiB |
+| Fetch of the winner, without signature checks | | 13.6 s | 1.3 s for 2 million |
+| Append, one thread, entries/s | | 2.9 million | 2.8 million |
+| Disk per entry | at most 64 bytes | 35.8 bytes | 35.8 bytes |
 
 ## Bugs and wrong guesses
 

@@ -50,6 +50,9 @@ cores. The sequencer also makes seven times as many blocks (414 against 57 in th
 
 The demo took 153 s on 2 cores that other jobs also used, and 46 s at speed 900 on all cores.
 
+Three idle runs of `short` at `45b89ec` held 119,995 entries/s. In each, all 300 commands were accepted by their targets, with no
+violation and no wait below the floor. [Performance](../docs/performance.md#real-processes) has their figures.
+
 ## What the runs found
 
 1. **A Byzantine satellite delayed another's command by hours.** The command was executed at 905 s in four runs, and at
