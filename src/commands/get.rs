@@ -1,9 +1,9 @@
 //! `orbital get`: reads one entry with its status and proof.
 
-use super::order_text::TextContext;
+use super::entry_text::format_entry;
 use super::{client_session::ClientArguments, input::parse_hash, progress::start_spinner};
 use orbital_client::{ClientError, EntryLocation, Refusal};
-use orbital_protocol::{Entry, EntryStatus, Hash, VerifiedEntry, escape_text, quote_text};
+use orbital_protocol::{EntryStatus, Hash};
 use std::path::PathBuf;
 
 /// Read an entry, verify its status against the newest root head, and optionally save the proof.
@@ -49,35 +49,5 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         let context = session.create_text_context(proven.entry.leaf.entry.get_order()).await;
         session.print_result(&proven.entry, format_entry(&proven.entry, &context)?)
-    })
-}
-
-pub fn format_entry(entry: &VerifiedEntry, context: &TextContext) -> anyhow::Result<String> {
-    let lines = [
-        entry.status.to_string(),
-        format!("  entry      {}, index {}", entry.log, entry.index),
-        format!("  submitted  by client {} at {}", entry.leaf.client, context.utc.format_time(entry.leaf.time)),
-        format!("  content    {}", format_content(&entry.leaf.entry, context)?),
-        format!("  root head  height {}, hash {}", entry.head.height, entry.head.hash),
-    ];
-    Ok(lines.join("\n"))
-}
-
-/// Returns a command or an operator action as text, and any other entry as JSON. Neither has a control character.
-pub fn format_content(entry: &Entry, context: &TextContext) -> anyhow::Result<String> {
-    Ok(match entry {
-        _ if let Some(text) = entry.get_text() => format!("operator-action {}", quote_text(text)),
-        Entry::Command(command) => {
-            let (order, count) = (&command.order, command.signatures.len());
-            format!(
-                "command {} for satellite {}, signature_count {count}: {}",
-                order.compute_id(),
-                order.satellite,
-                context.format_order(order)
-            )
-        }
-        // JSON has escaped the backslashes already.
-        _ if entry.is_control() => escape_text(&context.utc.to_json(entry)?.to_string()).replace(r"\\", r"\"),
-        _ => serde_json::to_string(entry)?,
     })
 }

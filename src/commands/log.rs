@@ -1,6 +1,7 @@
 //! `orbital log`: prints verified entries in order.
 
 use super::client_session::{ClientArguments, ClientSession};
+use super::entry_text::{format_content, format_submitter};
 use orbital_client::{ClientError, EntryLocation, Refusal};
 use orbital_protocol::{EpochStatus, Leaf};
 use std::io::{BufWriter, Write};
@@ -123,9 +124,9 @@ async fn print_leaves(
         } else {
             writeln!(
                 output,
-                "{index}  {status}  {time}  client {}  {}",
-                leaf.client,
-                super::get::format_content(&leaf.entry, &context)?
+                "{index}  {status}  {time}  {}  {}",
+                format_submitter(leaf.client),
+                format_content(&leaf.entry, &context)?
             )?;
         }
     }

@@ -39,6 +39,7 @@ mod audit_history;
 mod capture;
 mod center_copy;
 mod client_session;
+mod entry_text;
 mod history_file;
 mod input;
 mod order_text;

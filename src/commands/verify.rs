@@ -38,7 +38,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if arguments.json {
             format!("{:#}", context.utc.to_json(&entry)?)
         } else {
-            super::get::format_entry(&entry, &context)?
+            super::entry_text::format_entry(&entry, &context)?
         }
     );
     Ok(())

@@ -6,9 +6,10 @@ use orbital_protocol::escape_text;
 pub async fn print_dictionary(session: &ClientSession, pattern: &str) -> anyhow::Result<()> {
     let (dictionaries, head) = (session.load_dictionaries(&[]).await, session.client.get_session().get_head());
     let mut commands = dictionaries.get_current(&head.state.registry)?.list_commands();
+    let total_count = commands.len();
     commands.retain(|command| command.name.to_lowercase().contains(&pattern.to_lowercase()));
     let digest = head.state.registry.extensions.dictionaries[0].digest;
-    let mut lines = vec![format!("{} commands of dictionary {digest}", commands.len())];
+    let mut lines = vec![format!("{} of {total_count} commands in dictionary {digest}", commands.len())];
     for command in &commands {
         lines.push(format!("{}  {}", command.name, command.description.as_deref().unwrap_or_default()));
         for argument in &command.arguments {

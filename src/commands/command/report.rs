@@ -2,6 +2,7 @@
 
 use super::CommandView;
 use crate::commands::client_session::ClientSession;
+use crate::commands::entry_text::format_delivery_event;
 use crate::commands::history_file::{format_signers, format_variant};
 use orbital_client::{CommandProgress, CommandReport, CommandStage, Estimate, WindowWarning};
 use orbital_config::UtcScale;
@@ -150,7 +151,7 @@ impl OrderFormat {
             write!(
                 text,
                 "\n  gateway    {} at {}",
-                serde_json::to_string(&delivery.event)?,
+                format_delivery_event(delivery.event),
                 self.format_time(delivery.time)
             )?;
         }

@@ -1,0 +1,123 @@
+//! The text form of a logged entry, for `get`, `log` and `verify`.
+
+use super::order_text::TextContext;
+use orbital_client::CommandStage;
+use orbital_contact_plan::{PlanDifference, UtcScale};
+use orbital_protocol::{
+    ChainEvent, ChainLink, DeliveryEvent, Entry, Outcome, PlanChange, PrincipalId, VerifiedEntry, escape_text,
+    quote_text,
+};
+
+pub fn format_entry(entry: &VerifiedEntry, context: &TextContext) -> anyhow::Result<String> {
+    let (submitter, time) = (format_submitter(entry.leaf.client), context.utc.format_time(entry.leaf.time));
+    let lines = [
+        entry.status.to_string(),
+        format!("  entry      {}, index {}", entry.log, entry.index),
+        format!("  submitted  by {submitter} at {time}"),
+        format!("  content    {}", format_content(&entry.leaf.entry, context)?),
+        format!("  root head  height {}, hash {}", entry.head.height, entry.head.hash),
+    ];
+    Ok(lines.join("\n"))
+}
+
+pub fn format_submitter(client: PrincipalId) -> String {
+    match client.get_gateway() {
+        Some(center) => format!("gateway {center}"),
+        None if client == PrincipalId::LEDGER => "the validators".to_owned(),
+        None => format!("client {client}"),
+    }
+}
+
+/// Returns one line without control characters. Signatures inside the entry are neither shown nor verified.
+pub fn format_content(entry: &Entry, context: &TextContext) -> anyhow::Result<String> {
+    let utc = context.utc;
+    Ok(match entry {
+        _ if let Some(text) = entry.get_text() => format!("operator-action {}", quote_text(text)),
+        Entry::Command(command) => {
+            let (order, count) = (&command.order, command.signatures.len());
+            format!(
+                "command {} for satellite {}, signature_count {count}: {}",
+                order.compute_id(),
+                order.satellite,
+                context.format_order(order)
+            )
+        }
+        Entry::Delivery(delivery) => {
+            let (event, time) = (format_delivery_event(delivery.event), utc.format_time(delivery.time));
+            format!("delivery of command {}: {event} at {time}", delivery.command)
+        }
+        Entry::Outcome(signed) => format_outcome(&signed.outcome, utc),
+        Entry::ChainedOutcome(signed) | Entry::ChainLink(signed) => format_link(&signed.link, utc),
+        Entry::ChainHead(received) => {
+            let head = &received.signed.head;
+            let time = utc.format_time(head.time);
+            format!("chain-head reported for satellite {}: link_count {} at {time}", head.satellite, head.link_count)
+        }
+        Entry::PlanChange(signed) => format_plan_change(&signed.change, utc),
+        // JSON has escaped the backslashes already.
+        _ if entry.is_control() => escape_text(&utc.to_json(entry)?.to_string()).replace(r"\\", r"\"),
+        _ => serde_json::to_string(entry)?,
+    })
+}
+
+pub fn format_delivery_event(event: DeliveryEvent) -> String {
+    match event {
+        DeliveryEvent::Uplinked { satellite } => format!("uplinked to satellite {satellite}"),
+        DeliveryEvent::Expired => "window ended without an outcome".to_owned(),
+    }
+}
+
+fn format_outcome(outcome: &Outcome, utc: UtcScale) -> String {
+    let (stage, time) = (CommandStage::Reported(outcome.kind), utc.format_time(outcome.time));
+    format!("outcome reported for satellite {}: command {} {stage} at {time}", outcome.satellite, outcome.command)
+}
+
+fn format_link(link: &ChainLink, utc: UtcScale) -> String {
+    let event = match &link.event {
+        ChainEvent::Outcome { outcome, .. } => return format_outcome(outcome, utc),
+        ChainEvent::Start { .. } => "start",
+        ChainEvent::Heartbeat { .. } => "heartbeat",
+    };
+    format!("chain-link reported for satellite {}: {event} at {}", link.satellite, utc.format_time(link.time))
+}
+
+fn format_plan_change(change: &PlanChange, utc: UtcScale) -> String {
+    let title = format!("plan-change {} of planner {}", change.sequence, change.planner);
+    let PlanDifference { cleared_starts, removed, added } = match PlanDifference::decode(&change.difference) {
+        Ok(difference) => difference,
+        Err(error) => return format!("{title}: NOT DECODED, so it changes nothing: {error}"),
+    };
+    let [start, end] = [cleared_starts.start, cleared_starts.end].map(|time| utc.format_time(time));
+    let cleared =
+        if cleared_starts.is_empty() { String::new() } else { format!("passes from {start} to {end} cleared, ") };
+    let [added_count, removed_count] = [added, removed].map(|plan| plan.list_passes().count());
+    format!("{title}: {cleared}{added_count} passes added and {removed_count} removed")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_contact_plan::{Contact, ContactPlan};
+    use orbital_protocol::{Hash, MissionTime, NodeId};
+
+    fn format_difference(difference: Vec<u8>) -> String {
+        let (planner, base_plan, expires_at) = (PrincipalId(9), Hash::default(), MissionTime::MAX);
+        format_plan_change(&PlanChange { planner, base_plan, sequence: 4, expires_at, difference }, UtcScale::new(0))
+    }
+
+    #[test]
+    fn summarize_plan_change() {
+        let [start, end] = [60, 120].map(MissionTime::from_seconds);
+        let contact = Contact { start, end, sender: NodeId(1), receiver: NodeId(1001), bytes_per_s: 2_000 };
+        let mut difference = PlanDifference { added: ContactPlan::new([contact]), ..PlanDifference::default() };
+        assert_eq!(format_difference(difference.encode()), "plan-change 4 of planner 9: 1 passes added and 0 removed");
+        difference.cleared_starts = start..end;
+        let text = format_difference(difference.encode());
+        assert!(text.contains("passes from 1970-01-01T00:01:00Z to 1970-01-01T00:02:00Z cleared"), "{text}");
+    }
+
+    #[test]
+    fn flag_malformed_plan_change() {
+        assert!(format_difference(vec![0xff]).contains("NOT DECODED"));
+    }
+}
