@@ -48,7 +48,10 @@ pub struct ClientSession {
 /// Reads the profile of the principal `name` of the local cluster in `directory`.
 pub fn read_cluster_profile(directory: &Path, name: &str) -> anyhow::Result<ClientProfile> {
     let cluster = orbital_cluster::Cluster::open_directory(directory).with_context(|| {
-        format!("`{}` is not a cluster directory; pass --cluster or --profile", directory.display())
+        format!(
+            "`{}` is not a cluster directory; run `orbital cluster init`, or pass --cluster or --profile",
+            directory.display()
+        )
     })?;
     ClientProfile::read_file(&cluster.get_profile_path(name))
         .with_context(|| format!("the cluster has no usable profile for `{name}`"))

@@ -2,6 +2,8 @@
 
 use crate::{RunOptions, Testbed};
 use indicatif::{ProgressBar, ProgressStyle};
+use orbital_contact_plan::UtcScale;
+use orbital_protocol::MissionTime;
 use orbital_scenario::{Report, Scenario};
 
 /// Runs the whole scenario on a new local cluster. A terminal on standard error shows the progress.
@@ -27,11 +29,12 @@ impl Testbed {
         let heads = self.centers.values().map(|center| center.get_client().get_session().get_head());
         let height = heads.map(|head| head.head.header.height).max().unwrap_or(0);
         let entry_count = indicatif::HumanCount(self.get_acknowledged_count());
-        format!("{}  root height {height}, {entry_count} workload entries", format_clock(self.get_time()))
+        format!("{}  root height {height}, {entry_count} workload entries", self.format_time(self.get_time()))
     }
-}
 
-/// Formats mission time as hours and minutes.
-pub(crate) fn format_clock(time: orbital_protocol::MissionTime) -> String {
-    format!("T+{:02}:{:02}", time.0 / 3_600_000, time.0 / 60_000 % 60)
+    /// Formats `time` as UTC, in whole seconds.
+    pub(crate) fn format_time(&self, time: MissionTime) -> String {
+        let utc = UtcScale::from_genesis(&self.context.genesis);
+        utc.format_time(utc.round_to_second(time))
+    }
 }

@@ -109,12 +109,14 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     let mission_start_unix_ms =
         mission_start_unix_ms.or(arguments.mission_start_unix_ms).filter(|&time_ms| time_ms > 0);
     clock.origin_unix_ms = mission_start_unix_ms.unwrap_or(clock.origin_unix_ms);
-    let mut loader = arguments.name_options.create_fleet_loader(UtcScale::new(clock.origin_unix_ms))?;
+    let utc = UtcScale::new(clock.origin_unix_ms);
+    let mut loader = arguments.name_options.create_fleet_loader(utc)?;
     let plan = arguments.plan.as_deref().map_or_else(|| generate_plan(&arguments), |path| loader.read_plan(path))?;
     if arguments.plan.is_some() {
         let satellites = Vec::from_iter((1..=satellite_count).map(NodeId));
         let centers = Vec::from_iter((NodeId::FIRST_CENTER.0..).take(center_count.into()).map(NodeId));
-        plan.check_usability(&satellites, &centers, !no_wan, MissionClock::new(clock, 0).get_time())?;
+        plan.check_usability(&satellites, &centers, !no_wan, MissionClock::new(clock, 0).get_time())
+            .map_err(|error| anyhow::Error::msg(error.format_message(utc)))?;
     }
     let plan_hours = plan.get_last_end().unwrap_or_default().to_fractional_seconds() / 3600.0;
     let mut options = ClusterOptions {

@@ -162,7 +162,8 @@ async fn upload_plan(
 ) -> anyhow::Result<GovernanceAction> {
     let satellites: Vec<_> = registry.committee.members.iter().map(|member| member.id).collect();
     let centers: Vec<_> = registry.centers.keys().copied().collect();
-    plan.check_usability(&satellites, &centers, registry.parameters.has_wan, session.get_time()?)?;
+    plan.check_usability(&satellites, &centers, registry.parameters.has_wan, session.get_time()?)
+        .map_err(|error| anyhow::Error::msg(error.format_message(session.utc)))?;
     let bytes = plan.encode_compact();
     anyhow::ensure!(
         bytes.len() <= MAX_BLOB_BYTES as usize,

@@ -53,12 +53,11 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     let (added, removed) = (target.subtract_plan(&previous), previous.subtract_plan(&target));
     let satellites: Vec<_> = registry.committee.members.iter().map(|member| member.id).collect();
     let centers: Vec<_> = registry.centers.keys().copied().collect();
-    target.filter_contacts(is_registered).merge_plan(&added).check_usability(
-        &satellites,
-        &centers,
-        registry.parameters.has_wan,
-        now,
-    )?;
+    target
+        .filter_contacts(is_registered)
+        .merge_plan(&added)
+        .check_usability(&satellites, &centers, registry.parameters.has_wan, now)
+        .map_err(|error| anyhow::Error::msg(error.format_message(session.utc)))?;
 
     let changes = if arguments.dry_run {
         plan.draft_changes(&target, client.get_principal()?, now)?

@@ -1,6 +1,6 @@
 //! Whether a fleet could finalize anything on a plan.
 
-use crate::{ContactPlan, MissionTime, NodeId, Topology};
+use crate::{ContactPlan, MissionTime, NodeId, Topology, UtcScale};
 use orbital_protocol::{Committee, compute_quorum_size};
 
 /// Unix times, read as seconds from the mission's start, are more than 50 years ahead.
@@ -22,6 +22,16 @@ pub enum UnusablePlan {
          for two voting phases, so nothing could become root-final"
     )]
     NoQuorum { quorum_size: usize, satellite_count: usize },
+}
+
+impl UnusablePlan {
+    /// Returns the message with the present in UTC.
+    pub fn format_message(self, utc: UtcScale) -> String {
+        match self {
+            Self::NoContact(now) => self.to_string().replace(&now.to_string(), &utc.format_time(now)),
+            _ => self.to_string(),
+        }
+    }
 }
 
 impl ContactPlan {

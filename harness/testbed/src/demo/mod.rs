@@ -3,7 +3,6 @@
 
 mod planning;
 
-use crate::run::format_clock;
 use crate::{RunOptions, Testbed};
 use anyhow::{Context, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
@@ -69,8 +68,8 @@ impl Terminal {
         self.status_line.suspend(|| println!("{text}"));
     }
 
-    fn print_stage(&self, time: MissionTime, text: &str) {
-        self.print_line(&format!("{}  {text}", format_clock(time)));
+    fn print_stage(&self, testbed: &Testbed, time: MissionTime, text: &str) {
+        self.print_line(&format!("{}  {text}", testbed.format_time(time)));
     }
 
     fn show_status(&self, testbed: &Testbed, activity: &str) {
@@ -95,7 +94,7 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     let scenario = create_scenario(plan, duration);
     terminal.print_line(&format!(
         "Starting 31 satellites, 6 centers of 7 validators and a gateway each, and the link emulator.\n\
-         Each center takes {} telemetry digests per second. Mission time (T+hours:minutes) runs {} times faster.",
+         Each center takes {} telemetry digests per second. The mission clock (UTC) runs {} times faster.",
         HumanCount(workload.rate as u64),
         options.speed
     ));
@@ -103,6 +102,7 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     let run_options = RunOptions { executable, speed, workload: Some(workload), directory: None };
     let mut testbed = Testbed::start_cluster(&scenario, &run_options)?;
     terminal.print_stage(
+        &testbed,
         testbed.get_time(),
         &format!("{} processes are running", testbed.get_cluster().get_process_ids().len()),
     );
@@ -122,6 +122,7 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     let format_wait = |time: MissionTime| format_duration(time.get_ms_since(BURN.submit_time));
     let (height, final_time) = (answer.proof.root_record.head.header.height, testbed.get_time());
     terminal.print_stage(
+        &testbed,
         final_time,
         &format!("root-final in block {height}, {} after submission", format_wait(final_time)),
     );
@@ -134,6 +135,7 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
         bail!("satellite {} did not execute the burn: {:?}", BURN.satellite, report.stage);
     };
     terminal.print_stage(
+        &testbed,
         outcome.time,
         &format!(
             "executed: satellite {} verified the proof and ran the burn, {} after submission",
@@ -141,7 +143,7 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
             format_wait(outcome.time)
         ),
     );
-    terminal.print_stage(testbed.get_time(), "logged: the satellite's signed report is in the ground ledger");
+    terminal.print_stage(&testbed, testbed.get_time(), "logged: the satellite's signed report is in the ground ledger");
 
     let directory = options.output_directory.as_deref().unwrap_or(testbed.get_cluster().get_directory());
     write_and_verify_proof(directory, &testbed.context.genesis.to_json(), &answer.proof)?;
@@ -228,12 +230,13 @@ fn create_workload(rate: Option<u32>) -> anyhow::Result<Workload> {
 /// Logs the burn as its operator, and again with the approver's signature.
 fn submit_burn(testbed: &mut Testbed, terminal: &Terminal) -> anyhow::Result<(CommandId, EntryKey)> {
     testbed.run_until(|testbed| {
-        terminal.show_status(testbed, &format!("a conjunction warning comes at {}", format_clock(BURN.submit_time)));
+        terminal
+            .show_status(testbed, &format!("a conjunction warning comes at {}", testbed.format_time(BURN.submit_time)));
         testbed.get_time() >= BURN.submit_time
     })?;
     let (context, center) = (testbed.context.clone(), testbed.centers[&BURN.center].clone());
     let mut command = SignedCommand::create_unsigned(context.scenario.create_order(0, 0).0);
-    let mut log_command = |operator, subject| {
+    let mut log_command = |testbed: &mut Testbed, operator, subject| {
         let signer = context.fleet.create_signer(KeyOwner::Principal(operator));
         command.add_signature(center.get_client().get_session().get_context(), operator, &*signer);
         let (center, entry) = (center.clone(), Entry::Command(Box::new(command.clone())));
@@ -244,14 +247,18 @@ fn submit_burn(testbed: &mut Testbed, terminal: &Terminal) -> anyhow::Result<(Co
         let result = testbed.run_operation(submit_entry, |testbed| terminal.show_status(testbed, "submitting"));
         result.map(|(key, latency)| (key, latency, testbed.get_time()))
     };
-    let (_, _, time) = log_command(FleetSpec::FIRST_OPERATOR, Subject::Probe)?;
-    terminal.print_stage(time, &format!("submitted: operator-1 orders an urgent burn of satellite {}", BURN.satellite));
-    let (key, latency, time) = log_command(FleetSpec::SECOND_OPERATOR, Subject::Command(0))?;
+    let (_, _, time) = log_command(testbed, FleetSpec::FIRST_OPERATOR, Subject::Probe)?;
+    terminal.print_stage(
+        testbed,
+        time,
+        &format!("submitted: operator-1 orders an urgent burn of satellite {}", BURN.satellite),
+    );
+    let (key, latency, time) = log_command(testbed, FleetSpec::SECOND_OPERATOR, Subject::Command(0))?;
     let text = format!(
         "ground-final in {latency:.1?}: operator-2 approves it, as entry {} of center {}",
         key.index, BURN.center
     );
-    terminal.print_stage(time, &text);
+    terminal.print_stage(testbed, time, &text);
     Ok((command.order.compute_id(), key))
 }
 

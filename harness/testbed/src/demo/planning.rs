@@ -3,7 +3,6 @@
 use super::{BURN, Terminal};
 use crate::Testbed;
 use crate::context::Context;
-use crate::run::format_clock;
 use anyhow::Context as _;
 use orbital_config::{format_duration, write_text};
 use orbital_contact_plan::{ContactPlan, NodeNames, PlanContext};
@@ -91,12 +90,12 @@ pub(super) fn expedite_burn(
         format_wait(report.with_bookings.on_board)?,
         format_wait(report.without_bookings.on_board)?
     );
-    terminal.print_stage(testbed.get_time(), &summary);
+    terminal.print_stage(testbed, testbed.get_time(), &summary);
     for booking in &report.bookings {
         let Pass { start, satellite, peer, .. } = booking.pass;
         let note = if booking.gain_ms == 0 { ", as a backup" } else { "" };
         terminal
-            .print_line(&format!("           {} satellite {satellite} over center {peer}{note}", format_clock(start)));
+            .print_line(&format!("    {} satellite {satellite} over center {peer}{note}", testbed.format_time(start)));
     }
     Ok(())
 }
