@@ -53,6 +53,18 @@ from the CSV cases above and deliberate changes of a value, each gave the same r
 result before and 30 after; 29 are refused, and one has no rows. UTF-8 and UTF-16 with a byte order mark were tried separately,
 and the command line read both.
 
+## The tutorial
+
+The only path from an empty directory to a burn needed Java and Yamcs. The [tutorial](../docs/tutorial.md) needs neither.
+`tests/tutorial.rs` reads its commands from the page and compares their output word by word, apart from numbers: a separate
+script would pass while the page went stale. Writing it showed these obstacles:
+
+| Obstacle | Change |
+|---|---|
+| At speed 600 the default window of 48 hours ends after 288 s, while a reader is still between `issue` and `approve`. A test would never notice. | The tutorial passes `--valid-for 30d`. |
+| After one burn, 12 of the 16 lines of `orbital log` were JSON, mostly hashes and signatures, from "client 4294902761" and its peer. A plan change was hexadecimal. | One line of text each, from "gateway 1001". An outcome reads as "reported", because `log` does not verify the satellite's signature. |
+| `command status` printed a delivery as JSON. The demo and one error about plans printed `T+…`. | Text, and UTC. |
+
 ## Not fixed
 
 - `cluster up` cannot restart one node of a running cluster. After a restore or a key rotation the node is run by hand, and
