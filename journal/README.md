@@ -15,6 +15,7 @@ were not measured with it.
 | | [ground-recovery](ground-recovery.md) | Every start assumes an old disk |
 | | [ground-signatures](ground-signatures.md) | Ed25519 tables per key, and the cache misses that first cancelled their gain |
 | | [ground-ledger](ground-ledger.md) | Strict blocks, fair admission, catch-up and leases for reads |
+| | [ground-dissemination](ground-dissemination.md) | Proposals by digest, a send window on commit latency, and the replacement of a slow leader |
 | | [ground-latency](ground-latency.md) | The roofline of latency and throughput, and what each change gained |
 | | [validator-machine](validator-machine.md) | One validator for the process and the simulator, and the mutants that its seeds catch |
 | | [anchors](anchors.md) | Compact ranges, anchor sizes that follow from the log, and one tree per epoch |
