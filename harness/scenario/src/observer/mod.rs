@@ -73,6 +73,12 @@ impl Observer {
         }
     }
 
+    /// Declares contacts that were booked during the run, and occur besides those of the scenario.
+    pub fn add_contacts(&mut self, contacts: &orbital_contact_plan::ContactPlan) {
+        self.scenario.actual = self.scenario.actual.merge_plan(contacts);
+        self.usable_passes.values_mut().for_each(|passes| *passes = OnceCell::new());
+    }
+
     /// Declares that mission time runs `clock_speed` times faster than wall time, on real processes.
     pub fn set_clock_speed(&mut self, clock_speed: f64) {
         self.clock_speed = clock_speed;

@@ -124,6 +124,7 @@ async fn book_extra_passes(
         options.lead_ms = 3 * elapsed_ms;
     };
     let extended = report.extend_plan(&plan.current, &opportunities);
+    context.observer.lock().add_contacts(&extended);
     write_text(&context.cluster.get_actual_plan_path(), &extended.format_ionrc())?;
     client.update_contact_plan(BURN.center, &plan, &extended, now).await?;
     Ok(report)
