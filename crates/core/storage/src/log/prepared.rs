@@ -34,7 +34,9 @@ impl PreparedBatch {
     ) -> Self {
         let mut records = Vec::with_capacity(submissions.len());
         for signed in submissions {
-            first_index += records.push_mut(PreparedRecord::new(first_index, time, signed.borrow())).entry_count as u64;
+            let record = PreparedRecord::new(first_index, time, signed.borrow());
+            first_index += record.entry_count as u64;
+            records.push(record);
         }
         Self(records)
     }
