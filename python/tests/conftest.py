@@ -117,7 +117,7 @@ def run_deployment(directory, center_count=1, speed=600):
         deployment.run_orbital("cluster", "down")
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def deployment(tmp_path_factory):
     yield from run_deployment(tmp_path_factory.mktemp("deployment"))
 
