@@ -1,10 +1,12 @@
 //! Changes to the observations of a correct run, each with the rule that must detect it.
 
 use orbital_promise_check::checker::{Observations, Rule, Rule::*};
-use orbital_promise_check::faults::{Fork, Outage};
+use orbital_promise_check::faults::{DestroyedLog, Fork, Outage};
 use orbital_promise_check::node_log::Execution;
-use orbital_promise_check::record::{Acknowledged, Answer, Event, Head, Location, Read, TimedEvent};
-use orbital_promise_check::store::{StoredLog, StoredSubmission};
+use orbital_promise_check::record::{
+    Acknowledged, Answer, Event, Head, Location, Read, Search, SearchPage, TimedEvent,
+};
+use orbital_promise_check::store::{Fingerprint, StoredLog, StoredSubmission};
 use orbital_protocol::*;
 
 const LOG: LogId = LogId { center: super::CENTER, epoch: 0 };
@@ -50,6 +52,24 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (ReplicasAgree, |run| {
         let prefix = (1, get_log(run).tree.compute_root(1).unwrap());
         (run.fingerprints[0].anchored, run.fingerprints[0].complete) = (prefix, prefix);
+    }),
+    (MirrorsAgree, |run| run.fingerprints.retain(|copy| copy.mirroring_center.is_none())),
+    (MirrorsAgree, |run| {
+        let copy = get_mirror(run);
+        (copy.anchored.1, copy.complete.1) = (WRONG_HASH, WRONG_HASH);
+    }),
+    (LossIsBounded, |run| destroy_log(run, 0)),
+    (LossIsBounded, |run| {
+        destroy_log(run, u64::MAX);
+        get_final_head(run).anchors[0].0.size = 0;
+    }),
+    (AuditAgrees, |run| run.audits[0].1.is_intact = false),
+    (AuditAgrees, |run| run.audits.iter_mut().for_each(|(_, audit)| audit.logs[0].root = WRONG_HASH)),
+    (RevokedIsRefused, |run| {
+        let action = GovernanceAction::RevokePrincipal { id: get_submission(run).client };
+        let operation = SignedGovernance::create_unsigned(GovernanceOperation::create_queued(0, 0, vec![action]));
+        get_log(run).control_entries.push((0, Entry::Governance(operation.into())));
+        run.faults.max_stall_ms = 1;
     }),
     (HeadsAgree, |run| {
         let heads = &mut run.nodes.get_mut(&NodeId(2)).unwrap().heads;
@@ -97,6 +117,10 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (AcknowledgedIsReadable, |run| {
         find_event!(run, Event::Read(read) if read.is_last => read).answer = Answer::Error(String::new());
     }),
+    (AcknowledgedIsReadable, |run| find_event!(run, Event::Read(read) if read.is_http => read).answer = Answer::Absent),
+    (ProofVerifies, |run| {
+        find_event!(run, Event::Read(read) if read.is_http && read.is_last => read).location.index += 1;
+    }),
     (AnswersAreValid, |run| {
         insert_event(run, Event::InvalidAnswers { center: LOG.center, validator: 4, reason: String::new() });
     }),
@@ -106,11 +130,20 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
         insert_event(run, Event::Rewound(Location { log: LOG, index: 0 }));
     }),
     (SubscriptionMatchesLog, |run| *find_event!(run, Event::Batch { digest, .. } => digest) = WRONG_HASH),
+    (SearchIsSound, |run| get_search_page(run).matches[0].index += 1),
+    (SearchIsComplete, |run| get_search_page(run).matches.clear()),
+    (SearchIsComplete, |run| {
+        find_event!(run, Event::Search(search) if search.is_last => search).result = Err(String::new());
+    }),
+    (ForwardedWasSent, |run| *find_event!(run, Event::PacketForwarded(digest) => digest) = WRONG_HASH),
+    (ForwardedIsLogged, |run| get_log(run).packet_digests.clear()),
+    (ForwardedIsLogged, |run| get_log(run).packet_digests.reverse()),
+    (ForwardedIsLogged, |run| get_log(run).packet_digests.extend_from_within(..)),
     (ExecutedOnce, |run| {
         let execution = get_execution(run).clone();
         run.nodes.get_mut(&NodeId(1)).unwrap().executions.push(execution);
     }),
-    (ExecutedIsLogged, |run| get_log(run).control_entries.retain(|(_, entry)| !matches!(entry, Entry::Command(_)))),
+    (ExecutedIsLogged, |run| remove_entries(run, |entry| matches!(entry, Entry::Command(_)))),
     (ExecutedAsOrdered, |run| get_execution(run).payload_digest = WRONG_HASH),
     (ExecutedAsOrdered, |run| get_execution(run).time = MissionTime(1 << 50)),
     (ExecutedAsOrdered, |run| run.nodes.values_mut().for_each(|node| node.executions.reverse())),
@@ -131,10 +164,19 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (OutcomeIsTrue, |run| run.nodes.values_mut().for_each(|node| node.executions.clear())),
     (OutcomeIsLogged, remove_outcomes),
     (OutcomeIsRootFinal, |run| {
-        let outcomes = get_log(run).control_entries.iter_mut().filter(|(_, entry)| entry.get_outcome().is_some());
+        let entries = run.logs.values_mut().flat_map(|log| &mut log.control_entries);
+        let outcomes = entries.filter(|(_, entry)| entry.get_outcome().is_some());
         outcomes.for_each(|(index, _)| *index = u64::MAX);
     }),
-    (UplinkIsLogged, |run| get_log(run).control_entries.retain(|(_, entry)| !matches!(entry, Entry::Delivery(_)))),
+    (UplinkIsLogged, |run| remove_entries(run, |entry| matches!(entry, Entry::Delivery(_)))),
+    (HistoryIsTrue, |run| run.nodes.values_mut().for_each(|node| node.executions.clear())),
+    (HistoryIsTrue, |run| find_event!(run, Event::History(Ok(proof)) => proof).summary.content_hash = WRONG_HASH),
+    (HistoryIsComplete, |run| {
+        let summary = &find_event!(run, Event::History(Ok(proof)) if proof.summary.is_complete => proof).summary;
+        let (satellite, time) = (summary.satellite, summary.to);
+        let execution = Execution { command: WRONG_HASH, time, payload_digest: WRONG_HASH };
+        run.nodes.get_mut(&satellite).unwrap().executions.push(execution);
+    }),
     (CenterAccepts, |run| get_events(run).iter_mut().skip(100).for_each(|timed| timed.time_us += 1 << 40)),
     (EverythingSettles, remove_outcomes),
     (EverythingSettles, |run| get_events(run).truncate(100)),
@@ -166,12 +208,27 @@ fn get_acknowledgement(run: &mut Observations) -> &mut Acknowledged {
 
 fn get_read(run: &mut Observations, status: EntryStatus) -> &mut Read {
     let has_status = |read: &Read| matches!(&read.answer, Answer::Proof(proof) if proof.verdict.get_status() == status);
-    find_event!(run, Event::Read(read) if has_status(read) => read)
+    find_event!(run, Event::Read(read) if has_status(read) && !read.is_http => read)
 }
 
 fn get_proof(run: &mut Observations) -> &mut EntryProof {
     let Answer::Proof(proof) = &mut get_read(run, EntryStatus::RootFinal).answer else { unreachable!() };
     proof
+}
+
+fn get_search_page(run: &mut Observations) -> &mut SearchPage {
+    let is_complete = |search: &Search| search.result.as_ref().is_ok_and(|page| page.is_complete);
+    find_event!(run, Event::Search(search) if is_complete(search) => search).result.as_mut().unwrap()
+}
+
+fn get_mirror(run: &mut Observations) -> &mut Fingerprint {
+    run.fingerprints.iter_mut().find(|copy| copy.log == LOG && copy.mirroring_center.is_some()).unwrap()
+}
+
+fn destroy_log(run: &mut Observations, time_ms: u64) {
+    run.faults.destroyed_logs.push(DestroyedLog { log: LOG, time_ms });
+    let log = get_log(run);
+    (log.submissions, log.tree) = Default::default();
 }
 
 fn get_final_head(run: &mut Observations) -> &mut Head {
@@ -201,5 +258,10 @@ fn convict_validators(run: &mut Observations, culprits: [u8; 3]) {
 }
 
 fn remove_outcomes(run: &mut Observations) {
-    get_log(run).control_entries.retain(|(_, entry)| entry.get_outcome().is_none());
+    remove_entries(run, |entry| entry.get_outcome().is_some());
+}
+
+/// Removes the control entries that satisfy `is_removed` from the logs of all centers.
+pub fn remove_entries(run: &mut Observations, is_removed: impl Fn(&Entry) -> bool) {
+    run.logs.values_mut().for_each(|log| log.control_entries.retain(|(_, entry)| !is_removed(entry)));
 }

@@ -1,5 +1,6 @@
 //! Rewrites a correct run into one in which a satellite lost the record of an execution with its disk.
 
+use crate::corruptions::remove_entries;
 use orbital_promise_check::checker::{Observations, Rule, check_run};
 use orbital_promise_check::faults::DiskLoss;
 use orbital_promise_check::record::Event;
@@ -27,10 +28,13 @@ pub fn assert_only_true_account_is_accepted(run: &Observations, cluster_director
         let mut run = run.clone();
         run.faults.disk_losses.push(loss);
         run.records[0].events.retain(|timed| !matches!(timed.event, Event::Reported { .. }));
-        let entries = &mut run.logs.values_mut().next().unwrap().control_entries;
+        let entries = &run.logs.values().next().unwrap().control_entries;
         let is_result = |entry: &Entry| entry.get_outcome().is_some_and(|outcome| outcome.command == execution.command);
         let (index, result) = entries.iter().find(|(_, entry)| is_result(entry)).unwrap().clone();
-        entries.retain(|(_, entry)| !is_result(entry) && (entry.get_link().is_none() || entry.get_outcome().is_some()));
+        remove_entries(&mut run, |entry| {
+            is_result(entry) || (entry.get_link().is_some() && entry.get_outcome().is_none())
+        });
+        let entries = &mut run.logs.values_mut().next().unwrap().control_entries;
         let outcome = Outcome { kind, ..result.get_outcome().unwrap().clone() };
         for event in [ChainEvent::Start { is_disk_current, disk_time }, ChainEvent::Outcome { outcome, copy: None }] {
             let link = ChainLink { time: start_time, event, ..result.get_link().unwrap().link.clone() };

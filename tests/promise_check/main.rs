@@ -3,18 +3,20 @@
 
 mod corruptions;
 mod lost_disk;
+mod services;
 
 use clap::{Parser, ValueEnum};
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster, wait_until};
 use orbital_contact_plan::ContactPlan;
 use orbital_promise_check::checker::{Observations, Rule, check_run};
 use orbital_promise_check::recorder::{RecorderOptions, run_recorder};
-use orbital_promise_check::store::StoredLog;
+use orbital_promise_check::store::compute_fingerprints;
 use orbital_protocol::{NodeId, Role, ValidatorId};
 use std::path::Path;
 use std::time::Duration;
 
 const CENTER: NodeId = NodeId(1001);
+const MIRRORING_CENTER: NodeId = NodeId(1002);
 const SATELLITE_COUNT: u16 = 4;
 const SPEED: f64 = 300.0;
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -37,7 +39,7 @@ fn create_small_cluster(directory: &Path) -> Cluster {
         format!("{prefix} {CENTER} {satellite} 2000\n{prefix} {satellite} {CENTER} 2000\n")
     };
     let plan = ContactPlan::parse(&passes.map(format_pass).collect::<String>()).unwrap();
-    let mut options = ClusterOptions { speed: SPEED, ..ClusterOptions::new(SATELLITE_COUNT, 1, plan, true) };
+    let mut options = ClusterOptions { speed: SPEED, ..ClusterOptions::new(SATELLITE_COUNT, 2, plan, true) };
     for number in 1..=2 {
         options.spec.add_principal(format!("submitter-{number}"), vec![Role::Submitter]);
     }
@@ -48,7 +50,13 @@ fn create_small_cluster(directory: &Path) -> Cluster {
 fn inject_faults(cluster: &Cluster, supervisor: &mut Supervisor, record_path: &Path) {
     let count_events = |name: &str| std::fs::read_to_string(record_path).unwrap_or_default().matches(name).count();
     let wait_for_progress = || {
-        for (name, added_count) in [(r#"{"acknowledged""#, 50), (r#"{"retried""#, 3), (r#"{"proof""#, 10)] {
+        for (name, added_count) in [
+            (r#"{"acknowledged""#, 50),
+            (r#"{"retried""#, 3),
+            (r#"{"proof""#, 10),
+            ("packet-forwarded", 3),
+            (r#""is_complete":true"#, 3),
+        ] {
             let expected_count = count_events(name) + added_count;
             assert!(wait_until(TIMEOUT, || count_events(name) >= expected_count), "no new {name} event");
         }
@@ -69,7 +77,8 @@ fn record_run(directory: &Path) -> Observations {
     let record_path = directory.join("record.jsonl");
     let paths = ["record", "--cluster", directory.to_str().unwrap(), "--output", record_path.to_str().unwrap()];
     let load = "--center 1001 --rate 500 --max-batch-size 8 --submitter-count 2 --command-interval-ms 200".split(' ');
-    let options = RecorderArguments::parse_from(paths.into_iter().chain(load)).options;
+    let mut options = RecorderArguments::parse_from(paths.into_iter().chain(load)).options;
+    let service_processes = services::start_services(&mut options);
 
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
@@ -78,15 +87,18 @@ fn record_run(directory: &Path) -> Observations {
     inject_faults(&cluster, &mut supervisor, &record_path);
     drop(stop_sender);
     recorder.join().unwrap().unwrap();
+    drop(service_processes);
     supervisor.check_processes().unwrap();
     // After a kill, a validator's newest entries are in its write-ahead log only, which the checker does not read.
     cluster.get_process_ids().into_iter().for_each(|id| supervisor.stop_process(id, TIMEOUT));
 
-    let get_store = |number| cluster.get_data_directory(get_validator(number));
-    let mut run = Observations::read_files(directory, &[record_path], &[get_store(3)]).unwrap();
-    for number in 1..=7 {
-        let logs = StoredLog::read_logs(&get_store(number)).unwrap();
-        run.fingerprints.extend(logs.iter().map(|log| log.create_fingerprint(ValidatorId(number))));
+    let get_store = |center| cluster.get_data_directory(ProcessId::Validator { center, number: ValidatorId(3) });
+    let mut run =
+        Observations::read_files(directory, &[record_path], &[CENTER, MIRRORING_CENTER].map(get_store)).unwrap();
+    for id in cluster.get_process_ids() {
+        let ProcessId::Validator { number, .. } = id else { continue };
+        run.fingerprints.extend(compute_fingerprints(&cluster.get_data_directory(id), None, number).unwrap());
+        run.audits.push((id.to_string(), services::run_audit(&cluster, id)));
     }
     // Speed is not tested here.
     run.faults.max_stall_ms = TIMEOUT.as_millis() as u64;
@@ -99,7 +111,13 @@ fn keep_promises_and_detect_each_corruption() {
     let run = record_run(directory.get_path());
     let report = check_run(&run).unwrap();
     assert_eq!(report.list_violated_rules(), [], "{report:#?}");
-    for name in ["executions, hazardous", "executions, routine", "commands, unapproved", "reads, root-final"] {
+    for name in [
+        "executions, hazardous",
+        "executions, routine",
+        "commands, unapproved",
+        "reads, root-final",
+        "searches, complete",
+    ] {
         assert!(report.counts.contains_key(name), "the run has no {name}: {report:#?}");
     }
 

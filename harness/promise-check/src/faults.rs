@@ -18,19 +18,26 @@ pub struct Faults {
     pub disk_losses: Vec<DiskLoss>,
     /// Each counts as a disk loss over the whole run.
     pub wiped_satellites: Vec<NodeId>,
+    pub destroyed_logs: Vec<DestroyedLog>,
+    /// The promises about commands assume an honest target.
+    pub byzantine_satellites: Vec<NodeId>,
+    /// They excuse only their own invalid answers.
+    pub byzantine_validators: Vec<(NodeId, ValidatorId)>,
 }
 
 impl Default for Faults {
     fn default() -> Self {
-        let (forks, center_outages, root_outages, disk_losses, wiped_satellites) = Default::default();
         Self {
             max_stall_ms: 10_000,
             max_clock_skew_ms: 100,
-            forks,
-            center_outages,
-            root_outages,
-            disk_losses,
-            wiped_satellites,
+            forks: Vec::new(),
+            center_outages: Vec::new(),
+            root_outages: Vec::new(),
+            disk_losses: Vec::new(),
+            wiped_satellites: Vec::new(),
+            destroyed_logs: Vec::new(),
+            byzantine_satellites: Vec::new(),
+            byzantine_validators: Vec::new(),
         }
     }
 }
@@ -61,7 +68,28 @@ pub struct DiskLoss {
     pub end_ms: u64,
 }
 
+/// Every validator of `log` lost its disk and its key at a Unix time.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DestroyedLog {
+    pub log: LogId,
+    pub time_ms: u64,
+}
+
 impl Faults {
+    pub fn get_destruction_ms(&self, log: LogId) -> Option<u64> {
+        self.destroyed_logs.iter().find(|destroyed| destroyed.log == log).map(|destroyed| destroyed.time_ms)
+    }
+
+    /// Returns the logs in which an entry with a receipt may never become root-final.
+    pub fn list_logs_with_orphans(&self) -> impl Iterator<Item = LogId> {
+        self.forks.iter().map(|fork| fork.log).chain(self.destroyed_logs.iter().map(|destroyed| destroyed.log))
+    }
+
+    pub fn may_have_orphans(&self, log: LogId) -> bool {
+        self.list_logs_with_orphans().any(|other| other == log)
+    }
+
     pub fn get_fork(&self, log: LogId) -> Option<&Fork> {
         self.forks.iter().find(|fork| fork.log == log)
     }

@@ -6,7 +6,7 @@ use orbital_client::Client;
 use orbital_config::{ClientProfile, ConfigFile};
 use orbital_promise_check::checker::{Observations, check_run};
 use orbital_promise_check::recorder::{RecorderOptions, run_recorder};
-use orbital_promise_check::store::StoredLog;
+use orbital_promise_check::store::compute_fingerprints;
 use orbital_promise_check::{faults::Faults, record::read_json_lines};
 use orbital_protocol::ValidatorId;
 use std::path::{Path, PathBuf};
@@ -31,12 +31,15 @@ enum Command {
         #[arg(long)]
         profile: PathBuf,
     },
-    /// Hash the logs of a stopped validator, and print one JSON line per log.
+    /// Hash the logs and mirrors of a stopped validator, and print one JSON line per log.
     Fingerprint {
         data_directory: PathBuf,
         /// The validator's number in its center.
         #[arg(long)]
         validator: ValidatorId,
+        /// The validator's archive, if it has released segments.
+        #[arg(long, value_name = "LOCATION")]
+        archive: Option<PathBuf>,
     },
     /// Print a report as JSON. Exits nonzero on a violation.
     Check {
@@ -51,6 +54,9 @@ enum Command {
         /// The output of `fingerprint` for every honest validator.
         #[arg(long, required = true, num_args = 1..)]
         fingerprints: Vec<PathBuf>,
+        /// The output of `orbital audit --json` for honest validators and their archives.
+        #[arg(long, num_args = 1..)]
+        audits: Vec<PathBuf>,
         /// A TOML file that declares forks and outages.
         #[arg(long)]
         faults: Option<PathBuf>,
@@ -72,16 +78,21 @@ fn main() -> anyhow::Result<()> {
             run_recorder(options, stop_signal).await
         }),
         Command::Status { profile } => tokio::runtime::Runtime::new()?.block_on(print_statuses(&profile)),
-        Command::Fingerprint { data_directory, validator } => {
-            for log in StoredLog::read_logs(&data_directory)? {
-                println!("{}", serde_json::to_string(&log.create_fingerprint(validator))?);
+        Command::Fingerprint { data_directory, validator, archive } => {
+            for fingerprint in compute_fingerprints(&data_directory, archive.as_deref(), validator)? {
+                println!("{}", serde_json::to_string(&fingerprint)?);
             }
             Ok(())
         }
-        Command::Check { cluster, records, stores, fingerprints, faults } => {
+        Command::Check { cluster, records, stores, fingerprints, audits, faults } => {
             let mut run = Observations::read_files(&cluster, &records, &stores)?;
             for path in fingerprints {
                 run.fingerprints.extend(read_json_lines(&path)?);
+            }
+            for path in audits {
+                let (name, audit) =
+                    (path.display().to_string(), serde_json::from_str(&orbital_config::read_text(&path)?));
+                run.audits.push((name.clone(), audit.with_context(|| format!("invalid audit report {name}"))?));
             }
             if let Some(path) = faults {
                 let faults = toml::from_str::<Faults>(&orbital_config::read_text(&path)?);

@@ -1,12 +1,16 @@
 //! The record: one JSON line per event of one client session.
 
 use anyhow::Context;
+use orbital_history::HistoryProof;
 use orbital_protocol::{
     Checkpoint, CommandId, EntryProof, EpochStatus, Hash, LogId, MissionTime, NodeId, OutcomeKind, PrincipalId, Receipt,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
+
+/// The satellite of the recorder's own telemetry entries.
+pub const LOAD_SATELLITE: NodeId = NodeId(1);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TimedEvent {
@@ -42,6 +46,11 @@ pub enum Event {
     /// The signatures of a sample of the acknowledgements.
     Receipt(Receipt),
     Read(Box<Read>),
+    Search(Box<Search>),
+    /// The digest of a telemetry packet that was sent to the mission gate.
+    PacketSent(Hash),
+    /// The digest of a datagram that the mission gate passed on.
+    PacketForwarded(Hash),
     /// A subscription's batch. `digest` covers its leaf hashes.
     Batch {
         start: Location,
@@ -57,6 +66,8 @@ pub enum Event {
         command: CommandId,
         kind: OutcomeKind,
     },
+    /// The proof of one satellite's whole history, or the error. It follows the wait for all outcomes.
+    History(Result<Box<HistoryProof>, String>),
     /// The client library discarded answers of a validator that did not verify.
     InvalidAnswers {
         center: NodeId,
@@ -102,7 +113,26 @@ pub struct Read {
     pub leaf_hash: Hash,
     /// The read follows the end of all faults, and the wait for the root's ruling.
     pub is_last: bool,
+    /// The HTTP server answered, from its own session.
+    #[serde(default)]
+    pub is_http: bool,
     pub answer: Answer,
+}
+
+/// A search for the packet digest of an entry that was acknowledged before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Search {
+    pub location: Location,
+    pub leaf_hash: Hash,
+    /// See [`Read::is_last`].
+    pub is_last: bool,
+    pub result: Result<SearchPage, String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchPage {
+    pub matches: Vec<Location>,
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

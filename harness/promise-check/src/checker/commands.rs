@@ -1,4 +1,4 @@
-//! Rules about commands: the satellites' execution logs against the ledger. Keys and classes are those of genesis.
+//! Rules about commands: the satellites' execution logs against the ledger. Signers and classes are those of genesis.
 
 use super::signatures::verify_statement;
 use super::{Checker, Rule};
@@ -6,8 +6,8 @@ use crate::node_log::Execution;
 use crate::record::{Event, Location, Record};
 use crate::tree::hash_parts;
 use orbital_protocol::{
-    ChainEvent, ChainLink, CommandAction, CommandId, CommandOrder, DeliveryEvent, Entry, Hash, NodeId, OutcomeKind,
-    SignedCommand, SignedLink, codec,
+    ChainEvent, ChainLink, CommandAction, CommandId, CommandOrder, DeliveryEvent, Entry, GovernanceAction, Hash,
+    NodeId, OutcomeKind, SignedCommand, SignedLink, codec,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,6 +47,13 @@ impl Checker<'_> {
             }
         }
         for (&id, facts) in &commands {
+            let is_byzantine = |node| self.run.faults.byzantine_satellites.contains(node);
+            if facts.order.as_ref().is_some_and(|order| is_byzantine(&order.satellite))
+                && facts.executions.iter().all(|(node, _)| is_byzantine(node))
+            {
+                self.add_count("commands, to a Byzantine target", 1);
+                continue;
+            }
             self.require(Rule::ExecutedOnce, facts.executions.len() <= 1, || format!("{id}: {:?}", facts.executions));
             if let Some(&(node, execution)) = facts.executions.first() {
                 self.require(Rule::ExecutedIsLogged, !facts.copies.is_empty(), || format!("{node}: {execution:?}"));
@@ -60,7 +67,7 @@ impl Checker<'_> {
         let mut commands = Commands::new();
         for (log, index, entry) in self.list_control_entries() {
             let location = Location { log, index };
-            let is_orphaned = self.run.faults.has_forked(log) && !self.is_anchored(location);
+            let is_orphaned = self.run.faults.may_have_orphans(log) && !self.is_anchored(location);
             match entry {
                 Entry::Command(command) => self.add_copy(&mut commands, command, location, self.is_anchored(location)),
                 Entry::Delivery(delivery) if matches!(delivery.event, DeliveryEvent::Uplinked { .. }) => {
@@ -84,10 +91,18 @@ impl Checker<'_> {
 
     fn is_link_signed(&self, satellite: NodeId, signed: &SignedLink) -> bool {
         let (domain, statement) = ("orbital/1/chain-link", codec::encode(&signed.link));
-        let keys = self.run.genesis.registry.committee.get_keys(satellite);
-        keys.is_some_and(|keys| {
-            verify_statement(self.genesis_hash, domain, &statement, &keys.ed25519, &signed.signature)
-        })
+        let later_keys = self.list_governance_actions().filter_map(|(_, action)| match action {
+            GovernanceAction::SetSatellite { id, keys } if *id == satellite => Some(keys),
+            _ => None,
+        });
+        self.run
+            .genesis
+            .registry
+            .committee
+            .get_keys(satellite)
+            .into_iter()
+            .chain(later_keys)
+            .any(|keys| verify_statement(self.genesis_hash, domain, &statement, &keys.ed25519, &signed.signature))
     }
 
     fn convert_to_unix_ms(&self, mission_ms: u64) -> u64 {
@@ -137,13 +152,13 @@ impl Checker<'_> {
                 ),
                 // The receipt may have reached a gateway on a losing branch, but not the recorder.
                 Event::Failed { content, is_definite: false, .. } => {
-                    let mut logs = self.run.faults.forks.iter().map(|fork| fork.log);
+                    let mut logs = self.run.faults.list_logs_with_orphans();
                     (content, logs.find(|log| log.center == center).map(|log| Location { log, index: u64::MAX }))
                 }
                 _ => continue,
             };
             if let Some((command, location)) = sent.get(content).zip(location)
-                && self.run.faults.has_forked(location.log)
+                && self.run.faults.may_have_orphans(location.log)
             {
                 self.add_copy(commands, command, location, false);
             }
@@ -198,7 +213,7 @@ impl Checker<'_> {
             describe_execution,
         );
         // Only outcomes are logged again after a fork.
-        if !facts.copies.iter().any(|copy| self.run.faults.has_forked(copy.location.log)) {
+        if !facts.copies.iter().any(|copy| self.run.faults.may_have_orphans(copy.location.log)) {
             self.require(Rule::UplinkIsLogged, facts.is_uplink_logged, describe_execution);
         }
         let is_hazardous = self.is_hazardous(order);

@@ -1,9 +1,11 @@
 //! Judges what was observed in a run against each [`Rule`].
 
 mod commands;
+mod history;
 mod reads;
 mod report;
 mod root;
+mod services;
 mod signatures;
 mod stores;
 mod submissions;
@@ -14,7 +16,7 @@ pub use report::{Report, Rule};
 use crate::faults::Faults;
 use crate::node_log::NodeLog;
 use crate::record::{Head, Location, Record};
-use crate::store::{Fingerprint, StoredLog, StoredSubmission};
+use crate::store::{Audit, Fingerprint, StoredLog, StoredSubmission};
 use anyhow::Context;
 use orbital_config::{ClockConfig, ConfigFile};
 use orbital_protocol::{Genesis, Hash, LogId, NodeId};
@@ -33,11 +35,13 @@ pub struct Observations {
     /// One honest validator's copy of each log.
     pub logs: BTreeMap<LogId, StoredLog>,
     pub fingerprints: Vec<Fingerprint>,
+    /// Each audit report, with the name of its file.
+    pub audits: Vec<(String, Audit)>,
     pub nodes: BTreeMap<NodeId, NodeLog>,
 }
 
 impl Observations {
-    /// Reads everything but the fingerprints and the faults. `stores` are data directories.
+    /// Reads everything but the fingerprints, the audits and the faults. `stores` are data directories.
     pub fn read_files(cluster_directory: &Path, records: &[PathBuf], stores: &[PathBuf]) -> anyhow::Result<Self> {
         let genesis = orbital_config::read_genesis(&cluster_directory.join("genesis.json"))?;
         let satellites = genesis.registry.committee.members.iter().map(|member| ("satellite", member.id));
@@ -52,6 +56,7 @@ impl Observations {
             logs: logs.map(|log| (log.id, log)).collect(),
             records: read_in_parallel(records, Record::read_file)?,
             fingerprints: Vec::new(),
+            audits: Vec::new(),
             nodes: satellites.chain(gateways).map(read_node).collect::<Result<_, _>>()?,
             genesis,
         })
@@ -90,8 +95,13 @@ pub fn check_run(run: &Observations) -> anyhow::Result<Report> {
             scope.spawn(|| checker.check_submissions(record));
             scope.spawn(|| checker.check_reads(record));
             scope.spawn(|| checker.check_subscription(record));
+            scope.spawn(|| checker.check_histories(record));
+            scope.spawn(|| checker.check_services(record));
         }
         checker.check_stores();
+        checker.check_mirrors();
+        checker.check_audits();
+        checker.check_revocations();
         checker.check_root();
         checker.check_commands();
     });

@@ -3,7 +3,7 @@
 use super::{Checker, Rule, find_known_head};
 use crate::record::{Answer, Event, Read, Record};
 use crate::tree::{compute_path_root, hash_leaf_bytes};
-use orbital_protocol::{EntryProof, EntryStatus, RootVerifier, StandardScheme};
+use orbital_protocol::{EntryProof, EntryStatus, RootVerifier, StandardScheme, ValidatorId};
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -16,14 +16,17 @@ impl Checker<'_> {
             if let Event::InvalidAnswers { center, validator, reason } = &timed.event {
                 let mut forks = self.run.faults.forks.iter().filter(|fork| fork.log.center == *center);
                 let is_culprit = forks.any(|fork| fork.culprits.iter().any(|culprit| culprit.0 == *validator));
-                self.require(Rule::AnswersAreValid, is_culprit, || {
+                let is_byzantine = self.run.faults.byzantine_validators.contains(&(*center, ValidatorId(*validator)));
+                self.require(Rule::AnswersAreValid, is_culprit || is_byzantine, || {
                     format!("{name}: validator {validator} of center {center}: {reason}")
                 });
             }
             let Event::Read(read) = &timed.event else { continue };
             let (location, has_forked) = (read.location, self.run.faults.has_forked(read.location.log));
+            let may_have_orphans = self.run.faults.may_have_orphans(location.log);
+            self.add_count("reads over HTTP", read.is_http.into());
             if matches!(read.answer, Answer::Orphaned) {
-                let is_true = has_forked && !self.is_anchored(location) && self.final_head.has_ruled(location);
+                let is_true = may_have_orphans && !self.is_anchored(location) && self.final_head.has_ruled(location);
                 self.require(Rule::StatusMatchesRoot, is_true, || format!("{name}: {read:?}"));
                 self.add_count("reads, orphaned without a proof", 1);
                 continue;
@@ -40,7 +43,8 @@ impl Checker<'_> {
                 continue;
             };
             let status = proof.verdict.get_status();
-            let describe_read = || format!("{name}: {location:?} read as {status} at {} us", timed.time_us);
+            let describe_read =
+                || format!("{name}: {location:?} read as {status} at {} us; is_http = {}", timed.time_us, read.is_http);
             self.add_count(format!("reads, {status}"), 1);
             self.require(Rule::AcknowledgedIsReadable, true, describe_read);
             self.require(Rule::ProofVerifies, is_proof_valid(read, proof, &verifier), describe_read);
@@ -49,15 +53,16 @@ impl Checker<'_> {
             let is_winner = is_stored && self.is_anchored(location);
             let (is_true, is_ruling) = match status {
                 EntryStatus::RootFinal => (is_winner, true),
-                EntryStatus::Orphaned => (has_forked && !is_winner, true),
+                EntryStatus::Orphaned => (may_have_orphans && !is_winner, true),
                 EntryStatus::Contested => (has_forked, false),
-                _ => (has_forked || is_stored, false),
+                _ => (has_forked || is_stored || (may_have_orphans && !self.is_anchored(location)), false),
             };
             self.require(Rule::StatusMatchesRoot, is_true, describe_read);
-            let was_ruled = find_known_head(&heads, read.start_us).is_some_and(|head| head.has_ruled(location));
+            let was_ruled =
+                !read.is_http && find_known_head(&heads, read.start_us).is_some_and(|head| head.has_ruled(location));
             self.require(Rule::StatusIsCurrent, is_ruling || !(was_ruled || read.is_last), describe_read);
 
-            let history = histories.entry((location, read.leaf_hash)).or_default();
+            let history = histories.entry((location, read.leaf_hash, read.is_http)).or_default();
             let is_regression = history.iter().any(|&(end_us, earlier)| {
                 let may_follow = earlier == status
                     || earlier == EntryStatus::GroundFinal

@@ -83,7 +83,7 @@ impl Checker<'_> {
                 (_, None) => true,
             };
             self.require(Rule::ForkIsAttributed, is_attributed, || format!("{log} is {status:?}; injected: {fork:?}"));
-            if fork.is_some() {
+            if self.run.faults.may_have_orphans(log) {
                 let has_recovered = self.final_head.get_anchor_size(LogId { epoch: log.epoch + 1, ..log }) > 0;
                 self.require(Rule::EverythingSettles, has_recovered, || format!("{log} has no anchored successor"));
             }

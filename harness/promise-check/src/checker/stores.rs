@@ -1,8 +1,8 @@
 //! Rules about the validators' final logs.
 
 use super::{Checker, Rule};
-use crate::record::Event;
-use orbital_protocol::{Entry, LogId, MissionTime, ValidatorId};
+use crate::record::{Event, Location};
+use orbital_protocol::{Checkpoint, Entry, GovernanceAction, LogId, MissionTime, NodeId, ValidatorId};
 use std::collections::{HashMap, HashSet};
 
 const VALIDATOR_COUNT: u8 = 7;
@@ -48,21 +48,89 @@ impl Checker<'_> {
     /// Every honest validator must hold each log up to the final anchor. Above it, only a forked log may differ.
     pub(super) fn check_stores(&self) {
         for (anchor, _) in &self.final_head.anchors {
-            let (log, fork) = (anchor.log, self.run.faults.get_fork(anchor.log));
+            let fork = self.run.faults.get_fork(anchor.log);
             let validators = (1..=VALIDATOR_COUNT).map(ValidatorId);
             for validator in validators.filter(|number| fork.is_none_or(|fork| !fork.culprits.contains(number))) {
-                let copy = self.run.fingerprints.iter().find(|copy| (copy.log, copy.validator) == (log, validator));
-                let is_equal = copy.is_some_and(|copy| {
-                    // Gateways may log entries between the times at which two validators are stopped.
-                    let is_comparable = fork.is_none() && self.compute_root(log, copy.complete.0).is_some();
-                    let (size, root) = if is_comparable { copy.complete } else { copy.anchored };
-                    size >= anchor.size && self.compute_root(log, size) == Some(root)
-                });
-                self.require(Rule::ReplicasAgree, is_equal, || {
-                    format!("validator {validator} of {log} has {copy:?}; the final anchor has size {}", anchor.size)
-                });
+                self.check_copy(Rule::ReplicasAgree, anchor, None, validator);
             }
         }
+    }
+
+    /// The same holds for every validator of the center with the next number.
+    pub(super) fn check_mirrors(&self) {
+        let centers = &self.run.genesis.registry.centers;
+        let pairs = centers.keys().zip(centers.keys().cycle().skip(1));
+        for (center, mirroring_center) in
+            pairs.filter(|(center, next)| center != next && self.run.genesis.registry.parameters.has_wan)
+        {
+            let anchors = self.final_head.anchors.iter().map(|(anchor, _)| anchor);
+            for anchor in anchors.filter(|anchor| anchor.log.center == *center && anchor.size > 0) {
+                for validator in (1..=VALIDATOR_COUNT).map(ValidatorId) {
+                    self.check_copy(Rule::MirrorsAgree, anchor, Some(*mirroring_center), validator);
+                }
+            }
+        }
+    }
+
+    fn check_copy(&self, rule: Rule, anchor: &Checkpoint, mirroring_center: Option<NodeId>, validator: ValidatorId) {
+        let (log, mut copies) = (anchor.log, self.run.fingerprints.iter());
+        let copy =
+            copies.find(|copy| (copy.log, copy.mirroring_center, copy.validator) == (log, mirroring_center, validator));
+        let is_equal = copy.is_some_and(|copy| {
+            // Gateways may log entries between the times at which two validators are stopped.
+            let is_comparable = !self.run.faults.has_forked(log) && self.compute_root(log, copy.complete.0).is_some();
+            let (size, root) = if is_comparable { copy.complete } else { copy.anchored };
+            size >= anchor.size && self.compute_root(log, size) == Some(root)
+        });
+        self.require(rule, is_equal, || {
+            format!("validator {validator} has {copy:?} of {log}; the final anchor has size {}", anchor.size)
+        });
+    }
+
+    pub(super) fn check_audits(&self) {
+        for (name, audit) in &self.run.audits {
+            let is_equal = audit.logs.iter().chain(&audit.mirrored_logs).all(|audited| {
+                let expected_root = self.compute_root(audited.log, audited.entry_count);
+                let may_differ =
+                    self.run.faults.has_forked(audited.log) && audited.entry_count > audited.root_final_count;
+                may_differ || expected_root.is_none_or(|root| root == audited.root)
+            });
+            self.require(Rule::AuditAgrees, audit.is_intact && is_equal, || format!("{name}: {audit:?}"));
+        }
+    }
+
+    /// The log that holds a revocation has no submission of that principal from over `max_stall_ms` later.
+    pub(super) fn check_revocations(&self) {
+        let delay_ms = (self.run.faults.max_stall_ms as f64 * self.run.speed) as u64;
+        for (location, action) in self.list_governance_actions() {
+            let GovernanceAction::RevokePrincipal { id } = action else { continue };
+            let mut actions = self.list_governance_actions();
+            // A stored submission does not show which of a principal's keys signed it.
+            if actions
+                .any(|(_, other)| matches!(other, GovernanceAction::SetPrincipal { id: other, .. } if other == id))
+            {
+                continue;
+            }
+            let submissions = &self.run.logs[&location.log].submissions;
+            let revocation = submissions.iter().rfind(|submission| submission.first_index <= location.index);
+            let deadline = revocation.map(|submission| submission.time.add_ms(delay_ms));
+            let last = submissions.iter().rfind(|submission| submission.client == *id);
+            self.require(Rule::RevokedIsRefused, last.map(|submission| submission.time) <= deadline, || {
+                format!("{last:?} follows the revocation at {location:?}")
+            });
+        }
+    }
+
+    /// Returns the actions of all root-final operations, whether or not the root has applied them.
+    pub(super) fn list_governance_actions(&self) -> impl Iterator<Item = (Location, &GovernanceAction)> {
+        self.list_control_entries().flat_map(|(log, index, entry)| {
+            let location = Location { log, index };
+            let actions = match entry {
+                Entry::Governance(governance) if self.is_anchored(location) => &governance.operation.actions[..],
+                _ => &[],
+            };
+            actions.iter().map(move |action| (location, action))
+        })
     }
 
     /// Returns the command, delivery, outcome and governance entries of all logs, orphaned ones included.

@@ -8,6 +8,8 @@ use orbital_protocol::{Entry, GovernanceAction, Hash, Hashed, LogId, NodeId, Rec
 use std::collections::{BTreeSet, HashMap};
 
 const QUORUM_SIZE: usize = 5;
+/// A destroyed center may lose what it acknowledged in this period before its destruction.
+const MAX_LOSS_MS: u64 = 5_000;
 const MIN_REPORTED_STALL_MS: u64 = 200;
 
 impl Checker<'_> {
@@ -32,7 +34,13 @@ impl Checker<'_> {
                         format!("{name}: {content} is not pending")
                     });
                     let Some((send_us, request)) = request else { continue };
-                    self.check_acknowledgement(name, request, acknowledgement, find_known_head(&heads, send_us));
+                    self.check_acknowledgement(
+                        name,
+                        request,
+                        acknowledgement,
+                        timed.time_us,
+                        find_known_head(&heads, send_us),
+                    );
                     acknowledged.insert(content, acknowledgement.first_index);
                 }
                 Event::Failed { content, is_definite, reason } => {
@@ -63,7 +71,14 @@ impl Checker<'_> {
         self.check_load(record);
     }
 
-    fn check_acknowledgement(&self, name: &str, request: &Request, result: &Acknowledged, known_head: Option<&Head>) {
+    fn check_acknowledgement(
+        &self,
+        name: &str,
+        request: &Request,
+        result: &Acknowledged,
+        time_us: u64,
+        known_head: Option<&Head>,
+    ) {
         let (log, describe_result) = (result.checkpoint.log, || format!("{name}: {request:?}: {result:?}"));
         let first = Location { log, index: result.first_index };
         let last = Location { log, index: first.index + u64::from(request.entry_count) - 1 };
@@ -71,7 +86,14 @@ impl Checker<'_> {
             (*stored_log, stored.first_index, stored.sequence, stored.time)
                 == (log, first.index, result.sequence, result.time)
         });
-        if !self.run.faults.has_forked(log) {
+        let destruction_ms = self.run.faults.get_destruction_ms(log);
+        if let Some(destruction_ms) = destruction_ms
+            && self.compute_root(log, result.checkpoint.size).is_none()
+        {
+            let is_recent = destruction_ms <= time_us / 1000 + MAX_LOSS_MS;
+            self.require(Rule::LossIsBounded, is_stored || (is_recent && !self.is_anchored(first)), describe_result);
+            self.add_count("acknowledged entries, lost", if is_stored { 0 } else { request.entry_count.into() });
+        } else if !self.run.faults.has_forked(log) {
             self.require(Rule::AcknowledgedIsStored, is_stored, describe_result);
             let is_same_tree = self.compute_root(log, result.checkpoint.size) == Some(result.checkpoint.root);
             self.require(Rule::ReceiptMatchesLog, is_same_tree && last.index < result.checkpoint.size, describe_result);

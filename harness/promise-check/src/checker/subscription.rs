@@ -30,7 +30,7 @@ impl Checker<'_> {
                     batches.push((start, end, digest));
                 }
                 Event::Rewound(location) => {
-                    let is_allowed = self.run.faults.has_forked(location.log)
+                    let is_allowed = self.run.faults.may_have_orphans(location.log)
                         && (root_final_end..=position).contains(&Some(location));
                     self.require(Rule::SubscriptionHasNoGap, is_allowed, || {
                         format!(

@@ -1,10 +1,10 @@
 //! Submits entries on a fixed schedule, and repeats acknowledged submissions.
 
 use super::Recorder;
-use crate::record::{Acknowledged, Event, Location, Request};
+use crate::record::{Acknowledged, Event, LOAD_SATELLITE, Location, Request};
 use crate::tree::{hash_content, hash_entry};
 use orbital_client::{Acknowledgement, Client, ClientError, Submitter};
-use orbital_protocol::{CheckpointCertificate, Entry, Hash, NodeId, PrincipalId, SecretKeys, Submission, codec};
+use orbital_protocol::{CheckpointCertificate, Entry, Hash, PrincipalId, SecretKeys, Submission, codec};
 use rand::random_range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +27,7 @@ pub(super) struct LoadState {
 pub(super) struct Sample {
     pub location: Location,
     pub leaf_hash: Hash,
+    pub packet_digest: Option<Hash>,
     submission: Submission,
     submitter: Arc<Submitter>,
 }
@@ -118,6 +119,10 @@ fn record_acknowledgement(
     load.samples.push(Arc::new(Sample {
         location: Location { log, index: first_index + position as u64 },
         leaf_hash: hash_entry(time, client, sequence, position as u16, &entries[position]),
+        packet_digest: match entries[position] {
+            Entry::Telemetry { digest, .. } => Some(digest),
+            _ => None,
+        },
         submission: Submission { log, client, sequence, entries },
         submitter,
     }));
@@ -128,7 +133,7 @@ fn record_acknowledgement(
 
 /// Returns an entry that no other submission has.
 pub(super) fn create_telemetry() -> Entry {
-    Entry::Telemetry { satellite: NodeId(1), digest: Hash(rand::random()) }
+    Entry::Telemetry { satellite: LOAD_SATELLITE, digest: Hash(rand::random()) }
 }
 
 /// Keeps to the schedule whatever the center answers. The first of 16 senders has 40% of the load.

@@ -1,20 +1,25 @@
 //! A client of one center that submits, retries, reads, subscribes and issues commands, and records all of it.
 
 mod commands;
+mod http;
 mod load;
+mod mission_gate;
 mod reads;
 
 use crate::record::{Event, Head, Location, TimedEvent};
 use anyhow::Context;
+use futures::future::{OptionFuture, join_all};
 use orbital_client::{Client, Session, SessionOptions};
 use orbital_config::{ClientProfile, ConfigFile, MissionClock};
 use orbital_protocol::{NodeId, SecretKeys};
 use parking_lot::Mutex;
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -55,6 +60,15 @@ pub struct RecorderOptions {
     /// The satellites that will start from an old disk. Their held commands are cancelled, and all others confirmed.
     #[arg(long, value_delimiter = ',')]
     pub restored_satellites: Vec<NodeId>,
+    /// Also read and search through the `orbital serve` at this loopback address.
+    #[arg(long)]
+    pub http_address: Option<SocketAddr>,
+    /// Send packets to this UDP telemetry input of the center's mission gate, for a satellite other than 1.
+    #[arg(long, requires = "gate_output")]
+    pub gate_input: Option<SocketAddr>,
+    /// Receive that port's UDP output at this address.
+    #[arg(long, requires = "gate_input")]
+    pub gate_output: Option<SocketAddr>,
 }
 
 /// The state that the recorder's tasks share.
@@ -75,18 +89,27 @@ pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Out
     let options = &recorder.options;
     let reader = recorder.create_client("auditor")?;
     let (senders, operator) = (load::Sender::open_submitters(&recorder)?, commands::Operator::open(&recorder)?);
-    let connect_senders = futures::future::join_all(senders.iter().map(load::Sender::wait_until_connected));
+    let http_reader = options.http_address.map(|address| http::HttpReader::new(&recorder, address)).transpose()?;
+    let mut interfaces = vec![reads::Interface::Library(reader.clone())];
+    interfaces.extend(http_reader.map(|reader| reads::Interface::Http(Arc::new(reader))));
+    let gate_socket = OptionFuture::from(options.gate_output.map(UdpSocket::bind)).await;
+    let gate_socket = gate_socket.transpose().context("cannot bind --gate-output")?;
+    let exchange_packets = |(socket, address)| mission_gate::exchange_packets(&recorder, socket, address);
+    let connect_senders = join_all(senders.iter().map(load::Sender::wait_until_connected));
     timeout(CONNECT_TIMEOUT, connect_senders).await.context("cannot connect to the center")?;
 
     recorder.write_event(Event::Start { center: options.center });
     let mut tasks = JoinSet::new();
     tasks.spawn(record_heads(recorder.clone()));
     tasks.spawn(reads::follow_log(recorder.clone(), reader.clone()));
-    tasks.spawn(reads::read_samples(recorder.clone(), reader.clone()));
+    for interface in &interfaces {
+        tasks.spawn(reads::read_samples(recorder.clone(), interface.clone()));
+    }
     tasks.spawn(load::retry_samples(recorder.clone(), recorder.create_client("relay")?));
     tokio::select! {
         () = load::send_telemetry(&recorder, &senders) => {}
         () = operator.issue_commands() => {}
+        Some(()) = OptionFuture::from(gate_socket.as_ref().zip(options.gate_input).map(exchange_packets)) => {}
         () = stop_signal => {}
     }
     recorder.write_event(Event::Stop);
@@ -100,7 +123,8 @@ pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Out
         recorder.wait_until_settled().await;
     })
     .await;
-    reads::read_all_samples(&recorder, &reader).await;
+    join_all(interfaces.iter().map(|interface| reads::read_all_samples(&recorder, interface))).await;
+    reads::record_histories(&recorder, &reader).await;
     tasks.shutdown().await;
     recorder.write_head();
     for ((center, validator), (_, reason)) in recorder.session.get_statistics().invalid_answers {

@@ -1,10 +1,11 @@
 //! Reads acknowledged entries with their proofs, and follows the log.
 
-use super::{POLL_INTERVAL, Recorder, load::Sample};
-use crate::record::{Answer, Event, Location, Read};
+use super::{POLL_INTERVAL, Recorder, http::HttpReader, load::Sample};
+use crate::record::{Answer, Event, Location, Read, Search};
 use crate::tree::{hash_entry, hash_parts};
 use futures::StreamExt;
 use orbital_client::{Client, ClientError, EntryLocation, Refusal};
+use orbital_history::HistoryQuery;
 use orbital_protocol::LogId;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,32 +17,62 @@ const BACKLOG_ENTRY_COUNT: usize = 4096;
 const LAST_READ_CONCURRENCY: usize = 16;
 /// Bounds the last reads if the center does not answer. The checker reports the failed ones.
 const LAST_READS_TIMEOUT: Duration = Duration::from_secs(120);
+/// Six centers then cover 31 satellites.
+const HISTORY_COUNT: usize = 6;
 
-pub(super) async fn read_samples(recorder: Arc<Recorder>, reader: Client) {
+#[derive(Clone)]
+pub(super) enum Interface {
+    Library(Client),
+    Http(Arc<HttpReader>),
+}
+
+pub(super) async fn read_samples(recorder: Arc<Recorder>, interface: Interface) {
     loop {
         sleep(READ_INTERVAL).await;
         let Some(sample) = recorder.load.lock().choose_sample() else { continue };
-        read_sample(&recorder, &reader, &sample, false).await;
+        read_sample(&recorder, &interface, &sample, false).await;
     }
 }
 
-pub(super) async fn read_all_samples(recorder: &Recorder, reader: &Client) {
+pub(super) async fn read_all_samples(recorder: &Recorder, interface: &Interface) {
     let samples = futures::stream::iter(recorder.load.lock().samples.clone()).take_until(sleep(LAST_READS_TIMEOUT));
-    let read_last = |sample: Arc<Sample>| async move { read_sample(recorder, reader, &sample, true).await };
+    let read_last = |sample: Arc<Sample>| async move { read_sample(recorder, interface, &sample, true).await };
     samples.for_each_concurrent(LAST_READ_CONCURRENCY, read_last).await;
 }
 
-async fn read_sample(recorder: &Recorder, reader: &Client, sample: &Sample, is_last: bool) {
-    let (start_us, location, leaf_hash) = (recorder.get_time_us(), sample.location, sample.leaf_hash);
-    let answer =
-        match reader.get_entry(EntryLocation { log: location.log, index: location.index }, Some(leaf_hash)).await {
-            Ok(proven) => Answer::Proof(Box::new(proven.proof)),
-            Err(ClientError::EntryNotFound(_)) => Answer::Absent,
-            Err(ClientError::Orphaned(_)) => Answer::Orphaned,
-            Err(ClientError::Refused(Refusal::Unavailable)) => Answer::Unavailable,
-            Err(error) => Answer::Error(error.to_string()),
-        };
-    recorder.write_event(Event::Read(Box::new(Read { start_us, location, leaf_hash, is_last, answer })));
+async fn read_sample(recorder: &Recorder, interface: &Interface, sample: &Sample, is_last: bool) {
+    let (location, leaf_hash) = (sample.location, sample.leaf_hash);
+    if let (Interface::Http(reader), Some(digest)) = (interface, sample.packet_digest) {
+        let result = reader.search_digest(digest).await.map_err(|error| format!("{error:#}"));
+        recorder.write_event(Event::Search(Box::new(Search { location, leaf_hash, is_last, result })));
+    }
+    let start_us = recorder.get_time_us();
+    let (is_http, answer) = match interface {
+        Interface::Library(reader) => (false, read_entry(reader, sample).await),
+        Interface::Http(reader) => (true, reader.read_entry(sample).await),
+    };
+    recorder.write_event(Event::Read(Box::new(Read { start_us, location, leaf_hash, is_last, is_http, answer })));
+}
+
+async fn read_entry(reader: &Client, sample: &Sample) -> Answer {
+    let Location { log, index } = sample.location;
+    match reader.get_entry(EntryLocation { log, index }, Some(sample.leaf_hash)).await {
+        Ok(proven) => Answer::Proof(Box::new(proven.proof)),
+        Err(ClientError::EntryNotFound(_)) => Answer::Absent,
+        Err(ClientError::Orphaned(_)) => Answer::Orphaned,
+        Err(ClientError::Refused(Refusal::Unavailable)) => Answer::Unavailable,
+        Err(error) => Answer::Error(error.to_string()),
+    }
+}
+
+/// Proves the histories of `HISTORY_COUNT` satellites, which the center's number selects.
+pub(super) async fn record_histories(recorder: &Recorder, reader: &Client) {
+    let members = recorder.session.get_head().state.registry.committee.members.clone();
+    let offset = usize::from(recorder.options.center.0) * HISTORY_COUNT;
+    for member in members.iter().cycle().skip(offset).take(HISTORY_COUNT.min(members.len())) {
+        let result = reader.prove_history(HistoryQuery { satellite: member.id, from: None, to: None }).await;
+        recorder.write_event(Event::History(result.map(|(proof, _)| proof.into()).map_err(|error| error.to_string())));
+    }
 }
 
 /// Subscribes from the center's first entry.

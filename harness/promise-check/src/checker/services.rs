@@ -1,0 +1,63 @@
+//! Rules about the search of the HTTP API and about the mission gate.
+
+use super::{Checker, Rule};
+use crate::record::{Event, Record, Search};
+use orbital_protocol::NodeId;
+use std::collections::{HashMap, HashSet};
+
+impl Checker<'_> {
+    pub(super) fn check_services(&self, record: &Record) {
+        for timed in &record.events {
+            match &timed.event {
+                Event::Start { center } => self.check_packets(record, *center),
+                Event::Search(search) => self.check_search(&record.name, search),
+                _ => {}
+            }
+        }
+    }
+
+    /// The digest is unique, so the acknowledged location is the only possible match.
+    fn check_search(&self, name: &str, search: &Search) {
+        let describe_search = || format!("{name}: {search:?}");
+        let Ok(page) = &search.result else {
+            self.require(Rule::SearchIsComplete, !search.is_last, describe_search);
+            return self.add_count("searches, no answer", 1);
+        };
+        let is_found = page.matches == [search.location];
+        self.require(Rule::SearchIsSound, is_found || page.matches.is_empty(), describe_search);
+        let is_winner =
+            self.is_anchored(search.location) && self.get_leaf_hashes(search.location, 1) == Some(&[search.leaf_hash]);
+        if is_winner && (page.is_complete || search.is_last) {
+            self.require(Rule::SearchIsComplete, is_found, describe_search);
+        }
+        self.add_count(if page.is_complete { "searches, complete" } else { "searches, incomplete" }, 1);
+    }
+
+    fn check_packets(&self, record: &Record, center: NodeId) {
+        let logs = self.run.logs.values().filter(|log| log.id.center == center);
+        let may_have_orphans = logs.clone().any(|log| self.run.faults.may_have_orphans(log.id));
+        let mut logged_ranks = HashMap::<_, Vec<_>>::new();
+        for (rank, digest) in logs.flat_map(|log| &log.packet_digests).enumerate() {
+            logged_ranks.entry(digest).or_default().push(rank);
+        }
+        let (name, mut sent_digests, mut previous_rank) = (&record.name, HashSet::new(), None);
+        for timed in &record.events {
+            match &timed.event {
+                Event::PacketSent(digest) => drop(sent_digests.insert(digest)),
+                Event::PacketForwarded(digest) => {
+                    self.require(Rule::ForwardedWasSent, sent_digests.remove(digest), || format!("{name}: {digest}"));
+                    let ranks = logged_ranks.get(digest).map_or(&[][..], Vec::as_slice);
+                    self.add_count(format!("forwarded packets, logged {} times", ranks.len()), 1);
+                    if !may_have_orphans {
+                        let is_next = ranks.len() == 1 && ranks.first() > previous_rank;
+                        self.require(Rule::ForwardedIsLogged, is_next, || {
+                            format!("{name}: {digest} is logged at ranks {ranks:?}, after rank {previous_rank:?}")
+                        });
+                    }
+                    previous_rank = ranks.first();
+                }
+                _ => {}
+            }
+        }
+    }
+}
