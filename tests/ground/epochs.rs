@@ -178,6 +178,25 @@ async fn replace_dead_validators(closes_epoch: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn end_submissions_of_revoked_key_that_shares_its_session() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    // The session's read connections are authenticated with the key that stays valid.
+    let reader = center.create_client(CLIENTS[1], NUMBERS);
+    reader.get_validator_statuses(CENTER, TIMEOUT).await.unwrap();
+    let client = reader.get_session().create_client(center.get_secret_keys(KeyOwner::Principal(CLIENTS[0])));
+    let submitter = client.open_submitter(CENTER);
+    submitter.submit_entries(create_digests(0)).await.unwrap();
+    gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
+    let submit_until_refused = async {
+        while !submitter.submit_entries(create_digests(1)).await.is_err_and(|error| {
+            matches!(error, ClientError::Refused(_)) && error.to_string().contains("not registered or was revoked")
+        }) {}
+    };
+    tokio::time::timeout(TIMEOUT, submit_until_refused).await.expect("a submission has no result");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn disconnect_and_refuse_revoked_client() {
     let mut center = TestCenter::start_processes().await;
     let gateway = TestGateway::start(&center);

@@ -187,7 +187,12 @@ impl<'a> Driver<'a> {
             }
         }
         if !shared.is_relay() {
-            // The key may have been revoked. A query applies the rule for refusals.
+            // A query would not reveal a revocation, because it can use a connection of another key of the session.
+            let voters = client.get_voters(client.get_session().get_current_log(shared.center)?)?;
+            let mut refusals = errors.iter().filter(|error| matches!(error, ClientError::Refused(Refusal::Invalid(_))));
+            if let Some(refusal) = refusals.nth(Agreement::OneHonest.get_answer_count(&voters) - 1) {
+                return Err(refusal.clone());
+            }
             client.refresh_head_from(shared.center).await?;
         }
         let failures = errors.iter().map(ToString::to_string).collect::<Vec<_>>().join("; ");
