@@ -194,19 +194,40 @@ impl<Ticket> Admission<Ticket> {
         self.reject_from(client, 0, rejection);
     }
 
-    /// Rejects `submission` and, unless another one with its sequence number waits, its successors.
-    pub fn reject_invalid(&mut self, submission: &SharedSubmission, rejection: &Rejection) {
+    pub fn has_waiter(&self, submission: &SharedSubmission) -> bool {
+        let waiters = self.clients.get(&submission.get_client());
+        let waiters = waiters.and_then(|waiters| waiters.uncommitted.get(&submission.get_sequence()));
+        waiters.into_iter().flatten().any(|waiter| waiter.submission == *submission)
+    }
+
+    /// Rejects `submission` and, unless another one with its sequence number waits, its successors. They leave the
+    /// backlog and `unverified`, because no bound counts them any more. Returns whether the successors were rejected.
+    pub fn reject_invalid(
+        &mut self,
+        submission: &SharedSubmission,
+        rejection: &Rejection,
+        unverified: &mut FairQueue,
+    ) -> bool {
         let (client, sequence) = (submission.get_client(), submission.get_sequence());
         let Some(waiters) = self.clients.get_mut(&client).and_then(|waiters| waiters.uncommitted.get_mut(&sequence))
         else {
-            return;
+            return false;
         };
         let invalid: Vec<_> = waiters.extract_if(.., |waiter| waiter.submission == *submission).collect();
+        if invalid.is_empty() {
+            return false;
+        }
         let has_alternative = !waiters.is_empty();
         invalid.into_iter().for_each(|waiter| self.release_waiter(waiter, Outcome::Rejected(rejection.clone())));
         if !has_alternative {
             self.reject_from(client, sequence, &Rejection::SequenceGap { expected_sequence: sequence });
         }
+        let is_rejected = |other: &SharedSubmission| {
+            if has_alternative { other == submission } else { other.get_sequence() >= sequence }
+        };
+        self.backlog.remove_submissions(client, is_rejected);
+        unverified.remove_submissions(client, is_rejected);
+        !has_alternative
     }
 
     fn reject_from(&mut self, client: PrincipalId, first_sequence: u64, rejection: &Rejection) {

@@ -2,13 +2,16 @@
 
 use crate::{
     SharedSubmission,
-    batch::{MAX_BATCH_WEIGHT, TURN_WEIGHT, estimate_transmission_time},
+    batch::{LOADED_BATCH_WEIGHT, MAX_BATCH_WEIGHT, TURN_WEIGHT, estimate_transmission_time},
 };
 use orbital_protocol::{MAX_VALIDATOR_COUNT, PrincipalId, ValidatorId};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
+
+/// The uncommitted weight of one client that a validator relays for its peers. The leader charges it to the validator.
+const MAX_RELAYED_WEIGHT: usize = LOADED_BATCH_WEIGHT;
 
 /// How a submission reached this validator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,7 +56,7 @@ struct Item {
     submission: SharedSubmission,
     origin: Origin,
     /// This validator has sent the submission to the leader, and so may expect its commit. A peer may have disseminated
-    /// it to the followers alone. In each queue, the watched items precede the others.
+    /// it to the followers alone. In each queue, the watched items precede the others and lack no predecessor.
     is_watched: bool,
     /// When the submission arrived or, if later, when all of its predecessors had, or when it became watched.
     ready_at: Duration,
@@ -71,6 +74,10 @@ struct ClientQueue {
     items: BTreeMap<u64, Item>,
     /// The first sequence number that is neither committed nor in `items`. Later items cannot be proposed yet.
     missing_sequence: u64,
+    /// The items below this sequence number must reach the leader.
+    requested_end: u64,
+    /// The items below this sequence number are watched.
+    watched_end: u64,
     /// When a well-filled block last served the client. Waiting for one's turn in such blocks is not censorship.
     served_at: Duration,
 }
@@ -87,6 +94,25 @@ impl ClientQueue {
         self.items.range(first_sequence.min(self.missing_sequence)..self.missing_sequence).map(|(_, item)| item)
     }
 
+    /// Watches the next requested items, and appends them to `unsent`.
+    fn watch_requested(&mut self, now: Duration, unsent: &mut Vec<(SharedSubmission, Origin)>) {
+        let end = self.requested_end.min(self.missing_sequence);
+        let sequences = self.watched_end.min(end)..end;
+        let get_relayed_weight = |item: &Item| item.origin.peer.map_or(0, |_| item.submission.get_weight());
+        let mut relayed_weight = 0;
+        if self.items.range(sequences.clone()).any(|(_, item)| item.origin.peer.is_some()) {
+            relayed_weight = self.items.range(..sequences.start).map(|(_, item)| get_relayed_weight(item)).sum();
+        }
+        for (sequence, item) in self.items.range_mut(sequences) {
+            if item.origin.peer.is_some() && relayed_weight >= MAX_RELAYED_WEIGHT {
+                break;
+            }
+            relayed_weight += get_relayed_weight(item);
+            (item.is_watched, item.ready_at, self.watched_end) = (true, now, sequence + 1);
+            unsent.push((item.submission.clone(), item.origin));
+        }
+    }
+
     /// Returns since when the leader could have committed the client's next submission.
     fn get_waiting_since(&self) -> Option<Duration> {
         Some(self.list_ready(0).next().filter(|item| item.is_watched)?.get_due_time().max(self.served_at))
@@ -97,11 +123,15 @@ impl ClientQueue {
 pub(crate) struct Mempool {
     /// No queue is empty.
     queues: BTreeMap<PrincipalId, ClientQueue>,
+    /// The clients whose queues have changed since [`Self::take_unsent`].
+    changed_clients: BTreeSet<PrincipalId>,
     peer_weights: PeerWeights,
     /// The client that goes first in the next block.
     next_client: u32,
     /// Until when each client's submissions are proposed inline although they were disseminated.
     inline_until: BTreeMap<PrincipalId, Duration>,
+    /// The same for the submissions that each peer has disseminated.
+    peer_inline_until: [Duration; MAX_VALIDATOR_COUNT],
 }
 
 impl Mempool {
@@ -136,16 +166,24 @@ impl Mempool {
 
     /// Returns whether every validator should have `submission`.
     pub fn is_disseminated(&self, now: Duration, submission: &SharedSubmission) -> bool {
-        self.get_origin(submission).is_some_and(|origin| origin.is_disseminated)
-            && !self.is_forced_inline(now, submission.get_client())
+        self.get_origin(submission).is_some_and(|origin| !self.is_inline(now, origin, submission.get_client()))
     }
 
     pub fn force_inline(&mut self, client: PrincipalId, until: Duration) {
         self.inline_until.insert(client, until);
     }
 
-    fn is_forced_inline(&self, now: Duration, client: PrincipalId) -> bool {
-        self.inline_until.get(&client).is_some_and(|until| now < *until)
+    /// Applies to every submission of the peer that has sent `submission`.
+    pub fn force_origin_inline(&mut self, submission: &SharedSubmission, until: Duration) {
+        if let Some(peer) = self.get_origin(submission).and_then(|origin| origin.peer) {
+            self.peer_inline_until[peer.get_index()] = until;
+        }
+    }
+
+    fn is_inline(&self, now: Duration, origin: Origin, client: PrincipalId) -> bool {
+        !origin.is_disseminated
+            || origin.peer.is_some_and(|peer| now < self.peer_inline_until[peer.get_index()])
+            || self.inline_until.get(&client).is_some_and(|until| now < *until)
     }
 
     /// Returns how long a watched submission has waited. A disseminated one is allowed `queue_delay`.
@@ -165,43 +203,49 @@ impl Mempool {
         Some(self.queues.get(&client)?.missing_sequence)
     }
 
-    /// Returns false if the sequence number is committed or taken. `next_sequence` is the client's in the log.
+    /// Does nothing if the sequence number is committed or taken. `next_sequence` is the client's in the log.
     pub fn insert_submission(
         &mut self,
         now: Duration,
         origin: Origin,
         submission: SharedSubmission,
         next_sequence: u64,
-    ) -> bool {
+    ) {
         let (client, sequence) = (submission.get_client(), submission.get_sequence());
         if sequence < next_sequence || self.get_submission(client, sequence).is_some() {
-            return false;
+            return;
         }
-        let create_queue = || ClientQueue { items: BTreeMap::new(), missing_sequence: next_sequence, served_at: now };
+        let create_queue = || ClientQueue {
+            items: BTreeMap::new(),
+            missing_sequence: next_sequence,
+            requested_end: 0,
+            watched_end: 0,
+            served_at: now,
+        };
         let queue = self.queues.entry(client).or_insert_with(create_queue);
         self.peer_weights.add_submission(origin, &submission);
         queue.items.insert(sequence, Item { submission, origin, is_watched: false, ready_at: now });
         queue.close_gap(now);
-        true
+        self.changed_clients.insert(client);
     }
 
-    pub fn has_watched_successor(&self, client: PrincipalId, sequence: u64) -> bool {
-        let successor = self.queues.get(&client).and_then(|queue| queue.items.range(sequence..).nth(1));
-        successor.is_some_and(|(_, item)| item.is_watched)
+    /// Records that the submissions of `client` up to `sequence` must reach the leader.
+    pub fn request_forwarding(&mut self, client: PrincipalId, sequence: u64) {
+        if let Some(queue) = self.queues.get_mut(&client) {
+            queue.requested_end = queue.requested_end.max(sequence.saturating_add(1));
+            self.changed_clients.insert(client);
+        }
     }
 
-    /// Watches the submissions of `client` up to `sequence`. Returns those that the caller must send to the leader: all
-    /// newly watched ones, except those that this validator disseminates.
-    pub fn watch_submissions(&mut self, now: Duration, client: PrincipalId, sequence: u64) -> Vec<SharedSubmission> {
-        let items = self.queues.get_mut(&client).into_iter().flat_map(|queue| queue.items.range_mut(..=sequence).rev());
+    /// Returns the requested submissions that the caller must now send, and watches them. One that lacks a predecessor
+    /// waits, because it might never commit, and would occupy this validator's quota at its peers.
+    pub fn take_unsent(&mut self, now: Duration) -> Vec<(SharedSubmission, Origin)> {
         let mut unsent = Vec::new();
-        for (_, item) in items.take_while(|(_, item)| !item.is_watched) {
-            (item.is_watched, item.ready_at) = (true, now);
-            if item.origin.peer.is_some() || !item.origin.is_disseminated {
-                unsent.push(item.submission.clone());
+        while let Some(client) = self.changed_clients.pop_first() {
+            if let Some(queue) = self.queues.get_mut(&client) {
+                queue.watch_requested(now, &mut unsent);
             }
         }
-        unsent.reverse();
         unsent
     }
 
@@ -212,6 +256,7 @@ impl Mempool {
         self.peer_weights.remove_items(std::mem::replace(&mut queue.items, uncommitted));
         queue.missing_sequence = queue.missing_sequence.max(next_sequence);
         queue.close_gap(now);
+        self.changed_clients.insert(client);
         if is_loaded {
             queue.served_at = now;
         }
@@ -222,6 +267,16 @@ impl Mempool {
 
     pub fn remove_client(&mut self, client: PrincipalId) {
         self.peer_weights.remove_items(self.queues.remove(&client).into_iter().flat_map(|queue| queue.items));
+    }
+
+    /// Removes the submissions from `first_sequence` on that `client` has sent here and that lack a predecessor.
+    pub fn remove_rejected(&mut self, client: PrincipalId, first_sequence: u64) {
+        let Some(queue) = self.queues.get_mut(&client) else { return };
+        let sequences = first_sequence.max(queue.missing_sequence)..;
+        queue.items.extract_if(sequences, |_, item| item.origin.peer.is_none()).for_each(drop);
+        if queue.items.is_empty() {
+            self.queues.remove(&client);
+        }
     }
 
     /// Removes the submissions that arrived before `cutoff` and still lack a predecessor, or that nobody watches.
@@ -283,7 +338,7 @@ impl Mempool {
             let turn_end = weight + TURN_WEIGHT;
             while weight < turn_end {
                 let Some(Item { submission, origin, .. }) = items.next() else { continue 'turns };
-                let is_inline = !origin.is_disseminated || self.is_forced_inline(now, submission.get_client());
+                let is_inline = self.is_inline(now, *origin, submission.get_client());
                 let is_full = weight + submission.get_weight() > MAX_BATCH_WEIGHT;
                 if is_full || is_inline && inline_weight >= max_inline_weight {
                     // A client that has had part of its turn does not go first again.

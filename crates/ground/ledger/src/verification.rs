@@ -26,6 +26,18 @@ impl FairQueue {
         queue.push_back(submission);
     }
 
+    /// Removes the submissions that `client` has sent to this validator and that satisfy `predicate`.
+    pub fn remove_submissions(&mut self, client: PrincipalId, predicate: impl Fn(&SharedSubmission) -> bool) {
+        for key in [false, true].map(|is_disseminated| (Origin { peer: None, is_disseminated }, client)) {
+            let Some(queue) = self.queues.get_mut(&key) else { continue };
+            queue.retain(|submission| !predicate(submission));
+            if queue.is_empty() {
+                self.queues.remove(&key);
+                self.turns.retain(|turn| *turn != key);
+            }
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }

@@ -44,7 +44,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         if sequence < next_sequence {
             self.admission.mark_sequences_used(client, next_sequence, self.get_size());
         } else if self.mempool.contains_submission(&submission) {
-            self.unforwarded.extend(self.mempool.watch_submissions(self.now, client, sequence));
+            self.mempool.request_forwarding(client, sequence);
         } else if is_express {
             self.unverified.push_submission(Origin { peer: None, is_disseminated: false }, submission);
         } else {
@@ -90,24 +90,24 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             let (client, sequence) = (submission.get_client(), submission.get_sequence());
             if self.mempool.get_submission(client, sequence).is_some() {
                 if !is_disseminated {
-                    self.unforwarded.extend(self.mempool.watch_submissions(self.now, client, sequence));
+                    self.mempool.request_forwarding(client, sequence);
                 }
-            } else if self.has_peer_capacity(sender, submission.get_weight())
-                && sequence >= self.log.get_next_sequence(client)
-            {
+            } else if self.has_peer_capacity(sender, &submission) && sequence >= self.log.get_next_sequence(client) {
                 self.unverified_weights.add_submission(origin, &submission);
                 self.unverified.push_submission(origin, submission);
             }
         }
     }
 
-    fn has_peer_capacity(&self, peer: ValidatorId, weight: usize) -> bool {
+    fn has_peer_capacity(&self, peer: ValidatorId, submission: &SharedSubmission) -> bool {
         let (verified, unverified) = (self.mempool.get_peer_weights(), &self.unverified_weights);
-        let peer_weight = verified.get_weight(peer) + unverified.get_weight(peer) + weight;
+        let peer_weight = verified.get_weight(peer) + unverified.get_weight(peer) + submission.get_weight();
         // An honest peer sends its own clients' submissions, and relays a few of others.
         let max_weight = self.limits.max_waiting_weight + 4 * MAX_BATCH_WEIGHT;
         let has_shared_capacity = verified.get_total_weight() + unverified.get_total_weight() < SHARED_PEER_WEIGHT;
-        peer_weight <= max_weight && (peer_weight <= RESERVED_PEER_WEIGHT || has_shared_capacity)
+        // A reserve that is full of the successors of a dropped submission drains only if that one is accepted.
+        let is_next = || submission.get_sequence() == self.log.get_next_sequence(submission.get_client());
+        peer_weight <= max_weight && (peer_weight <= RESERVED_PEER_WEIGHT || has_shared_capacity || is_next())
     }
 
     pub(super) fn start_admission_jobs(&mut self) {
@@ -143,8 +143,14 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             }
             self.unverified_weights.remove_submission(origin, &submission);
             match verdict {
-                Err(rejection) => self.admission.reject_invalid(&submission, &rejection),
+                Err(rejection) => {
+                    if self.admission.reject_invalid(&submission, &rejection, &mut self.unverified) {
+                        self.mempool.remove_rejected(submission.get_client(), submission.get_sequence());
+                    }
+                }
                 Ok(()) if self.is_closed() => {}
+                // It was rejected or committed during the job.
+                Ok(()) if origin.peer.is_none() && !self.admission.has_waiter(&submission) => {}
                 Ok(()) => self.insert_verified(origin, submission),
             }
         }
@@ -152,21 +158,24 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
 
     fn insert_verified(&mut self, origin: Origin, submission: SharedSubmission) {
         let (client, sequence) = (submission.get_client(), submission.get_sequence());
-        let is_new =
-            self.mempool.insert_submission(self.now, origin, submission.clone(), self.log.get_next_sequence(client));
+        self.mempool.insert_submission(self.now, origin, submission, self.log.get_next_sequence(client));
         // A forwarded submission is relayed too: otherwise a faulty peer could show it to the followers alone and turn
         // them against an honest leader.
-        if origin.peer.is_none() || !origin.is_disseminated || self.mempool.has_watched_successor(client, sequence) {
-            self.unforwarded.extend(self.mempool.watch_submissions(self.now, client, sequence));
-        }
-        if is_new && origin.peer.is_none() && origin.is_disseminated {
-            self.undisseminated.push(submission);
+        if origin.peer.is_none() || !origin.is_disseminated {
+            self.mempool.request_forwarding(client, sequence);
         }
     }
 
     /// Sends new submissions to the leader or to all, and the pending ones that a new or reconnected leader lacks.
     pub(super) fn forward_submissions(&mut self) {
-        let messages = split_by_weight(std::mem::take(&mut self.undisseminated), JOB_WEIGHT).map(Message::Disseminate);
+        let mut undisseminated = Vec::new();
+        for (submission, origin) in self.mempool.take_unsent(self.now) {
+            match origin {
+                Origin { peer: None, is_disseminated: true } => undisseminated.push(submission),
+                _ => self.unforwarded.push(submission),
+            }
+        }
+        let messages = split_by_weight(undisseminated, JOB_WEIGHT).map(Message::Disseminate);
         self.effects.extend(messages.map(Effect::Broadcast));
         let (status, timeout) = (self.get_status(), self.replica.get_status().timeout);
         if std::mem::replace(&mut self.forwarded_view, status.view) != status.view {

@@ -93,10 +93,8 @@ pub struct Ledger<Log, Ticket> {
     unverified_weights: PeerWeights,
     admission_job_count: usize,
     mempool: Mempool,
-    /// Newly verified submissions for the leader.
+    /// Retransmissions for the leader.
     unforwarded: Vec<SharedSubmission>,
-    /// Newly verified submissions for every validator.
-    undisseminated: Vec<SharedSubmission>,
     /// The view whose leader has been sent the mempool.
     forwarded_view: u64,
     inspect_mempool_at: Option<Duration>,
@@ -174,7 +172,6 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             admission_job_count: 0,
             mempool: Mempool::default(),
             unforwarded: Vec::new(),
-            undisseminated: Vec::new(),
             forwarded_view: 0,
             inspect_mempool_at: None,
             sent_proposals: VecDeque::new(),

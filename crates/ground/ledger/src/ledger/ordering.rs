@@ -42,7 +42,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                 }
                 ConsensusEffect::Append(record) => {
                     if let orbital_bft::Record::Lock(lock) = &record {
-                        self.pacer.record_lock(self.now, lock.vote.block.height);
+                        self.record_lock(lock.vote.block.height);
                     }
                     self.effects.push_back(Effect::AppendWal(record));
                 }

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 /// A follower waits for a run from its origin for the timeout over this, and then asks the leader.
 const REQUEST_DELAY_DIVISOR: u32 = 3;
-/// How long a client's submissions stay inline after more followers than can be faulty have lacked one.
+/// How long a client's submissions stay inline after more followers than can be faulty have lacked one, and a peer's
+/// after a quorum has waited for one.
 const INLINE_PERIOD: Duration = Duration::from_secs(2);
 
 /// A compact proposal of this validator.
@@ -19,6 +20,8 @@ pub(super) struct SentProposal {
     proposal: CompactProposal,
     /// The submissions of each run, and the followers that have been sent them.
     runs: Vec<(Vec<SharedSubmission>, ValidatorMask)>,
+    /// When it was sent. `None` once it has a prepare certificate.
+    unlocked_since: Option<Duration>,
 }
 
 /// A compact proposal of the current leader that has unresolved references.
@@ -58,7 +61,11 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
             self.sent_proposals.pop_front();
         }
         let runs = runs.into_iter().map(|submissions| (submissions, ValidatorMask::default())).collect();
-        self.sent_proposals.push_back(SentProposal { proposal: proposal.clone(), runs });
+        self.sent_proposals.push_back(SentProposal {
+            proposal: proposal.clone(),
+            runs,
+            unlocked_since: Some(self.now),
+        });
         Message::CompactProposal(Box::new(proposal))
     }
 
@@ -138,9 +145,18 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         self.drain_replica();
     }
 
+    pub(super) fn record_lock(&mut self, height: u64) {
+        self.pacer.record_lock(self.now, height);
+        let unlocked = self.sent_proposals.iter_mut().rev().take_while(|sent| sent.unlocked_since.is_some());
+        unlocked.filter(|sent| sent.proposal.id.height <= height).for_each(|sent| sent.unlocked_since = None);
+    }
+
     pub(super) fn handle_run_request(&mut self, sender: ValidatorId, block: BlockId, run_indexes: Vec<u16>) {
         let fault_count = self.validator_count - compute_quorum_size(self.validator_count);
         let Some(sent) = self.sent_proposals.iter_mut().rfind(|sent| sent.proposal.id == block) else { return };
+        // If faulty validators abstain, a single follower without a run stalls the block until its request is due.
+        let min_stall = self.replica.get_status().timeout / (REQUEST_DELAY_DIVISOR + 1);
+        let is_stalled = sent.unlocked_since.is_some_and(|since| self.now >= since + min_stall);
         let mut runs = Vec::new();
         for index in run_indexes {
             if let Some((submissions, recipients)) = sent.runs.get_mut(usize::from(index))
@@ -149,6 +165,9 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                 recipients.insert_validator(sender);
                 if recipients.count_validators() > fault_count {
                     self.mempool.force_inline(submissions[0].get_client(), self.now + INLINE_PERIOD);
+                }
+                for submission in submissions.iter().filter(|_| is_stalled) {
+                    self.mempool.force_origin_inline(submission, self.now + INLINE_PERIOD);
                 }
                 runs.push((index, submissions.clone()));
             }

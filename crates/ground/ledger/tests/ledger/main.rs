@@ -6,4 +6,5 @@ mod congestion;
 mod dissemination;
 mod faults;
 mod forks;
+mod interference;
 mod network;
