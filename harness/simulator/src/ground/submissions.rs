@@ -211,9 +211,17 @@ impl Ground {
         };
         tracing::debug!(now = %context.now, ?id, %center, %error, "a submission failed");
         let has_newer_epoch = matches!(error, ClientError::UnknownResult { log, .. } | ClientError::Forked(log) if log < self.get_current_log(center));
-        // A second copy of a command is harmless, but one that may have lost a fork is never replayed.
-        let is_repeatable = !context.scenario.does_center_fork(center)
-            || !matches!((&item.entry, &error), (Entry::Command(_), ClientError::UnknownResult { .. }));
+        // A second copy of a command is harmless, but one that may have lost a fork is never replayed. While the old
+        // log has a quorum, the client must resolve the result itself.
+        let is_repeatable = match (&item.entry, &error) {
+            (Entry::Command(_), ClientError::UnknownResult { log, .. }) => {
+                let reachable =
+                    self.list_validators(*log).filter(|validator| validator.is_running() && !validator.is_isolated);
+                !context.scenario.does_center_fork(center)
+                    && reachable.count() < compute_quorum_size(VALIDATOR_COUNT.into())
+            }
+            _ => true,
+        };
         if matches!(item.origin, Origin::Gateway { .. }) || (has_newer_epoch && is_repeatable) {
             self.failed_items.push((center, item));
         } else if let Origin::Harness(Subject::Command(index)) = item.origin {
