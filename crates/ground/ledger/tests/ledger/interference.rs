@@ -51,6 +51,7 @@ fn serve_honest_client_while_faulty_peer_forwards_submissions_without_predecesso
     network.filter =
         Box::new(|sender, _, message| (sender.0 != 7 || !matches!(message, Message::Forward(_))).then_some(message));
     advance_time(&mut network, 100);
+    assert!(network.links.iter().all(|link| link.sent_bytes < LARGE_BYTES), "a validator has relayed a submission");
     assert_commit_without_timeout(&mut network);
 }
 
@@ -69,9 +70,21 @@ fn serve_honest_client_after_another_has_sent_successors_of_an_invalid_submissio
         advance_time(&mut network, 5);
     }
     assert_commit_without_timeout(&mut network);
-    // A rejected submission that was still in a mempool would now commit.
-    network.submit_and_run(ValidatorId(2), network.create_submission(CLIENTS[0], 0, 8));
-    assert_eq!(network.get_status(LEADER).size, 2);
+}
+
+#[test]
+fn discard_rejected_successors_of_an_invalid_submission() {
+    // The seed decides whether the successors are verified before or after the invalid submission.
+    for seed in 0..20 {
+        let mut network = Network::start(seed);
+        network.submit_at(ValidatorId(2), create_invalid_submission(&network, CLIENTS[0]));
+        for submission in create_large_submissions(&network, CLIENTS[0], 1..6) {
+            network.submit_at(ValidatorId(2), submission);
+        }
+        advance_time(&mut network, 10);
+        network.submit_and_run(ValidatorId(2), network.create_submission(CLIENTS[0], 0, 8));
+        assert_eq!(network.get_status(LEADER).size, 1, "seed {seed}");
+    }
 }
 
 #[test]
