@@ -49,7 +49,8 @@ One operator logs signed commands at one center; a test build at a load average 
 | `orbital serve` | 253 | 355 | 366 | | | |
 
 The validator process still gained about 90 bytes per command after 250,000. The machine alone is flat. The queue of control
-leaves in front of it was unbounded, and grew once the machine was slower than consensus; they are now read from the log in pages. The machine took 28 µs per command over the first 100,000 and 200 µs over the last, since each insertion reads every
+leaves in front of it was unbounded, and grew once the machine was slower than consensus; they are now read from the log in pages.
+With that, a validator took 273 MB at 250,000 commands, and 256 to 278 MB from there to 1,000,000. The machine took 28 µs per command over the first 100,000 and 200 µs over the last, since each insertion reads every
 run. Mirrors were not measured under a flood, and their list of governance operations for archives is still unbounded.
 
 ## The registry of a command's time
