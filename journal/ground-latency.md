@@ -237,12 +237,36 @@ A receipt takes seven messages in a row, and its p99 waits for three more. At a 
 
 ## Result
 
-[docs/ground-ledger.md](../docs/ground-ledger.md#performance) has the final comparison with the baseline. `unbatched` and catch-up now meet their
+`orbital workload run workloads/NAME.toml` at commit `32725c8`, alternating with the [baseline](baseline.md), on an idle
+32-core AMD EPYC virtual machine whose one virtual disk and cores also serve the clients, gateways and satellites. The median of
+three runs, and the range.
+
+| Workload | Figure | Target | Measured | Baseline |
+|---|---|---|---|---|
+| `nominal`, 30 s | p50, ms | 3 | **4.6** (4.4 to 4.7) | 4.7 (4.4 to 4.8) |
+| | p99, ms | 6 | **7.6** (7.6 to 7.6) | 7.2 (6.8 to 7.2) |
+| | p99.9, ms | 15 | 10.6 (10.3 to 10.7) | 8.5 (8.3 to 8.6) |
+| | read p99, ms | 2 | **2.05** (2.04 to 2.22) | 2.06 (2.05 to 2.07) |
+| | cores of the busiest validator | 0.5 | **0.71** (0.69 to 0.72) | 0.96 (0.93 to 0.97) |
+| `six-centers`, 20 s | p99 at 120,000 entries/s, ms | 25 | 21.0 (19.6 to 23.4) | 31.9 (31.8 to 54.6) |
+| `saturation`, 12 s | disk bytes per entry | 64 | 38 | 38 |
+| `catch-up` | thousand entries/s | 1,000 | 1,141 (1,115 to 1,152) | |
+| | clients' p99 in the worst second, over that before | 2 | 1.3 (1.3 to 1.5) | |
+| `nominal` on 2 cores, 10 s | p50; p99, ms | holds the rate | 22 (20 to 25); 43 (43 to 47) | |
+| | view changes | no storm | 0 | |
+| `saturation` on 2 cores, 8 s | thousand entries/s | | 279 (245 to 316) | |
+| | view changes | no storm | 1 (1 to 3) | |
+
+The baseline synced once per block instead of twice, so a power loss in a forked center could get an honest validator convicted.
+
+`unbatched` and catch-up now meet their
 targets. `nominal` has the baseline's p50 with 26% less CPU, despite the second sync, and its p99 went from 8.2 ms to 7.6 ms (another series with
 other run lengths, so weak evidence for the scrubber fix). It still misses p50, p99, CPU and, by 3%, the read p99. `saturation` is 7% below the baseline by
 the medians, with overlapping ranges; the larger blocks are the suspect.
 
 The 30-minute run could not be made on an idle machine. Its latency followed the host's steal time, and showed no trend with the log's length.
+In its six 5-minute parts the p50 was 6.5, 5.4, 7.1, 6.4, 5.1 and 7.6 ms, rising and falling with the CPU time that the host withheld.
+Peak memory did not grow after the second minute.
 
 Untried: votes within a fixed quorum of five, which would save a third of the writes but wait for the slowest of the five; serving clients on the
 consensus thread, which would save two switches; and a machine with fast wake-ups and disks with forced unit access, where the same code may meet
