@@ -97,8 +97,8 @@ impl SendQueue {
         self.sent_counts.clear();
     }
 
-    pub fn remove_carriage(&mut self) {
-        self.items.retain(|((_, rank), _)| !rank.is_carriage());
+    pub fn retain_ranks(&mut self, is_retained: impl Fn(Rank) -> bool) {
+        self.items.retain(|((_, rank), _)| is_retained(*rank));
     }
 
     /// Returns about how many bytes the items have that are not carriage.

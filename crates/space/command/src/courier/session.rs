@@ -20,6 +20,8 @@ const MAX_BLOB_REQUEST_COUNT: usize = 256;
 const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
 /// The budget of the pass does not apply to this part of it, so that other traffic cannot stop all carriage.
 const MIN_CARRIAGE_BYTES: usize = 12 * 1024;
+/// Carried cancellations get this much after carriage has ended, because the peer may already carry their commands.
+const CANCELLATION_RESERVE_BYTES: usize = 8 * 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SessionKind {
@@ -62,6 +64,7 @@ pub struct Session {
     queue_revision: Option<u64>,
     routes: Option<CarrierRoutes>,
     carriage_budget: usize,
+    cancellation_reserve: usize,
     /// See [`Courier::set_pass_budget`].
     remaining_pass_bytes: usize,
 }
@@ -72,6 +75,7 @@ impl Session {
         self.routes = None;
         self.queue.reset_rounds();
         self.carriage_budget = CARRIAGE_BUDGET_BYTES;
+        self.cancellation_reserve = CANCELLATION_RESERVE_BYTES;
         match self.kind {
             SessionKind::Wan => (self.is_inventory_due, self.announced_blobs) = (true, Vec::new()),
             SessionKind::TwoWayPass => {
@@ -83,10 +87,17 @@ impl Session {
 
     fn charge_budget(&mut self, byte_count: usize) {
         if self.kind != SessionKind::Wan {
-            self.carriage_budget = self.carriage_budget.saturating_sub(byte_count);
+            let budget =
+                if self.carriage_budget > 0 { &mut self.carriage_budget } else { &mut self.cancellation_reserve };
+            *budget = budget.saturating_sub(byte_count);
         }
+        self.remove_items_beyond_budget();
+    }
+
+    fn remove_items_beyond_budget(&mut self) {
         if self.carriage_budget == 0 {
-            self.queue.remove_carriage();
+            let has_reserve = self.cancellation_reserve > 0;
+            self.queue.retain_ranks(|rank| !rank.is_carriage() || (has_reserve && rank == Rank::CarriedCancellation));
         }
     }
 }
@@ -109,6 +120,7 @@ impl Courier {
             queue_revision: None,
             routes: None,
             carriage_budget: CARRIAGE_BUDGET_BYTES,
+            cancellation_reserve: CANCELLATION_RESERVE_BYTES,
             remaining_pass_bytes: usize::MAX,
         };
         self.sessions.insert(peer, session);
@@ -313,8 +325,8 @@ impl Courier {
         }
         let is_repetition_due = |received_at| self.is_repetition_due(peer, session, received_at);
         items.extend(self.list_report_items(now, peer, session.kind, &session.known, is_repetition_due));
-        items.retain(|(rank, _)| session.carriage_budget > 0 || !rank.is_carriage());
         session.queue.set_items(items);
+        session.remove_items_beyond_budget();
         if session.kind == SessionKind::OneWayPass {
             self.infer_blob_requests(peer, session);
         }

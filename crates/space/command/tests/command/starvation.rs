@@ -117,3 +117,22 @@ fn send_every_direct_command_and_few_carried_ones_beyond_pass_budget() {
         assert!(expected.contains(&command_count), "peer {peer}: command_count {command_count}");
     }
 }
+
+/// The carrier already has the command, and may meet its target before it meets another gateway.
+#[test]
+fn carry_bounded_number_of_cancellations_beyond_pass_budget() {
+    let (mut ledger, carrier) = (Ledger::new(), NodeId(1));
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    gateway.open_session(START, carrier, SessionKind::OneWayPass);
+    gateway.set_pass_budget(carrier, 0);
+    let orders = Vec::from_iter((0..60).map(create_routine));
+    let cancellations = Vec::from_iter(orders.iter().map(|order| order.create_cancellation([0; 16])));
+    for (kind, orders) in [("commands", orders), ("cancellations", cancellations)] {
+        for order in &orders {
+            gateway.insert_bundle(START, Source::Local, ledger.log_order(order, &BOTH_OPERATORS)).unwrap();
+        }
+        let messages = Vec::from_iter(std::iter::from_fn(|| gateway.poll_message(START, carrier, Urgency::Normal)));
+        assert!(has_bundles(&messages), "no {kind} were sent");
+        assert!(codec::get_encoded_size(&messages) < 16 * 1024, "the {kind} exceed their limit");
+    }
+}
