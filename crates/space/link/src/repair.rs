@@ -90,3 +90,48 @@ fn encode_symbol(segment: &SegmentData) -> Vec<u8> {
 fn create_code_parameters(symbol_count: usize, symbol_size: usize) -> ObjectTransmissionInformation {
     ObjectTransmissionInformation::new((symbol_count * symbol_size) as u64, symbol_size as u16, 1, 1, 1)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    /// Generates a group's segment count, and an arrival order of its source and repair symbols.
+    fn generate_arrival_order() -> impl Strategy<Value = (usize, Vec<usize>)> {
+        (1..=MAX_GROUP_SEGMENT_COUNT).prop_flat_map(|segment_count| {
+            let symbol_ids = Vec::from_iter(0..segment_count + count_repair_symbols(segment_count));
+            (Just(segment_count), Just(symbol_ids).prop_shuffle())
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { failure_persistence: None, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        /// The solver's assertions depend on the set of symbols. A Byzantine peer can select any set, including those
+        /// with 10 surplus symbols, for which the library has a separate solver.
+        #[test]
+        fn decode_any_symbol_set_without_panic(
+            (segment_count, symbol_ids) in generate_arrival_order(),
+            forged_symbol in proptest::option::of(proptest::collection::vec(any::<u8>(), 1..=crate::MAX_FRAME_SIZE)),
+        ) {
+            let create_segment = |index| SegmentData { payload: vec![index as u8; 1 + index], first_message_offset: 0 };
+            let segments = Vec::from_iter((0..segment_count).map(create_segment));
+            let (symbols, mut decoder) = (encode_group(segments.iter()), GroupDecoder::default());
+            let (lost_id, mut decoded) = (symbol_ids[0] % segment_count, None);
+            for symbol_id in symbol_ids.into_iter().filter(|id| *id != lost_id).chain([segment_count]) {
+                let Some(index) = symbol_id.checked_sub(segment_count) else {
+                    decoder.insert_segment(symbol_id as u32, segments[symbol_id].clone());
+                    continue;
+                };
+                let symbol = forged_symbol.as_ref().unwrap_or(&symbols[index]);
+                decoded = decoder.insert_repair_symbol(0..segment_count as u32, index as u8, symbol);
+                for (actual, expected) in decoded.iter().flatten().zip(&segments) {
+                    prop_assert!(encode_symbol(actual).len() <= symbol.len());
+                    prop_assert!(forged_symbol.is_some() || actual.payload == expected.payload);
+                }
+            }
+            prop_assert!(forged_symbol.is_some() || decoded.is_some());
+        }
+    }
+}
