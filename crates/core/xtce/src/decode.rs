@@ -13,7 +13,7 @@ use serde_json::Value;
 pub enum DecodeFailure {
     /// A fixed or assigned value differs.
     OtherCommand,
-    /// The container matches up to a construct that is not supported.
+    /// The container matches up to a construct that is not supported, or in all but its padding.
     Unsupported(String),
     Invalid(String),
 }
@@ -57,7 +57,9 @@ pub fn decode_container(command: &Command, bytes: &[u8], checksum: Checksum) -> 
         !checksum.is_computed_bit(*position) && get_bit(bytes, *position) != get_bit(&writer.bytes, *position)
     };
     if let Some(position) = (0..8 * bytes.len()).find(is_different) {
-        return Err(format!("its arguments do not account for the byte at offset {}", position / 8).into());
+        // Flight software may ignore padding, so the command remains a candidate.
+        let reason = format!("its arguments do not account for the byte at offset {}", position / 8);
+        return Err(DecodeFailure::Unsupported(reason));
     }
     Ok(DecodedCommand { name: command.name.clone(), description: command.description.clone(), arguments, warnings })
 }

@@ -27,6 +27,9 @@ use std::fmt;
 /// Separates the files of a dictionary. XML cannot contain it.
 pub const FILE_SEPARATOR: &str = "\0";
 
+/// Each command copies what it inherits, so a dictionary's memory can grow with the square of its size.
+const MAX_EXPANDED_BYTES: usize = 256 << 20;
+
 /// Values by argument name. A string is parsed by the argument's type, as JSON for an aggregate or an array.
 pub type Arguments = serde_json::Map<String, Value>;
 
@@ -36,6 +39,8 @@ pub enum XtceError {
     InvalidFile { file_number: usize, reason: String },
     #[error("the dictionary defines no MetaCommand that is not abstract")]
     NoCommands,
+    #[error("the dictionary's commands exceed {MAX_EXPANDED_BYTES} bytes with their inherited definitions")]
+    TooLarge,
     #[error("the dictionary has no command `{name}`; the most similar is {closest}")]
     UnknownCommand { name: String, closest: String },
     #[error("`{name}` names several commands; use one of {}", candidates.join(", "))]

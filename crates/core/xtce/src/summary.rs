@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde::Serialize;
 
 const MAX_LISTED_LABEL_COUNT: usize = 32;
-const MAX_DESCRIBED_DEPTH: usize = 4;
+const MAX_DESCRIBED_TYPE_COUNT: usize = 256;
 
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct CommandSummary {
@@ -50,21 +50,24 @@ impl DataType {
     }
 
     pub fn describe_values(&self) -> String {
-        self.describe_at_depth(0)
+        self.describe_nested_values(&mut 0)
     }
 
-    fn describe_at_depth(&self, depth: usize) -> String {
+    /// `type_count` bounds the output, because aggregates that share member types expand exponentially.
+    fn describe_nested_values(&self, type_count: &mut usize) -> String {
+        *type_count += 1;
         let kind = match &self.kind {
-            _ if depth > MAX_DESCRIBED_DEPTH => "...".into(),
+            _ if *type_count > MAX_DESCRIBED_TYPE_COUNT => "...".into(),
             TypeKind::Scalar(scalar) => scalar.describe_values(),
             TypeKind::String(_) => "string".into(),
             TypeKind::Binary(_) => "hexadecimal bytes".into(),
             TypeKind::Aggregate(members) => {
-                let describe_member =
-                    |member: &Field| format!("{:?}: {}", member.name, member.data_type.describe_at_depth(depth + 1));
+                let describe_member = |member: &Field| {
+                    format!("{:?}: {}", member.name, member.data_type.describe_nested_values(type_count))
+                };
                 format!("{{{}}}", members.iter().map(describe_member).join("; "))
             }
-            TypeKind::Array { element, .. } => format!("[{}; ...]", element.describe_at_depth(depth + 1)),
+            TypeKind::Array { element, .. } => format!("[{}; ...]", element.describe_nested_values(type_count)),
             TypeKind::Unsupported(_) => "unsupported".into(),
         };
         let subject = if matches!(self.kind, TypeKind::Scalar(_)) { "" } else { "length " };

@@ -2,10 +2,11 @@
 
 use super::*;
 use crate::bits::{MAX_BIT_COUNT, get_bit};
-use crate::model::{Command, Entry, Location};
+use crate::model::{Command, Entry, Field, Location, Meaning, Scalar, TypeKind};
 use serde_json::Value;
 
 const MAX_ENTRY_COUNT: usize = MAX_BIT_COUNT;
+const MAX_ARGUMENT_COUNT: usize = 4096;
 
 impl<'a> Definitions<'a> {
     pub(super) fn build_command(&mut self, node: Node<'a>) -> Command {
@@ -22,12 +23,9 @@ impl<'a> Definitions<'a> {
         let lineage = self.list_lineage(node, Namespace::MetaCommand, "BaseMetaCommand", "metaCommandRef")?;
         command.bases = lineage.iter().rev().skip(1).copied().map(get_qualified_name).collect();
         for &node in &lineage {
+            self.add_expanded_bytes(node.range().len())?;
             for argument in list_elements(node, "ArgumentList") {
-                let field = self.build_field(argument, Namespace::ArgumentType, "argumentTypeRef", 0)?;
-                if command.find_argument(&field.name).is_ok() {
-                    return Err(format!("argument {:?} is defined twice", field.name));
-                }
-                command.arguments.push(field);
+                command.add_argument(self.build_field(argument, Namespace::ArgumentType, "argumentTypeRef", 0)?)?;
             }
             for assignment in list_elements(node, "BaseMetaCommand/ArgumentAssignmentList") {
                 let name = get_attribute(assignment, "argumentName")?;
@@ -39,15 +37,17 @@ impl<'a> Definitions<'a> {
         let mut containers = lineage.iter().filter_map(|node| find_element(*node, "CommandContainer"));
         let first = containers.next().ok_or("the command has no CommandContainer")?;
         let bases = self.list_lineage(first, Namespace::Container, "BaseContainer", "containerRef")?;
+        self.add_expanded_bytes(bases.iter().dropping_back(1).map(|base| base.range().len()).sum())?;
         let containers = bases.into_iter().chain(containers).collect_vec();
-        containers.iter().try_for_each(|container| add_restrictions(command, *container))?;
+        let mut raw_paths = Vec::new();
+        containers.iter().try_for_each(|container| add_restrictions(command, *container, &mut raw_paths))?;
         for (index, &container) in containers.iter().enumerate() {
             self.check_base_container(container, &containers[..index])?;
             reject_elements(
                 container,
                 &["BinaryEncoding/ErrorDetectCorrect", "BinaryEncoding/ToBinaryTransformAlgorithm"],
             )?;
-            list_elements(container, "EntryList").try_for_each(|entry| self.add_entry(command, entry))?;
+            list_elements(container, "EntryList").try_for_each(|entry| self.add_entry(command, entry, &raw_paths))?;
         }
         Ok(())
     }
@@ -80,21 +80,31 @@ impl<'a> Definitions<'a> {
         Ok(lineage)
     }
 
-    fn add_entry(&mut self, command: &mut Command, node: Node<'a>) -> Result<(), String> {
+    fn add_entry(&mut self, command: &mut Command, node: Node<'a>, raw_paths: &[Vec<&str>]) -> Result<(), String> {
         reject_elements(node, &["RepeatEntry", "IncludeCondition", "DimensionList"])?;
         if command.entries.len() >= MAX_ENTRY_COUNT {
             return Err(format!("the command has more than {MAX_ENTRY_COUNT} entries"));
         }
         let entry = match node.tag_name().name() {
-            "FixedValueEntry" => Entry::Fixed(parse_fixed_bits(node)?),
+            "FixedValueEntry" => {
+                let bits = parse_fixed_bits(node)?;
+                self.add_expanded_bytes(bits.len())?;
+                Entry::Fixed(bits)
+            }
             "ArgumentRefEntry" | "ArrayArgumentRefEntry" => {
                 Entry::Argument(command.find_argument(get_attribute(node, "argumentRef")?)?)
             }
             // A parameter to which no restriction gives a value becomes an argument.
             "ParameterRefEntry" => {
                 let parameter = self.resolve_reference(Namespace::Parameter, node, "parameterRef")?;
-                command.arguments.push(self.build_field(parameter, Namespace::ParameterType, "parameterTypeRef", 0)?);
-                Entry::Argument(command.arguments.len() - 1)
+                let field = self.build_field(parameter, Namespace::ParameterType, "parameterTypeRef", 0)?;
+                if raw_paths.iter().any(|path| has_conversion(&field, path)) {
+                    return Err(format!(
+                        "useCalibratedValue=\"false\" is not supported for the type of {:?}",
+                        field.name
+                    ));
+                }
+                Entry::Argument(command.add_argument(field)?)
             }
             tag => return Err(format!("{tag} is not supported")),
         };
@@ -105,6 +115,18 @@ impl<'a> Definitions<'a> {
 }
 
 impl Command {
+    /// Returns the argument's index. Values are assigned by name, so parameters and arguments share one namespace.
+    fn add_argument(&mut self, field: Field) -> Result<usize, String> {
+        if self.arguments.len() == MAX_ARGUMENT_COUNT {
+            return Err(format!("the command has more than {MAX_ARGUMENT_COUNT} arguments"));
+        }
+        if self.find_argument(&field.name).is_ok() {
+            return Err(format!("argument {:?} is defined twice", field.name));
+        }
+        self.arguments.push(field);
+        Ok(self.arguments.len() - 1)
+    }
+
     fn find_argument(&self, name: &str) -> Result<usize, String> {
         self.arguments
             .iter()
@@ -114,7 +136,7 @@ impl Command {
 
     /// `path` is an argument's name, or a member's, as in `header.apid`.
     fn assign_value(&mut self, path: &str, value: &str) -> Result<(), String> {
-        let mut names = path.rsplit('/').next().unwrap_or(path).split('.');
+        let mut names = split_member_path(path)?.into_iter();
         let mut slot = self.assignments.entry(names.next().unwrap_or(path)).or_insert(Value::Null);
         while let Some(member) = names.next().filter(|_| !slot.is_string()) {
             slot = &mut slot[member];
@@ -127,14 +149,38 @@ impl Command {
     }
 }
 
-fn add_restrictions(command: &mut Command, container: Node) -> Result<(), String> {
+fn split_member_path(path: &str) -> Result<Vec<&str>, String> {
+    let names = path.rsplit('/').next().unwrap_or(path).split('.').collect_vec();
+    check_depth(names.len()).map(|()| names)
+}
+
+/// Returns whether `path` names `field` or a member of it, and its engineering value differs from its raw value.
+fn has_conversion(field: &Field, path: &[&str]) -> bool {
+    let Some(member_path) = path.strip_prefix(&[field.name.as_str()]) else { return false };
+    match &field.data_type.kind {
+        TypeKind::Scalar(Scalar { meaning, .. }) => !matches!(meaning, Meaning::Number),
+        TypeKind::Aggregate(members) => members.iter().any(|member| has_conversion(member, member_path)),
+        _ => false,
+    }
+}
+
+/// Appends to `raw_paths` the parameters whose restrictions give raw values.
+fn add_restrictions<'a>(
+    command: &mut Command,
+    container: Node<'a>,
+    raw_paths: &mut Vec<Vec<&'a str>>,
+) -> Result<(), String> {
     let criteria = list_elements(container, "BaseContainer/RestrictionCriteria").flat_map(|node| node.descendants());
     for node in criteria.filter(|node| node.is_element() && !has_tag(*node, "ComparisonList")) {
         if !has_tag(node, "Comparison") || node.attribute("comparisonOperator").is_some_and(|operator| operator != "==")
         {
             return Err("RestrictionCriteria other than equality are not supported".into());
         }
-        command.assign_value(get_attribute(node, "parameterRef")?, get_attribute(node, "value")?)?;
+        let path = get_attribute(node, "parameterRef")?;
+        command.assign_value(path, get_attribute(node, "value")?)?;
+        if !get_flag(node, "useCalibratedValue", true) {
+            raw_paths.push(split_member_path(path)?);
+        }
     }
     Ok(())
 }

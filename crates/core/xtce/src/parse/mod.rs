@@ -5,7 +5,7 @@ mod types;
 
 use crate::model::{DataType, Number};
 use crate::packet::Checksum;
-use crate::{Dictionary, FILE_SEPARATOR, XtceError};
+use crate::{Dictionary, FILE_SEPARATOR, MAX_EXPANDED_BYTES, XtceError};
 use itertools::Itertools;
 use roxmltree::Document;
 use std::collections::{BTreeMap, HashMap};
@@ -14,6 +14,8 @@ use xmlparser::{ElementEnd, Token, Tokenizer};
 
 /// Bounds the nesting of elements, of types and of inheritance, and so ends circular definitions.
 const MAX_DEPTH: usize = 64;
+/// roxmltree compares each attribute of an element with all earlier ones.
+const MAX_ATTRIBUTE_COUNT: usize = 64;
 const CHECKSUM_DATA_NAME: &str = "orbital:checksum";
 
 type Node<'a> = roxmltree::Node<'a, 'a>;
@@ -33,6 +35,8 @@ struct Definitions<'a> {
     nodes: BTreeMap<(Namespace, String), Node<'a>>,
     types: HashMap<Node<'a>, Arc<DataType>>,
     checksum: Option<Checksum>,
+    /// The size of the definitions built so far, each counted once per use.
+    expanded_bytes: usize,
 }
 
 pub fn parse_dictionary(text: &str) -> Result<Dictionary, XtceError> {
@@ -50,16 +54,24 @@ pub fn parse_dictionary(text: &str) -> Result<Dictionary, XtceError> {
         return Err(XtceError::NoCommands);
     }
     let commands = nodes.into_iter().map(|node| definitions.build_command(node)).collect();
+    if definitions.expanded_bytes > MAX_EXPANDED_BYTES {
+        return Err(XtceError::TooLarge);
+    }
     Ok(Dictionary { commands, checksum: definitions.checksum.unwrap_or(Checksum::None) })
 }
 
 /// The depth is checked first, because roxmltree recurses for each level.
 fn parse_document(text: &str) -> Result<Document<'_>, String> {
-    let (text, mut depth) = (text.trim_start(), 0usize);
+    let (text, mut depth, mut attribute_count) = (text.trim_start(), 0usize, 0);
     for token in Tokenizer::from(text) {
         match token.map_err(|error| error.to_string())? {
             Token::ElementEnd { end: ElementEnd::Open, .. } => depth += 1,
             Token::ElementEnd { end: ElementEnd::Close(..), .. } => depth = depth.saturating_sub(1),
+            Token::ElementStart { .. } => attribute_count = 0,
+            Token::Attribute { .. } if attribute_count == MAX_ATTRIBUTE_COUNT => {
+                return Err(format!("an element has more than {MAX_ATTRIBUTE_COUNT} attributes"));
+            }
+            Token::Attribute { .. } => attribute_count += 1,
             _ => {}
         }
         check_depth(depth)?;
@@ -97,6 +109,11 @@ impl<'a> Definitions<'a> {
             }
         }
         Ok(())
+    }
+
+    fn add_expanded_bytes(&mut self, byte_count: usize) -> Result<(), String> {
+        self.expanded_bytes = self.expanded_bytes.saturating_add(byte_count);
+        if self.expanded_bytes > MAX_EXPANDED_BYTES { Err(XtceError::TooLarge.to_string()) } else { Ok(()) }
     }
 
     fn set_checksum(&mut self, name: &str) -> Result<(), String> {

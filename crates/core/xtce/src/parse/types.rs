@@ -18,6 +18,7 @@ impl<'a> Definitions<'a> {
     ) -> Result<Field, String> {
         let data_type = self.get_type(node, namespace, attribute, depth);
         let default = node.attribute("initialValue").map(Into::into).or_else(|| data_type.default.clone());
+        self.add_expanded_bytes(data_type.default.as_ref().and_then(|value| value.as_str()).map_or(0, str::len))?;
         Ok(Field { name: get_attribute(node, "name")?.into(), data_type, default })
     }
 
@@ -46,6 +47,11 @@ impl<'a> Definitions<'a> {
             check_depth(lineage.0.len())?;
             lineage.0.push(self.resolve_reference(namespace, derived, "baseType")?);
         }
+        lineage
+            .0
+            .iter()
+            .try_for_each(|node| reject_elements(*node, &["DefaultCalibrator", "ContextCalibratorList"]))
+            .map_err(|reason| format!("{reason} outside a data encoding"))?;
         let (mut unit, mut height) = (lineage.format_unit(), 0);
         let tag = node.tag_name().name();
         let kind = match tag.trim_end_matches("ArgumentType").trim_end_matches("ParameterType") {
@@ -279,6 +285,9 @@ fn parse_size(node: Node) -> Result<Option<Size>, String> {
     if let Some(fixed) = find_element(node, "FixedValue") {
         let intercept = convert_to_offset(Number::parse(&get_text(fixed))?)?.into();
         return Ok(Some(Size { argument: None, slope: 0, intercept }).filter(|_| intercept >= 0));
+    }
+    if !get_text(node).is_empty() {
+        return Err(format!("{} has text instead of a FixedValue element", node.tag_name().name()));
     }
     let Some(reference) = list_elements(node, "DynamicValue").next() else { return Ok(None) };
     let name = reference.attribute("parameterRef").map_or_else(|| get_attribute(reference, "argumentRef"), Ok)?;

@@ -1,5 +1,6 @@
 //! Encoding and decoding through the public API.
 
+mod definitions;
 mod yamcs;
 
 use orbital_xtce::{Decoding, Dictionary, FILE_SEPARATOR};
