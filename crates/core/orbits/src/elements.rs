@@ -6,6 +6,8 @@ use orbital_contact_plan::{NodeId, NodeNames};
 use std::collections::BTreeMap;
 
 const MAX_SATELLITE_COUNT: usize = NodeId::FIRST_CENTER.0 as usize - 1;
+/// Launch providers and analysts give these temporary catalog numbers to several objects.
+const TEMPORARY_CATALOG_NUMBERS: std::ops::RangeInclusive<u64> = 70_000..=99_999;
 
 /// The mean elements of SGP4, in the TEME frame.
 #[derive(Clone, Debug, PartialEq)]
@@ -49,6 +51,9 @@ pub fn number_satellites(
     start: Timestamp,
 ) -> Result<Vec<Satellite>, String> {
     let named_nodes: Vec<NodeId> = names.list_nodes().filter(|node| node.is_satellite()).collect();
+    if named_nodes.is_empty() {
+        reject_renamed_objects(&element_sets)?;
+    }
     let mut objects = BTreeMap::new();
     let mut candidates: BTreeMap<NodeId, Vec<ElementSet>> = BTreeMap::new();
     for elements in element_sets {
@@ -82,6 +87,20 @@ pub fn number_satellites(
         Ok(satellite)
     };
     candidates.into_iter().map(select_nearest).collect()
+}
+
+/// Sets of one catalog number that differ in both name and epoch are either one renamed object or two objects.
+fn reject_renamed_objects(element_sets: &[ElementSet]) -> Result<(), String> {
+    let mut first_sets = BTreeMap::new();
+    for elements in element_sets {
+        let is_permanent = |number: &u64| *number != 0 && !TEMPORARY_CATALOG_NUMBERS.contains(number);
+        let Some(number) = elements.catalog_number.filter(is_permanent) else { continue };
+        let first = *first_sets.entry(number).or_insert(elements);
+        if first.name != elements.name && first.epoch != elements.epoch {
+            return Err(format!("catalog number {number} has several names; select the satellites with --names"));
+        }
+    }
+    Ok(())
 }
 
 impl ElementSet {

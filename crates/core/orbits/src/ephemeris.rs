@@ -14,6 +14,10 @@ const JULIAN_YEAR_S: f64 = 365.25 * 86_400.0;
 const DECAY_RADIUS_KM: f64 = EARTH_RADIUS_KM + 50.0;
 /// Long after a decay, the drag polynomial of SGP4 grows again. A radius of this many initial apogees shows that.
 const MAX_APOGEE_RATIO: f64 = 1.5;
+/// On its way there, the radius is plausible for a while. This many samples since the epoch find the earlier decay.
+const DECAY_SAMPLE_COUNT: u32 = 64;
+/// This period before the start is sampled separately, because at first only the perigee is too low.
+const LAST_ORBIT_S: f64 = 5400.0;
 
 pub(crate) struct Ephemeris {
     /// Kilometers. Index `i` is for `(i - 1) * STEP_S` seconds after the start.
@@ -61,6 +65,18 @@ impl Ephemeris {
                 .map_err(|error| error.to_string())?;
 
         let (age_s, mut resonance) = (start.duration_since(elements.epoch).as_secs_f64(), constants.initial_state());
+        let get_valid_position = |prediction: Result<sgp4::Prediction, sgp4::Error>| {
+            Some(DVec3::from(prediction.ok()?.position)).filter(|position| valid_radii_km.contains(&position.length()))
+        };
+        let is_decayed_at_sample = |index| {
+            [age_s, age_s.min(LAST_ORBIT_S)].into_iter().any(|period_s| {
+                let minutes = (age_s - period_s * f64::from(index) / f64::from(DECAY_SAMPLE_COUNT)) / 60.0;
+                get_valid_position(constants.propagate(sgp4::MinutesSinceEpoch(minutes))).is_none()
+            })
+        };
+        if age_s > 0.0 && (0..DECAY_SAMPLE_COUNT).any(is_decayed_at_sample) {
+            return Ok(Self { positions: Vec::new(), end_s: 0.0, max_speed_km_per_s: 0.0 });
+        }
         let mut positions = Vec::with_capacity(rotations.len());
         for (index, (sine, cosine)) in rotations.iter().enumerate() {
             let minutes = sgp4::MinutesSinceEpoch((age_s + get_sample_time_s(index)) / 60.0);
@@ -69,8 +85,7 @@ impl Ephemeris {
                 true => constants.propagate_from_state(minutes, resonance.as_mut(), false),
                 false => constants.propagate(minutes),
             };
-            let position = prediction.ok().map(|prediction| DVec3::from(prediction.position));
-            let Some(teme) = position.filter(|position| valid_radii_km.contains(&position.length())) else { break };
+            let Some(teme) = get_valid_position(prediction) else { break };
             positions.push(DVec3::new(cosine * teme.x + sine * teme.y, cosine * teme.y - sine * teme.x, teme.z));
         }
         let end_s = duration_s.min(positions.len().saturating_sub(3) as f64 * STEP_S);

@@ -56,11 +56,17 @@ fn split_xml(text: &str) -> Result<Vec<Fields>, String> {
     let (mut messages, mut fields, mut open_count) = (Vec::new(), Fields::new(), 0usize);
     // The offset of the content of the current element, as long as it has no child.
     let mut content_start = None;
+    // The attribute `units` of the current element, in the notation of KVN.
+    let mut unit_suffix = String::new();
     loop {
         let offset = reader.buffer_position() as usize;
         let create_error = |reason: &dyn std::fmt::Display| format!("invalid XML at byte {offset}: {reason}");
         match reader.read_event().map_err(|error| create_error(&error))? {
-            Event::Start(_) => (content_start, open_count) = (Some(reader.buffer_position() as usize), open_count + 1),
+            Event::Start(tag) => {
+                let unit = tag.try_get_attribute("units").map_err(|error| create_error(&error))?;
+                unit_suffix = unit.map_or_else(String::new, |unit| format!("[{}]", unit.value));
+                (content_start, open_count) = (Some(reader.buffer_position() as usize), open_count + 1);
+            }
             Event::End(tag) => {
                 open_count -= 1;
                 let keyword = tag.local_name().as_ref().to_owned();
@@ -68,7 +74,8 @@ fn split_xml(text: &str) -> Result<Vec<Fields>, String> {
                     _ if keyword == "omm" => messages.push(std::mem::take(&mut fields)),
                     Some(start) if !["COMMENT", "USER_DEFINED"].contains(&keyword.as_str()) => {
                         let value = quick_xml::escape::unescape(&text[start..offset]);
-                        fields.push((keyword, value.map_err(|error| create_error(&error))?.into_owned()));
+                        fields
+                            .push((keyword, value.map_err(|error| create_error(&error))?.into_owned() + &unit_suffix));
                     }
                     _ => {}
                 }

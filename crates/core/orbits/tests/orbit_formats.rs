@@ -124,6 +124,28 @@ fn number_satellites_by_file_order_or_names() {
 }
 
 #[test]
+fn check_units_attribute_of_xml() {
+    let parse_with_unit =
+        |unit| parse_elements(&format_xml().replace("<INCLINATION>", &format!("<INCLINATION units='{unit}'>")));
+    assert_eq!(parse_with_unit("deg").unwrap(), parse_elements(&format_xml()).unwrap());
+    assert!(parse_with_unit("rad").unwrap_err().contains("INCLINATION has the unit `rad`"));
+}
+
+#[test]
+fn never_count_renamed_object_as_two_satellites() {
+    let count_satellites = |catalog_number, names: &str| {
+        let text = format!("OBJECT A\n{}DOVE\n{}", format_tle("27060", "27050"), format_tle("", ""));
+        let mut element_sets = parse_elements(&text).unwrap();
+        element_sets.iter_mut().for_each(|elements| elements.catalog_number = Some(catalog_number));
+        let (start, names) = (element_sets[1].epoch, NodeNames::parse_table(&format!("node,name\n{names}")).unwrap());
+        number_satellites(element_sets, &names, start).map(|satellites| satellites.len())
+    };
+    assert!(count_satellites(50_000, "").unwrap_err().contains("catalog number 50000 has several names"));
+    assert_eq!(count_satellites(50_000, "1,50000"), Ok(1));
+    assert_eq!(count_satellites(99_999, ""), Ok(2));
+}
+
+#[test]
 fn number_stations_by_column_names_or_file_order() {
     let list_centers = |first: &str, second: &str, names: &str| {
         let text = format!("Center;Lat;Lon;Alt (m);Min elevation\n{first};78,229;15,4;500;5\n{second};-72;2.5;1270;5");

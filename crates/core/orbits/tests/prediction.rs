@@ -87,6 +87,22 @@ fn end_passes_at_decay() {
     }
 }
 
+/// SGP4 squares its drag polynomial, so the radius passes through plausible values again long after the decay.
+#[test]
+fn report_decay_that_precedes_the_start() {
+    let epoch: jiff::Timestamp = EPOCH.parse().unwrap();
+    for (revolutions_per_day, drag_term) in [(16.3, 0.005), (16.2, 0.002), (16.0, 0.01)] {
+        let elements = ElementSet { revolutions_per_day, drag_term, ..create_low_orbit() };
+        let is_decayed = |hour: &i64| {
+            let start = epoch + jiff::SignedDuration::from_hours(*hour);
+            create_predictor(vec![elements.clone()], &start.to_string(), 600).list_decays().any(|decay| decay.1 == 0)
+        };
+        let decay_hour = (0..720).find(is_decayed).unwrap();
+        let orbiting_hours = Vec::from_iter((decay_hour + 2..720).filter(|hour| !is_decayed(hour)));
+        assert!(orbiting_hours.is_empty(), "decay at hour {decay_hour}, but in orbit at {orbiting_hours:?}");
+    }
+}
+
 #[test]
 #[ignore = "needs ORBITAL_TEST_DATA"]
 fn predict_passes_of_published_fleet() {
