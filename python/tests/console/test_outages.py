@@ -26,6 +26,8 @@ def test_show_unknown_without_center_or_gateways(offline_deployment, page):
     page.expect_text("#lookup-command", "center 1002 could not be read")
     page.expect_text("#lookup-1001", "No entry has this packet digest")
     page.expect_text("#lookup-1002", "Incomplete")
+    page.open_command(command_id)
+    page.wait_until(lambda: re.search(r"Forecast: uplink\s+unknown", page.get_text("#command")), "an unknown uplink")
 
 
 def test_mark_data_as_stale_while_server_is_paused(offline_deployment, page):

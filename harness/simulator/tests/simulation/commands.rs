@@ -80,5 +80,9 @@ fn execute_burn_after_outage_only_if_briefing_gateway_reaches_every_center() {
         scenario.faults.retain(|fault| split_index < 3 || !matches!(fault.kind, FaultKind::WanPartition { .. }));
         let report = run_without_violation(&scenario);
         assert_eq!(report.commands[0].executed_s.is_some(), is_execution_expected, "split_index {split_index}");
+        // A burn that never reached the satellite would not be executed either.
+        assert!(report.commands[0].accepted_s.is_some_and(|time_s| time_s < 5.0 * 3600.0), "split_index {split_index}");
+        let expected_outcome = if is_execution_expected { Executed } else { Missed };
+        assert_eq!(report.commands[0].outcome, Some(expected_outcome), "split_index {split_index}");
     }
 }
