@@ -114,3 +114,48 @@ rule can always be right.
 | Signed notes | C2SP at `5ba5ee8`; `note.Open` and `ed25519.Verify` of Go 1.19 | The first verdict holds. Go compares the encoding of `sB - kA` with `R`, as `verify_cofactorless` does. |
 | BLS | the draft's repository at `c07d564`; blst 0.3.17 | The domain tags and `KeyValidate` agree. One verdict was wrong; see above. |
 | Plans | ION at `61b6bb3b2`, with `rfx.c`; HDTN at `ad79ba06` | Units and key precedence agree. ION has more differences; see above. |
+
+## Third pass: repair symbols, dictionaries and orbits
+
+Another model that wrote none of the code read the link, the pass budget, `xtce`, campaigns and the input side of `orbits`.
+Each test below failed before its fix.
+
+| Finding | Consequence | Test |
+|---|---|---|
+| Cancellations for other satellites shared the carriage budget, which can end after 12 KiB. | A carrier left with a command but without its cancellation, on an idle link. They now get 8 KiB more; an exemption would let one operator fill every pass. | `carry_bounded_number_of_cancellations_beyond_pass_budget` |
+| A restriction on a header parameter also assigned an argument of the same name. | The approver read `reset()`, without the argument. | `never_hide_an_argument_that_has_the_name_of_a_parameter` |
+| `useCalibratedValue="false"` was ignored. | Opcode 6 got the name of opcode 3. | `never_calibrate_the_raw_value_of_a_restriction` |
+| Nonzero padding removed a command from the candidates. | One bit turned an ambiguous `delete_file` into another command without a warning. | `report_ambiguity_despite_nonzero_padding` |
+| A calibrator outside the encoding, and a size without `FixedValue`, were ignored. | Uncalibrated values; strings without their padding. | `reject_calibrator_outside_the_encoding` and the next one |
+| Member paths, attribute counts, inheritance and descriptions of aggregates had no limits. | A 200 kB dictionary overflowed the stack. Five aggregates of 12 members printed 3 MB. | `reject_deep_member_path` and the three before it |
+| A decay was only sought after the start. | A satellite that decayed at hour 59 was in orbit again at hours 249 to 256, and others at each apogee for a day. | `report_decay_that_precedes_the_start` |
+| An object that its catalog had renamed counted twice. | A nonexistent satellite, and shifted node numbers. | `never_count_renamed_object_as_two_satellites` |
+| The `units` attribute of an XML OMM was ignored, unlike the unit in KVN. | Radians were read as degrees. | `check_units_attribute_of_xml` |
+
+The first fix of the decay took 64 samples since the epoch, and missed a perigee that had only just become too low. The last
+orbit is now sampled separately. The 150 commands of ten third-party dictionaries have the same summaries before and after
+these changes; the comparison of bytes with Yamcs was not repeated.
+
+| Code | Source opened | Result besides the findings |
+|---|---|---|
+| Repair symbols | raptorq 2.0.1: the decoder, and the solver's assertions | Headers bound a group to 32 segments and 13 symbols, and all symbols get one nonzero size before the library sees them. 100,000 cases of `decode_any_symbol_set_without_panic`, about half with forged symbols, gave no panic and took 63 s of CPU. A peer can cause one solver run per frame. |
+| Frame encryption | none | Keys depend on the direction and the network, the whole cleartext prefix is associated data, and each endpoint has its own random nonces. |
+| Pass budget | none | Votes, heads, a peer's own cancellations and a gateway's commands for the peer never depend on it. |
+| XTCE | Yamcs's `ArgumentTypeProcessor`, `NumericCalibratorProc` and `MetaCommandContainerProcessor`; not the schema | The calibrator's direction and rounding, the order of inherited entries, locations and fixed values agree. Entities and trailing bytes are refused. |
+| Campaigns | none | The identifier covers every order through a hash chain, and the review decodes the signed bytes. |
+| Orbits | the `sgp4` crate: catalog numbers, epochs, sidereal time and assertions | Alpha-5 skips I and O, years run from 1957 to 2056, and the resonance state only moves forward. Other frames, time systems and theories are refused. |
+
+Left as it is:
+
+- A packet that is exactly one command, and another one but for its length or an unlabeled value, is shown as the first.
+- If a restriction assigns one member of an aggregate, the other members are fixed at their defaults and are not shown.
+- Very long names or labels are still copied for each use. A dictionary is at most 8 MiB, and governance registers it.
+
+Four changed fault tests were compared with their earlier versions:
+
+| Test | Verdict |
+|---|---|
+| `execute_burn_after_outage_only_if_briefing_gateway_reaches_every_center` | Stricter on safety. One case changed from executed to not executed, which is the intended cost in availability. It now also requires the earlier acceptance and the terminal outcome. |
+| `test_show_unknown_without_center_or_gateways` | It had lost the forecast of the uplink, which moved to the dialog. Restored. |
+| `test_follow_burn_and_download_its_proof` | As strict: mission time replaces wall time, without the second of tolerance. |
+| `test_show_gain_and_execute_over_extra_passes` | As strict: the gate reports `accepted` only for a command that waits, and `executed` has the same deadline. |
