@@ -135,6 +135,8 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (SearchIsComplete, |run| {
         find_event!(run, Event::Search(search) if search.is_last => search).result = Err(String::new());
     }),
+    (EventStreamMatchesLog, |run| find_event!(run, Event::Streamed(location) => location).index += 1),
+    (EventStreamMatchesLog, |run| insert_event(run, Event::StreamRewound(Location { log: LOG, index: 0 }))),
     (ForwardedWasSent, |run| *find_event!(run, Event::PacketForwarded(digest) => digest) = WRONG_HASH),
     (ForwardedIsLogged, |run| get_log(run).packet_digests.clear()),
     (ForwardedIsLogged, |run| get_log(run).packet_digests.reverse()),
@@ -168,6 +170,13 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
         let outcomes = entries.filter(|(_, entry)| entry.get_outcome().is_some());
         outcomes.for_each(|(index, _)| *index = u64::MAX);
     }),
+    (OutcomeIsAtTwoCenters, |run| run.logs.values_mut().next_back().unwrap().control_entries.clear()),
+    (RefusalHasCause, |run| replace_outcomes(run, OutcomeKind::Cancelled)),
+    (RefusalHasCause, |run| replace_outcomes(run, OutcomeKind::Missed)),
+    (RefusalHasCause, |run| replace_outcomes(run, OutcomeKind::Expired)),
+    (RefusalHasCause, |run| replace_outcomes(run, OutcomeKind::PredecessorFailed)),
+    (RefusalHasCause, |run| replace_outcomes(run, OutcomeKind::Unauthorized)),
+    (RefusalHasCause, |run| replace_outcomes(run, OutcomeKind::WrongIncarnation)),
     (UplinkIsLogged, |run| remove_entries(run, |entry| matches!(entry, Entry::Delivery(_)))),
     (HistoryIsTrue, |run| run.nodes.values_mut().for_each(|node| node.executions.clear())),
     (HistoryIsTrue, |run| find_event!(run, Event::History(Ok(proof)) => proof).summary.content_hash = WRONG_HASH),
@@ -255,6 +264,16 @@ fn declare_fork(run: &mut Observations) {
 
 fn convict_validators(run: &mut Observations, culprits: [u8; 3]) {
     get_final_head(run).anchors[0].1 = EpochStatus::Forked { culprits: culprits.map(ValidatorId).into() };
+}
+
+fn replace_outcomes(run: &mut Observations, kind: OutcomeKind) {
+    for (_, entry) in &mut get_log(run).control_entries {
+        if let Entry::ChainedOutcome(signed) = entry
+            && let ChainEvent::Outcome { outcome, .. } = &mut signed.link.event
+        {
+            outcome.kind = kind;
+        }
+    }
 }
 
 fn remove_outcomes(run: &mut Observations) {

@@ -47,6 +47,10 @@ pub enum Event {
     Receipt(Receipt),
     Read(Box<Read>),
     Search(Box<Search>),
+    /// A command entry from the server-sent events of the HTTP API.
+    Streamed(Location),
+    /// That stream has withdrawn the entries of one log from this location on.
+    StreamRewound(Location),
     /// The digest of a telemetry packet that was sent to the mission gate.
     PacketSent(Hash),
     /// The digest of a datagram that the mission gate passed on.
@@ -103,6 +107,13 @@ pub struct Acknowledged {
     pub first_index: u64,
     pub time: MissionTime,
     pub checkpoint: Checkpoint,
+}
+
+impl Acknowledged {
+    /// Returns the location of the first entry.
+    pub fn get_location(&self) -> Location {
+        Location { log: self.checkpoint.log, index: self.first_index }
+    }
 }
 
 /// A read of an entry whose acknowledgement precedes `start_us`.

@@ -7,7 +7,7 @@ use crate::record::{Event, Location, Record};
 use crate::tree::hash_parts;
 use orbital_protocol::{
     ChainEvent, ChainLink, CommandAction, CommandId, CommandOrder, DeliveryEvent, Entry, GovernanceAction, Hash,
-    NodeId, OutcomeKind, SignedCommand, SignedLink, codec,
+    MissionTime, NodeId, OutcomeKind, SignedCommand, SignedLink, codec,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +25,10 @@ struct CommandFacts<'a> {
     outcomes: BTreeSet<OutcomeKind>,
     /// The subset of `outcomes` under the final head's anchors.
     root_final_outcomes: BTreeSet<OutcomeKind>,
+    /// The time of the newest outcome, by the target's clock.
+    outcome_time: MissionTime,
+    /// The centers that have logged a terminal outcome.
+    outcome_centers: BTreeSet<NodeId>,
     is_uplink_logged: bool,
     executions: Vec<(NodeId, &'a Execution)>,
 }
@@ -36,6 +40,11 @@ struct LoggedCopy {
 }
 
 type Commands<'a> = BTreeMap<CommandId, CommandFacts<'a>>;
+
+/// Returns the end of the tolerance of a timed order.
+fn compute_latest_start(order: &CommandOrder) -> Option<MissionTime> {
+    Some(order.execute_at?.add_ms(order.extensions.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS)))
+}
 
 impl Checker<'_> {
     pub(super) fn check_commands(&self) {
@@ -79,6 +88,8 @@ impl Checker<'_> {
                     self.require(Rule::OutcomeIsTrue, is_signed, || format!("{location:?} has an invalid signature"));
                     let facts = commands.entry(outcome.command).or_default();
                     facts.outcomes.insert(outcome.kind);
+                    facts.outcome_time = facts.outcome_time.max(signed.link.time);
+                    facts.outcome_centers.extend(outcome.kind.is_terminal().then_some(log.center));
                     if self.is_anchored(location) {
                         facts.root_final_outcomes.insert(outcome.kind);
                     }
@@ -146,10 +157,7 @@ impl Checker<'_> {
                     self.require(Rule::OutcomeIsLogged, is_logged, || format!("{command} was reported as {kind:?}"));
                     continue;
                 }
-                Event::Acknowledged { content, acknowledgement } => (
-                    content,
-                    Some(Location { log: acknowledgement.checkpoint.log, index: acknowledgement.first_index }),
-                ),
+                Event::Acknowledged { content, acknowledgement } => (content, Some(acknowledgement.get_location())),
                 // The receipt may have reached a gateway on a losing branch, but not the recorder.
                 Event::Failed { content, is_definite: false, .. } => {
                     let mut logs = self.run.faults.list_logs_with_orphans();
@@ -201,10 +209,9 @@ impl Checker<'_> {
         };
         let mut earlier =
             self.run.nodes[&node].executions.iter().take_while(|other| other.command != execution.command);
-        let tolerance_ms = order.extensions.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS);
         let is_as_ordered = (node, Some(execution.payload_digest)) == (order.satellite, expected_digest)
             && (order.execute_at.unwrap_or(order.not_before)..=order.not_after).contains(&time)
-            && order.execute_at.is_none_or(|execute_at| time <= execute_at.add_ms(tolerance_ms))
+            && compute_latest_start(order).is_none_or(|latest_start| time <= latest_start)
             && order.predecessor.is_none_or(|predecessor| earlier.any(|other| other.command == predecessor));
         self.require(Rule::ExecutedAsOrdered, is_as_ordered, describe_execution);
         self.require(
@@ -243,6 +250,36 @@ impl Checker<'_> {
         node_heads.filter(|head| (head.committee_epoch, head.height) > position).map(|head| head.time.0).min()
     }
 
+    /// Returns false if `kind` is a refusal that neither the logs nor a declared fault explain.
+    fn has_cause(&self, kind: OutcomeKind, id: CommandId, order: &CommandOrder, commands: &Commands) -> bool {
+        let (facts, faults) = (&commands[&id], &self.run.faults);
+        match kind {
+            OutcomeKind::Cancelled => {
+                commands.values().flat_map(|other| &other.order).any(|other| other.compute_cancelled_id() == Some(id))
+            }
+            OutcomeKind::Missed => {
+                compute_latest_start(order).is_some_and(|latest_start| latest_start <= facts.outcome_time)
+            }
+            // A confirmation also expires when its command no longer waits.
+            OutcomeKind::Expired => order.not_after <= facts.outcome_time || order.compute_confirmed_id().is_some(),
+            OutcomeKind::PredecessorFailed => {
+                let predecessor = order.predecessor.and_then(|predecessor| commands.get(&predecessor));
+                predecessor
+                    .is_some_and(|facts| facts.outcomes.iter().any(|kind| kind.is_terminal() && !kind.is_success()))
+            }
+            OutcomeKind::Unauthorized => {
+                let retirement = GovernanceAction::RetireSatellite { id: order.satellite };
+                facts.copies.iter().any(|copy| faults.may_have_orphans(copy.location.log))
+                    || self.list_governance_actions().any(|(_, action)| *action == retirement)
+            }
+            OutcomeKind::WrongIncarnation => {
+                faults.disk_losses.iter().any(|loss| loss.satellite == order.satellite)
+                    || faults.wiped_satellites.contains(&order.satellite)
+            }
+            _ => true,
+        }
+    }
+
     fn check_outcomes(&self, id: CommandId, order: &CommandOrder, commands: &Commands) {
         let facts = &commands[&id];
         let describe_command = || {
@@ -260,6 +297,7 @@ impl Checker<'_> {
                 _ => !is_executed,
             };
             self.require(Rule::OutcomeIsTrue, is_true, describe_command);
+            self.require(Rule::RefusalHasCause, self.has_cause(*kind, id, order, commands), describe_command);
             self.add_count(format!("outcomes, {kind:?}").to_lowercase(), 1);
         }
         let is_final = |facts: &CommandFacts| facts.copies.iter().any(|copy| copy.is_authorized && copy.is_root_final);
@@ -272,6 +310,8 @@ impl Checker<'_> {
             let is_reported =
                 facts.root_final_outcomes.iter().any(|kind| *kind == OutcomeKind::Executed || kind.is_effect_unknown());
             self.require(Rule::OutcomeIsRootFinal, is_reported, describe_command);
+            let expected_count = self.run.genesis.registry.centers.len().min(2);
+            self.require(Rule::OutcomeIsAtTwoCenters, facts.outcome_centers.len() >= expected_count, describe_command);
             let has_any = |kinds: [OutcomeKind; 2]| kinds.iter().any(|kind| facts.outcomes.contains(kind));
             let is_logged = has_any([OutcomeKind::Executed, OutcomeKind::Failed])
                 || (has_any([OutcomeKind::EffectUnknown, OutcomeKind::WrongIncarnation])

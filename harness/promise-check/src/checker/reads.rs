@@ -3,7 +3,7 @@
 use super::{Checker, Rule, find_known_head};
 use crate::record::{Answer, Event, Read, Record};
 use crate::tree::{compute_path_root, hash_leaf_bytes};
-use orbital_protocol::{EntryProof, EntryStatus, RootVerifier, StandardScheme, ValidatorId};
+use orbital_protocol::{EntryProof, EntryStatus, Phase, RootVerifier, StandardScheme, ValidatorId};
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -46,6 +46,16 @@ impl Checker<'_> {
             let describe_read =
                 || format!("{name}: {location:?} read as {status} at {} us; is_http = {}", timed.time_us, read.is_http);
             self.add_count(format!("reads, {status}"), 1);
+            self.add_count(
+                "reads under a fast certificate",
+                proof
+                    .root_record
+                    .head
+                    .certificate
+                    .as_ref()
+                    .is_some_and(|certificate| certificate.phase == Phase::Fast)
+                    .into(),
+            );
             self.require(Rule::AcknowledgedIsReadable, true, describe_read);
             self.require(Rule::ProofVerifies, is_proof_valid(read, proof, &verifier), describe_read);
 

@@ -1,15 +1,18 @@
-//! Rules about the search of the HTTP API and about the mission gate.
+//! Rules about the search and the event stream of the HTTP API and about the mission gate.
 
 use super::{Checker, Rule};
-use crate::record::{Event, Record, Search};
-use orbital_protocol::NodeId;
+use crate::record::{Event, Location, Record, Search};
+use orbital_protocol::{Entry, NodeId};
 use std::collections::{HashMap, HashSet};
 
 impl Checker<'_> {
     pub(super) fn check_services(&self, record: &Record) {
         for timed in &record.events {
             match &timed.event {
-                Event::Start { center } => self.check_packets(record, *center),
+                Event::Start { center } => {
+                    self.check_packets(record, *center);
+                    self.check_event_stream(record, *center);
+                }
                 Event::Search(search) => self.check_search(&record.name, search),
                 _ => {}
             }
@@ -31,6 +34,42 @@ impl Checker<'_> {
             self.require(Rule::SearchIsComplete, is_found, describe_search);
         }
         self.add_count(if page.is_complete { "searches, complete" } else { "searches, incomplete" }, 1);
+    }
+
+    /// After its rewinds, the stream holds the center's command entries in order, up to the recorder's last one.
+    fn check_event_stream(&self, record: &Record, center: NodeId) {
+        let (mut streamed, mut is_http_used, mut last_acknowledged) = (Vec::new(), false, None);
+        for timed in &record.events {
+            match &timed.event {
+                Event::Read(read) => is_http_used |= read.is_http,
+                Event::Acknowledged { acknowledgement, .. } => {
+                    last_acknowledged = last_acknowledged.max(Some(acknowledgement.get_location()))
+                }
+                Event::Streamed(location) => streamed.push(*location),
+                Event::StreamRewound(first) => {
+                    streamed.retain(|location| location.log != first.log || location < first)
+                }
+                _ => {}
+            }
+        }
+        if !is_http_used {
+            return;
+        }
+        let commands = self
+            .list_control_entries()
+            .filter(|(log, _, entry)| log.center == center && matches!(entry, Entry::Command(_)));
+        let locations = commands.map(|(log, index, _)| Location { log, index });
+        let mut expected =
+            locations.filter(|location| self.is_anchored(*location) || !self.final_head.has_ruled(*location));
+        let mismatch = streamed
+            .iter()
+            .map(|location| (Some(*location), expected.next()))
+            .find(|(actual, expected)| actual != expected);
+        let omitted = expected.next().filter(|location| Some(*location) <= last_acknowledged);
+        self.require(Rule::EventStreamMatchesLog, mismatch.is_none() && omitted.is_none(), || {
+            format!("{}: first mismatch (actual, expected): {mismatch:?}; next expected: {omitted:?}", record.name)
+        });
+        self.add_count("streamed commands", streamed.len() as u64);
     }
 
     fn check_packets(&self, record: &Record, center: NodeId) {

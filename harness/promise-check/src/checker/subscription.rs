@@ -15,8 +15,7 @@ impl Checker<'_> {
             match timed.event {
                 Event::Start { center } => position = Some(Location { log: LogId { center, epoch: 0 }, index: 0 }),
                 Event::Acknowledged { ref acknowledgement, .. } => {
-                    let location = Location { log: acknowledgement.checkpoint.log, index: acknowledgement.first_index };
-                    last_acknowledged = last_acknowledged.max(Some(location));
+                    last_acknowledged = last_acknowledged.max(Some(acknowledgement.get_location()));
                 }
                 Event::Batch { start, entry_count, digest, root_final_size } => {
                     let is_next =

@@ -1,20 +1,22 @@
-//! Reads and searches through `orbital serve`.
+//! Reads, searches and subscribes through `orbital serve`.
 
-use super::{Recorder, load::Sample};
-use crate::record::{Answer, Location, SearchPage};
+use super::{POLL_INTERVAL, Recorder, load::Sample};
+use crate::record::{Answer, Event, Location, SearchPage};
 use anyhow::Context;
 use orbital_protocol::{AccessToken, EntryProof, Hash, LogId, NodeId};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const STREAM_DURATION: Duration = Duration::from_secs(7);
 const TOKEN_VALIDITY: Duration = Duration::from_secs(12 * 3600);
 
 pub(super) struct HttpReader {
     client: reqwest::Client,
     center: NodeId,
-    entries_url: String,
+    center_url: String,
     token: String,
 }
 
@@ -27,12 +29,12 @@ struct EntryResponse {
 
 #[derive(Deserialize)]
 struct SearchResponse {
-    items: Vec<SearchItem>,
+    items: Vec<ListedEntry>,
     is_complete: bool,
 }
 
 #[derive(Deserialize)]
-struct SearchItem {
+struct ListedEntry {
     position: String,
 }
 
@@ -44,20 +46,23 @@ impl HttpReader {
         Ok(Self {
             client: reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?,
             center,
-            entries_url: format!("http://{address}/v1/centers/{center}/entries"),
+            center_url: format!("http://{address}/v1/centers/{center}"),
             token: AccessToken::create(recorder.session.get_context(), &keys, principal, expiry_unix_s).to_string(),
         })
     }
 
-    async fn fetch_json<T: DeserializeOwned>(&self, url_suffix: &str) -> anyhow::Result<T> {
-        let request = self.client.get(format!("{}{url_suffix}", self.entries_url)).bearer_auth(&self.token);
-        let body = request.send().await?.text().await?;
+    fn create_request(&self, path: &str) -> reqwest::RequestBuilder {
+        self.client.get(format!("{}/{path}", self.center_url)).bearer_auth(&self.token)
+    }
+
+    async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        let body = self.create_request(path).send().await?.text().await?;
         serde_json::from_str(&body).with_context(|| format!("unexpected response {body}"))
     }
 
     pub async fn read_entry(&self, sample: &Sample) -> Answer {
         let Location { log, index } = sample.location;
-        match self.fetch_json(&format!("/{}:{index}?leaf_hash={}", log.epoch, sample.leaf_hash)).await {
+        match self.fetch_json(&format!("entries/{}:{index}?leaf_hash={}", log.epoch, sample.leaf_hash)).await {
             Ok(EntryResponse { proof: Some(proof), .. }) => Answer::Proof(proof),
             Ok(EntryResponse { code, message, .. }) => match code.as_deref() {
                 Some("not-found") => Answer::Absent,
@@ -70,11 +75,50 @@ impl HttpReader {
     }
 
     pub async fn search_digest(&self, digest: Hash) -> anyhow::Result<SearchPage> {
-        let SearchResponse { items, is_complete } = self.fetch_json(&format!("?packet_digest={digest}")).await?;
-        let parse_position = |SearchItem { position }| {
-            let (epoch, index) = position.split_once(':').with_context(|| format!("invalid position {position}"))?;
-            anyhow::Ok(Location { log: LogId { center: self.center, epoch: epoch.parse()? }, index: index.parse()? })
-        };
-        Ok(SearchPage { matches: items.into_iter().map(parse_position).collect::<Result<_, _>>()?, is_complete })
+        let SearchResponse { items, is_complete } = self.fetch_json(&format!("entries?packet_digest={digest}")).await?;
+        let matches = items.iter().map(|item| self.parse_position(&item.position)).collect::<Result<_, _>>()?;
+        Ok(SearchPage { matches, is_complete })
+    }
+
+    fn parse_position(&self, position: &str) -> anyhow::Result<Location> {
+        let (epoch, index) = position.split_once(':').with_context(|| format!("invalid position {position}"))?;
+        Ok(Location { log: LogId { center: self.center, epoch: epoch.parse()? }, index: index.parse()? })
+    }
+
+    /// Follows the center's command entries. Each stream ends after `STREAM_DURATION`, so that resumption is tested.
+    pub async fn follow_commands(self: Arc<Self>, recorder: Arc<Recorder>) {
+        let mut last_event_id = None;
+        loop {
+            // The checker reports any entry that an error has cost.
+            let _ = self.record_stream(&recorder, &mut last_event_id).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn record_stream(&self, recorder: &Recorder, last_event_id: &mut Option<String>) -> anyhow::Result<()> {
+        let mut request = self.create_request("events?kind=command").timeout(STREAM_DURATION);
+        if let Some(id) = last_event_id {
+            request = request.header("Last-Event-ID", id.as_str());
+        }
+        let (mut response, mut buffer) = (request.send().await?, Vec::new());
+        while let Some(chunk) = response.chunk().await? {
+            buffer.extend(chunk);
+            while let Some(length) = buffer.windows(2).position(|pair| pair == b"\n\n") {
+                let text = String::from_utf8(buffer.drain(..length + 2).collect())?;
+                let find_field = |prefix| text.lines().find_map(|line| line.strip_prefix(prefix)).map(str::trim);
+                match (find_field("event:"), find_field("data:")) {
+                    (Some("entry"), Some(data)) => {
+                        let ListedEntry { position } = serde_json::from_str(data)?;
+                        recorder.write_event(Event::Streamed(self.parse_position(&position)?));
+                    }
+                    (Some("orphaned"), Some(data)) => {
+                        recorder.write_event(Event::StreamRewound(self.parse_position(serde_json::from_str(data)?)?));
+                    }
+                    _ => {}
+                }
+                *last_event_id = find_field("id:").map(str::to_owned).or(last_event_id.take());
+            }
+        }
+        Ok(())
     }
 }

@@ -89,9 +89,10 @@ pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Out
     let options = &recorder.options;
     let reader = recorder.create_client("auditor")?;
     let (senders, operator) = (load::Sender::open_submitters(&recorder)?, commands::Operator::open(&recorder)?);
-    let http_reader = options.http_address.map(|address| http::HttpReader::new(&recorder, address)).transpose()?;
+    let http_reader =
+        options.http_address.map(|address| http::HttpReader::new(&recorder, address).map(Arc::new)).transpose()?;
     let mut interfaces = vec![reads::Interface::Library(reader.clone())];
-    interfaces.extend(http_reader.map(|reader| reads::Interface::Http(Arc::new(reader))));
+    interfaces.extend(http_reader.clone().map(reads::Interface::Http));
     let gate_socket = OptionFuture::from(options.gate_output.map(UdpSocket::bind)).await;
     let gate_socket = gate_socket.transpose().context("cannot bind --gate-output")?;
     let exchange_packets = |(socket, address)| mission_gate::exchange_packets(&recorder, socket, address);
@@ -102,6 +103,9 @@ pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Out
     let mut tasks = JoinSet::new();
     tasks.spawn(record_heads(recorder.clone()));
     tasks.spawn(reads::follow_log(recorder.clone(), reader.clone()));
+    if let Some(reader) = http_reader {
+        tasks.spawn(reader.follow_commands(recorder.clone()));
+    }
     for interface in &interfaces {
         tasks.spawn(reads::read_samples(recorder.clone(), interface.clone()));
     }
