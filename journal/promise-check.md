@@ -5,7 +5,7 @@
 The scenario observer and the workload checker were written together with the code that they check, share its Merkle
 crate, and run on one machine, where SIGKILL keeps unsynced writes. Nothing had tested real power loss, a real network, or
 the root tier and the full ground load at once. The recorder and checker were written from the requirements, the docs and
-the public interfaces, by a model that wrote none of the product. The rules and the current results are in
+the public interfaces, by a model that wrote none of the product. The rules are in
 `docs/promise-check.md`.
 
 ## Design
@@ -22,7 +22,7 @@ Checking 56 million entries takes 19 s on 8 cores, and 115 million take 34 s.
 
 ## Runs
 
-Runs 1 to 9 used 60 virtual machines, and run 10 used 32, as in the docs page.
+Runs 1 to 9 used 60 virtual machines, run 10 used 32, and later runs 59.
 
 | Run | Commit | Entries | Result |
 |---|---|---|---|
@@ -36,6 +36,7 @@ Runs 1 to 9 used 60 virtual machines, and run 10 used 32, as in the docs page.
 | 8: the faults of run 7, after the change to write-ahead log preallocation | `75f0cd0` | 59.4 million, 626,926 orphaned | `everything-settles` violated; see [Run 8](#run-8-a-subscription-that-stalled-after-its-rewind) |
 | 9: the faults of run 8, after the fix | `970223c` | 59.5 million, 633,726 orphaned | No violation; see [Run 9](#run-9-the-first-batch-after-the-rewind) |
 | 10: outcome chains, holds and lost satellite disks | `6f235f5` | 12.0 million | `outcome-is-logged` violated by a documented limit; see [Run 10](#run-10-lost-satellite-disks) |
+| 11: fast path, dissemination, a destroyed center, Byzantine nodes | `1fd9176` | 50.6 million | `everything-settles` violated; see [Run 11](#run-11-a-revoked-key-that-never-got-a-result) |
 
 ## Findings
 
@@ -166,7 +167,62 @@ waited up to 4.2 s for the next anchor, 26 s for the new epoch, and up to 1.8 s 
 had stopped the twins and restarted five validators; no rule bounds such gaps, so the regression test of the stall is
 `read_anchored_entry_from_the_last_validator_that_holds_it`.
 
+Measured on 60 virtual machines: 2 cores for each of 42 validators and 6 gateways, 4 for each
+recorder, and 31 satellites on 4 machines. Round trips take 80 ms between the six sites and 2.8 ms within one. The network
+is tunneled, which takes about half a core of each validator's machine. Mission time runs at 600, and space links lose 2%.
+
+One run of 500 s on commit `970223c`, with `propose_early` in two centers, the forked one among them: **all 34 rules
+of that commit hold**. No entry was lost, repeated or reordered.
+
+The subscriber on the losing branch of the fork was rewound with the first anchor that contradicts it, 24 s before the
+root closed the epoch. The rewind withdrew 615,294 entries, back to the last one that it knew to be root-final, and the
+next batch came 0.21 s later. A forked log yields no batch above its anchor, so that subscriber then waited up to 4.2 s for
+each anchor, and 26 s for the new epoch. The subscriber on the winning branch was above the anchor, and had no batch for 53 s.
+
+Power loss drops unsynced writes. The execution and event logs were on a file system that keeps them.
+
+| At | Fault | Longest time without a receipt |
+|---|---|---|
+| 11 s | A center split 3 to 4, for 8 s | 8.0 s |
+| 28 s | For 37 s, full disks on two leaders, another validator, a gateway and 8 satellites | 560 ms |
+| 33 s | For 32 s, clocks of a leader at −60 s, of three more validators at +60, +60 and +10 s, of a gateway at −2 s, and of 7 satellites at +2 s | 478 ms |
+| 75 s | 16 satellites off for 78 s, or 13 mission hours. None of 126 hazardous commands from that period ran before its end. | under 200 ms |
+| 81 s | A leader's machine destroyed. Its empty replacement fetches 2.9 million entries in 3.0 s, while the next leader loses power. | 207 ms |
+| 166 s | Power loss of nine validators of two centers in turn, 4 to 5 s each; eight were leaders | 210 ms |
+| 212 s | Power loss of a leader, its successor and two gateways, for 20 s | 410 ms |
+| 245 s | A center stopped to copy three disks; those validators then run twice, behind a partition, for 31 s | 10.4 s while stopped, then 245 ms |
+| 286 s | The partition ends. The root closes the epoch 25 s after the evidence; new keys and `replace-validators` from 306 s | 51 s; the other centers under 200 ms |
+| 372 s | Three sites cut off from the other three, for 22 s; one site's outgoing traffic, for 10 s; one site from everything, for 12 s | under 200 ms |
+| 377 s | Power loss of 8 satellites; one returns with an empty disk | under 200 ms |
+| 421 s | Power loss of a whole center, for 8 s | 8.1 s |
+| 446 s | That center split 3 to 4, for 8 s | 8.2 s |
+| 475 s | Power loss of three centers and all 31 satellites, for 11 to 14 s | 14.1 s |
+
+| Checked | Count |
+|---|---|
+| Acknowledged entries | 58,816,334 root-final; 633,726 orphaned by the fork |
+| Entries without a receipt | 1,251,608 refused and in no log; 3,325 with an unknown result |
+| Retries | 10,953 |
+| Reads with a proof | 51,215 root-final, 38,129 ground-final, 400 contested, 1,188 orphaned |
+| Reads without one | none `unavailable`; 3 without an answer |
+| Subscription batches | 114,587 equal to the final log; both subscribers of the forked center were rewound once |
+| Executions | 779 hazardous, 394 routine. None of 203 unapproved commands ran, nor any of 13 orphaned hazardous ones. |
+| Root blocks | 916 |
+
 ## Run 10: lost satellite disks
+
+One run of 200 s with the nodes of commit `6f235f5`: three centers and 31 satellites on 32 virtual machines, otherwise as
+in run 9. Validators, gateways and satellites lost power, were paused and were partitioned. Five satellites were killed at the
+moment of an execution: three returned with an old disk, and two with an empty one.
+
+| Checked | Result |
+|---|---|
+| Acknowledged entries | 11,958,549, all root-final; none lost, repeated or reordered |
+| Times over 200 ms without a receipt | 5.7 s, twice, for a center's power loss of 5 s; 7.4 s for a split of 7 s |
+| Executions | 663, none twice. 658 are root-final as `executed`, and the 5 interrupted ones as `wrong-incarnation` |
+| Held commands | 167, all confirmed |
+| History proofs of the 31 satellites | list all 663; the 5 lie in named gaps. Only the 3 satellites that never restarted read as complete |
+| Violations | `outcome-is-logged`, for the 3 executions whose link was [lost with the newer disk](../docs/outcomes.md#limits) |
 
 | The recorder or checker had fallen behind the product | Change |
 |---|---|
@@ -198,6 +254,78 @@ A script compared each `executions.jsonl` with `command history --proof`. Every 
 gave the same text and exit status for all 31 files. It also found a defect: one restore was shown as up to 15 overlapping
 `branch` periods, some of them equal, because the links of two branches alternate in chain order. They are now merged
 (`report_one_period_for_two_long_branches`).
+
+## Run 11: a revoked key that never got a result
+
+The run followed the rewrite of the validator and the client as state machines, dissemination, the fast path, pass budgets
+and plan changes. Six centers took 20,000 entries/s each for 420 s, on 59 virtual machines: 2 cores per validator and
+gateway, 4 per recorder with its HTTP server and mission gate, and 31 satellites on 4 machines. Three sites were 80 ms apart on
+a tunneled network. Mission time ran at 600, and space links lost 2%. Six validators of center 1004 had archives, and retained nothing.
+
+| At | Fault |
+|---|---|
+| 10 s | Center 1001 split 3 to 4, for 7 s |
+| 20 to 200 s | Two Byzantine satellites |
+| 30 to 60 s | One slow validator in each of four centers: 50 ms of delay, 100 disk operations per second, 5% loss, 16 busy processes |
+| 30 to 120 s | Two validators of 1003 equivocate, censor and lie |
+| 35 s; 40 s | A planner cancels 24 passes; governance adds a principal, revokes one of the load's 16 keys and changes the hazard table |
+| 45 to 67 s | Pauses of a validator, a gateway and a satellite |
+| 60 to 170 s | Five satellites are killed at an execution. Three return with their disk of 25 s, and two with an empty one |
+| 65 to 90 s | Clocks of three validators at +60, −60 and −60 s, of a gateway at −2 s, and of 8 satellites at +12 s, or 2 mission hours |
+| 70 to 215 s | An old and an empty disk, each for a validator and for a gateway |
+| 75 to 113 s | 20 bit flips on a validator, and 3 on each of two satellites; then each restarts |
+| 100 to 150 s | A Byzantine gateway. Power loss of three validators of 1001, two at a time, and of all of 1002 for 5 s |
+| 140 s | A second recorder offers 1001 two million entries/s, for 8 s |
+| 161 s | 1006 loses power, disks and keys. It is rebuilt from its mirror as documented |
+| 220 s; 345 s | One site's outgoing traffic is lost for 10 s; another site is cut off for 15 s |
+| 240 to 280 s | Power loss of 16 satellites |
+| 285 s | Governance rekeys a satellite, a gateway and two validators of 1003 |
+| 290 s | 1005 stops for 6 s, and runs as two branches with three twins for 16 s. `replace-validators` follows at 315 s |
+| 390 s | Power loss of two centers and all satellites, for 10 s |
+
+| Checked | Run 11 |
+|---|---|
+| Rules that held | 44 of 45 |
+| Acknowledged entries, root-final | 50,366,060 |
+| ...orphaned or lost, by the fork and the destruction | 185,457 |
+| ...of those, lost with the destroyed center | 1,707 |
+| Reads; of those over HTTP | 150,528; 60,029 |
+| Searches; packets through mission gates | 57,381; 125,933 |
+| Executions, none twice | 673 |
+| Longest time without a receipt, outside a center's own outages | 246 ms |
+| Time without a receipt after the destruction; the fork | 52 s; 41 s |
+
+`outcome-is-logged` held for all five interrupted executions. The default flight software now recalls them from its
+execution log, which this run kept on another file system; the run does not test flight software that recalls nothing.
+
+**The defect.** The revoked key's submissions got no result, at three centers for all the remaining 550 s, and at the others
+until a change of epoch. When all seven validators refused its handshake, the submitter ran a query to judge the refusals.
+Queries use the session's connections, which another key had authenticated, so the query succeeded and the submitter
+concluded that the center was unreachable. The existing tests of revocation use one key per session. The submitter now counts the
+refusals itself (`end_submissions_of_revoked_key_that_shares_its_session`).
+
+Those three recorders spent their settle timeout on that key, and so confirmed no held command. That explains the ten
+violations that the report showed, of 126; the others were not listed.
+
+## Promises without a rule
+
+The promises with a rule are the table of `docs/promise-check.md`. These have only the tests that their own pages name.
+
+| Source | Promise | Why it has no rule |
+|---|---|---|
+| Requirements | The wait for root finality, receipts in milliseconds, bytes per pass, no cascade of view changes | They are figures, which scenarios and workloads measure |
+| | The system works without a WAN, or without crosslinks | The rules apply, but no run had such a plan |
+| `http-api.md` | Writes, their retries and the command routes; tokens, roles and limits; batch proofs; search by anything but a digest | The recorder only reads, and only as an auditor |
+| | Everything about the Python client and the console | It needs a second recorder. Python shares the verifier and the routes |
+| `mission-control.md` | Telecommands are logged once and never approved; TCP; the queue survives a crash | The recorder has one UDP telemetry port. No run killed a gate |
+| `mirrors.md` | Control copies at third centers; the lag of a mirror that is never needed | Only final full copies are hashed |
+| `audit.md` | The audit names an altered entry; backup and restore; signed checkpoints | Only intact copies are audited |
+| `gate.md` | A cancellation that can arrive in time does; the order of commands that are due together; holds; recovery commands | They need the actual contacts and boots, which the simulator's observer has |
+| `outcomes.md` | A hacked center cannot hide a command that ran on a private receipt; a link is kept until it is root-final at two centers | The fault file cannot declare a hacked center. The rule counts two logs, and one root-final copy |
+| `governance.md` | An operation needs its threshold and applies once; roles; a revocation reaches other centers and satellites; readmission; the release of a fast lock | The checker does not replay the registry |
+| `plan-changes.md`, `planning.md` | All nodes get the same changes; the bounds on a bad plan; forecasts | Nodes do not log their plan |
+| `dictionary.md`, `campaigns.md` | Encoding, decoding and the approval of a whole campaign | The recorder sends raw packets |
+| `links.md` | Encryption, freshness and the pass budget | The recorder does not see frames |
 
 ## Mistakes in the test
 
