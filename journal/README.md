@@ -31,18 +31,18 @@ were not measured with it.
 | | [fast-path](fast-path.md) | Finality in one sweep: four quorums compared, and the rules that needed repair |
 | | [fast-path-review](fast-path-review.md) | An independent reading of the fast path and of relaxed checks: five defects |
 | | [root-lock-rule](root-lock-rule.md) | Two lock rules, compared and model-checked |
-| | [pass-prediction](pass-prediction.md) | Passes from orbital elements, and plans that keep their UTC times |
-| | [plan-changes](plan-changes.md) | Differences that bypass the root, and bounds on a malicious planner |
 | | [root-deadlines](root-deadlines.md) | Deadlines derived from the contact plan |
 | | [root-quotas](root-quotas.md) | A share of the block window for each center |
 | | [governance-queue](governance-queue.md) | Operations apply in any order, once each, and a revocation never loses |
 | | [readmission](readmission.md) | Restarting a root that has lost more than a third of its disks |
+| Planning | [pass-prediction](pass-prediction.md) | Passes from orbital elements, and plans that keep their UTC times |
+| | [plan-changes](plan-changes.md) | Differences that bypass the root, and bounds on a malicious planner |
+| | [pass-optimizer](pass-optimizer.md) | A cheap objective for the wait, a lower bound, and what missed passes cost |
+| | [expediting](expediting.md) | The fewest extra passes for one command, and backups against misses |
+| | [forecast](forecast.md) | Predicting the time of finality and of the uplink |
 | Commands | [pass-protocol](pass-protocol.md) | Delivery within a lossy, one-way or interrupted pass |
 | | [command-gate](command-gate.md) | At most one execution, despite old disks and wrong clocks |
 | | [command-delivery](command-delivery.md) | Which satellites carry commands, images and outcomes |
-| | [forecast](forecast.md) | Predicting the time of finality and of the uplink |
-| | [pass-optimizer](pass-optimizer.md) | A cheap objective for the wait, a lower bound, and what missed passes cost |
-| | [expediting](expediting.md) | The fewest extra passes for one command, and backups against misses |
 | | [gate-after-start](gate-after-start.md) | What the gate may trust after a start: holds, catch-up, clocks, and who may cancel |
 | | [outcome-chains](outcome-chains.md) | Chained outcomes, kept until they are root-final at two centers |
 | | [command-history](command-history.md) | An index that evicts nothing, and proof that a list is complete |
