@@ -294,7 +294,19 @@ round trip was about 1.8 times its median.
 
 **Deep pipelining at any distance was wrong.** With 8 ms per message in virtual time, throughput fell to an eighth, probably because the send window took
 the latency of the pipelined light load for its base. A leader that was 25 ms slow was not replaced within 2 s. So a block every 2 ms
-applies to rounds of 0.7 to 5 ms, and above that only the proposal on the parent's certificate.
+applies to rounds of 1.5 to 5 ms, and above that only the proposal on the parent's certificate.
+
+**A threshold of 0.7 ms was wrong too.** In `six-centers` the fastest round takes 0.45 to 0.75 ms, and each leader that crossed the threshold
+slowed the others. Three alternating 8 s runs at `6667b4d`:
+
+| Threshold | `six-centers` p99, ms |
+|---|---|
+| 0.7 ms | 60.0, 38.6, 45.8 |
+| **1.5 ms (chosen)** | 25.6, 23.8, 24.6 |
+| No pipelining | 23.1, 24.4, 24.2 |
+| No pipelining, `--no-mirror` | 18.8, 18.9, 19.5 |
+
+So mirrors cost 28% of that p99.
 
 ### On one machine
 

@@ -34,6 +34,7 @@ share a connection with votes. Each entry is hashed twice, once to verify and on
 The first version read, verified and appended each chunk in turn, and on a busy machine caught up at 235,000 and 274,000 entries/s against
 361,000 to 602,000 before. A link now requests the next chunk as soon as it has decoded one. That gave 577,000 to 713,000 against about 830,000, and
 89,000 to 251,000 while the machine was overloaded. Verifying a chunk during the append of its predecessor was added next; that machine did not resolve its gain.
+With both, an idle machine gave 1,130,000, 1,085,000 and 1,132,000 entries/s, where an earlier series of the old transfer had 1,141,000.
 
 ## Making it fast enough to simulate
 

@@ -76,7 +76,7 @@ pub struct ValidatorConfig {
     /// How fast the scrubber rereads and rehashes the stored log.
     #[serde(default = "ValidatorConfig::get_default_scrub_rate")]
     pub scrub_bytes_per_s: NonZeroU64,
-    /// A leader proposes small blocks early by itself where a round of votes takes 0.7 ms or more. This starts them one
+    /// A leader proposes small blocks early by itself where a round of votes takes 1.5 ms or more. This starts them one
     /// sync earlier on a faster network too. Off by default, because there it gains 0.4 ms for 18% more CPU, and loses
     /// where validators share cores. Set it only if that fraction of a millisecond matters. See `journal/ground-latency.md`.
     #[serde(default)]

@@ -10,8 +10,8 @@ use std::{collections::VecDeque, time::Duration};
 pub(crate) const MAX_PACED_WEIGHT: usize = 64 << 10;
 const MIN_SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLE_COUNT: usize = 128;
-/// On one machine the fastest round takes up to 0.5 ms. See `journal/ground-latency.md`.
-const MIN_NETWORK_ROUND_TRIP: Duration = Duration::from_micros(700);
+/// With 42 validators on one machine the fastest round takes up to 0.8 ms. See `journal/ground-latency.md`.
+const MIN_NETWORK_ROUND_TRIP: Duration = Duration::from_micros(1_500);
 /// Above this, a small block waits for its parent's certificate. With a deeper pipeline the send window would take the
 /// latency of light load for its base and stay closed, and the followers would be late to detect a slow leader.
 const MAX_PIPELINED_ROUND_TRIP: Duration = Duration::from_millis(5);
