@@ -54,6 +54,7 @@ fn expedite_by_name_and_utc_or_name_cause_of_failure() {
     };
     let text = expedite_command("--submit 2030-01-01T05:00:00Z --satellite SAT-3 --bookings extra.csv").unwrap();
     assert_eq!(expedite_command("--submit-s 18000 --center 1002 --satellite 3"), Ok(text.clone()));
+    assert_eq!(expedite_command("--submit-s 18000 --center station-2 --satellite 3"), Ok(text.clone()));
     let booking_count =
         text.lines().filter(|line| line.starts_with("2030-01-01T") && line.contains("STATION-")).count();
     let bookings = std::fs::read_to_string(directory.path().join("extra.csv")).unwrap();
@@ -64,6 +65,8 @@ fn expedite_by_name_and_utc_or_name_cause_of_failure() {
         ("--submit-s 900000 --satellite 3", "do not deliver the command"),
         ("--submit-s 0 --satellite 11", "node 11 is not a satellite"),
         ("--submit-s 0 --satellite 3 --center 1007", "node 1007 is not a center"),
+        ("--submit-s 0 --satellite 3 --center SAT-2", "node 2 is not a center"),
+        ("--submit-s 0 --satellite 3 --center STATION-9", "neither a node number nor a known name"),
         ("--submit 2029-01-01T00:00:00Z --satellite 3", "before the plan's epoch"),
     ] {
         let error = expedite_command(options).unwrap_err();

@@ -5,6 +5,7 @@ use super::order_text::TextContext;
 use anyhow::{Context, anyhow};
 use orbital_client::{Client, ClientError, Submitter, Timeouts};
 use orbital_config::{ClientProfile, ConfigFile, UtcScale};
+use orbital_contact_plan::NodeNames;
 use orbital_orders::{Dictionaries, DraftContext};
 use orbital_protocol::{CommandOrder, LogId, MissionTime, NodeId, Role};
 use std::io::Write;
@@ -23,9 +24,9 @@ pub struct ClientArguments {
     /// The directory of a local cluster.
     #[arg(long, global = true, env = "ORBITAL_CLUSTER", default_value = "cluster")]
     cluster: PathBuf,
-    /// The center to use [default: the profile's].
+    /// The center's number [default: the profile's]. `plan expedite --plan` also takes a station's name.
     #[arg(long, global = true)]
-    center: Option<NodeId>,
+    center: Option<String>,
     /// How long to wait for each answer of the center.
     #[arg(long, global = true, default_value = "10s", value_parser = parse_timeout)]
     timeout: Duration,
@@ -59,8 +60,16 @@ pub fn read_cluster_profile(directory: &Path, name: &str) -> anyhow::Result<Clie
 
 impl ClientArguments {
     /// Returns the value of --center.
-    pub fn get_selected_center(&self) -> Option<NodeId> {
-        self.center
+    pub fn get_selected_center(&self) -> anyhow::Result<Option<NodeId>> {
+        let parse_center = |text: &str| {
+            text.parse().map_err(|_| anyhow!("--center is `{text:.40}`, expected a center's number, as in 1001"))
+        };
+        self.center.as_deref().map(parse_center).transpose()
+    }
+
+    /// Returns the value of --center, which may be one of `names`.
+    pub fn resolve_center(&self, names: &NodeNames) -> anyhow::Result<Option<NodeId>> {
+        self.center.as_deref().map(|text| names.parse_node(text)).transpose().map_err(anyhow::Error::msg)
     }
 
     pub fn is_json(&self) -> bool {
@@ -102,7 +111,7 @@ impl ClientArguments {
                 &profile,
                 Timeouts { request: self.timeout, ..Timeouts::default() },
             )?;
-            let center = self.center.unwrap_or(profile.center);
+            let center = self.get_selected_center()?.unwrap_or(profile.center);
             let utc = UtcScale::from_genesis(client.get_session().get_genesis());
             let session = ClientSession { client, profile, center, is_json: self.json, utc, timeout: self.timeout, dictionaries: Default::default() };
             let result = run_action(&session).await;

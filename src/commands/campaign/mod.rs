@@ -142,7 +142,8 @@ async fn list_campaigns(session: &ClientSession, arguments: &ClientArguments) ->
     let follower = session.client.follow_commands();
     let unread_logs = follower.read_logs(Duration::MAX).await;
     let mut campaigns = follower.lock_catalog().await.list_campaigns(session.get_time()?);
-    campaigns.retain(|campaign| arguments.get_selected_center().is_none_or(|center| center == campaign.center));
+    let selected_center = arguments.get_selected_center()?;
+    campaigns.retain(|campaign| selected_center.is_none_or(|center| center == campaign.center));
     let format_line = |campaign: &orbital_history::CampaignSummary| {
         let (time, name) = (session.utc.format_time(campaign.issued_at), quote_text(&campaign.name));
         let signers = format_signers(&campaign.signers, campaign.issued_at, session.utc);

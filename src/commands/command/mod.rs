@@ -79,6 +79,6 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
         Action::Clocks => clocks::print_clock_offsets(session).await,
         Action::Dictionary { pattern } => dictionary::print_dictionary(session, &pattern.unwrap_or_default()).await,
         Action::Status(arguments) => report_command(session, arguments).await,
-        Action::History(arguments) => history::print_history(session, client.get_selected_center(), arguments).await,
+        Action::History(arguments) => history::print_history(session, client.get_selected_center()?, arguments).await,
     })
 }

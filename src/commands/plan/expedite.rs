@@ -50,7 +50,8 @@ pub struct Arguments {
     /// The time that a station needs to accept a booking.
     #[arg(long, default_value_t = ExpediteOptions::default().lead_ms / 1000)]
     lead_s: u64,
-    /// Also book crosslinks. Use it if the satellites answer crosslinks that are not in their plan.
+    /// Also book crosslinks that both satellites learn of in time. Use it if they schedule their crosslink radios from
+    /// plan changes.
     #[arg(long)]
     crosslinks: bool,
     /// Write the plan with the extra passes: CSV if FILE ends in .csv, and otherwise ionrc.
@@ -94,7 +95,8 @@ fn read_offline_request(arguments: &Arguments) -> anyhow::Result<Request> {
     let mut loader = arguments.plan_options.create_loader()?;
     let (opportunities, plan) = (loader.read_plan(&arguments.opportunities)?, loader.read_plan(path)?);
     let nodes = &plan.collect_nodes() | &opportunities.collect_nodes();
-    let center = arguments.client.get_selected_center().or(nodes.iter().copied().find(|node| node.is_center()));
+    let center = arguments.client.resolve_center(&loader.get_context().names)?;
+    let center = center.or(nodes.iter().copied().find(|node| node.is_center()));
     let mut command = WaitingCommand {
         fleet: Fleet::from_nodes(&nodes, arguments.model.parse_fast_quorum(&nodes)?, !arguments.no_wan),
         now: resolve_time(submit, loader.get_context(), plan.get_last_end().unwrap_or_default())?,
@@ -118,7 +120,8 @@ async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments
     ensure!(report.stage.awaits_delivery(), "command {id} is {}, so no pass can expedite it", report.stage);
     let (order, progress) = (&report.command.order, client.get_command_votes(&report).await?);
     let registry = &client.get_session().get_head().state.registry;
-    let command = WaitingCommand::from_progress(registry, progress, now, report.location.log.center, order.satellite);
+    let (clock_speed, center) = (session.profile.read_clock()?.get_speed(), report.location.log.center);
+    let command = WaitingCommand::from_progress(registry, progress, now, clock_speed, center, order.satellite);
     let on_board = answer_request(&Request { loader, plan, opportunities, command }, arguments)?;
     if on_board > order.get_start_deadline() {
         eprintln!("warning: command {id} arrives after its last start time even so, and then does not run");

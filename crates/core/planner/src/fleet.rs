@@ -8,6 +8,8 @@ use std::collections::BTreeSet;
 /// Data that a node gets later than this before the end of a pass is assumed not to cross that pass. It covers the
 /// handshake, the transfer of blocks and votes, and the delay from a submission to its block.
 pub(crate) const TRANSFER_MARGIN_MS: u64 = 60_000;
+/// The wall time that busy nodes need for the signatures and syncs of one exchange. An accelerated clock multiplies it.
+const PROCESSING_WALL_MS: f64 = 500.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quorums {
@@ -23,6 +25,8 @@ pub struct Fleet {
     satellites: Vec<NodeId>,
     centers: Vec<NodeId>,
     has_wan: bool,
+    /// Mission time that adds to the transfer margin.
+    processing_delay_ms: u64,
 }
 
 /// A pass between two node indexes, shortened by the transfer margin.
@@ -31,6 +35,8 @@ pub(crate) struct Link {
     pub start: MissionTime,
     pub end: MissionTime,
     pub nodes: [u16; 2],
+    /// The pass occurs only if both nodes have received the plan change that books it.
+    pub needs_plan_change: bool,
 }
 
 impl Fleet {
@@ -39,7 +45,8 @@ impl Fleet {
         let satellites = nodes.iter().copied().filter(|node| node.is_satellite()).collect();
         let centers = nodes.iter().copied().filter(|node| node.is_center()).collect();
         // Every gateway must endorse a block of the fast path, which takes a WAN.
-        Self { quorums: Quorums { fast: quorums.fast.filter(|_| has_wan), ..quorums }, satellites, centers, has_wan }
+        let quorums = Quorums { fast: quorums.fast.filter(|_| has_wan), ..quorums };
+        Self { quorums, satellites, centers, has_wan, processing_delay_ms: 0 }
     }
 
     /// Returns the fleet whose committee is all satellites among `nodes`.
@@ -48,6 +55,15 @@ impl Fleet {
         let quorums =
             Quorums { two_phase: compute_quorum_size(member_count), fast: fast_quorum.compute_size(member_count) };
         Self::new(nodes, quorums, has_wan)
+    }
+
+    /// Widens the transfer margin for a mission clock that runs `clock_speed` times faster than the wall clock.
+    pub fn set_clock_speed(&mut self, clock_speed: f64) {
+        self.processing_delay_ms = (PROCESSING_WALL_MS * (clock_speed - 1.0).max(0.0)) as u64;
+    }
+
+    pub(crate) fn get_margin_ms(&self) -> u64 {
+        TRANSFER_MARGIN_MS.saturating_add(self.processing_delay_ms)
     }
 
     pub fn get_satellites(&self) -> &[NodeId] {
@@ -79,7 +95,9 @@ impl Fleet {
     pub(crate) fn create_link(&self, pass: &Pass) -> Option<Link> {
         let nodes = [self.get_index(pass.satellite)? as u16, self.get_index(pass.peer)? as u16];
         let end = MissionTime(pass.end.0.saturating_sub(TRANSFER_MARGIN_MS));
-        (pass.start < end).then_some(Link { start: pass.start, end, nodes })
+        // Data that a node holds at the start of a pass crosses it at any clock speed.
+        let delayed_end = MissionTime(end.0.saturating_sub(self.processing_delay_ms)).max(pass.start.add_ms(1));
+        (pass.start < end).then_some(Link { start: pass.start, end: delayed_end, nodes, needs_plan_change: false })
     }
 
     pub(crate) fn create_links(&self, passes: &[Pass]) -> Vec<Link> {

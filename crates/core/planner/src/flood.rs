@@ -10,6 +10,7 @@ const HAS_ANCHOR: u8 = 1;
 const HAS_BLOCK: u8 = 2;
 const HAS_PREPARE_CERTIFICATE: u8 = 4;
 const HAS_PROOF: u8 = 8;
+const HAS_PLAN_CHANGE: u8 = 16;
 
 const FAST: usize = 0;
 const PREPARE: usize = 1;
@@ -34,6 +35,8 @@ pub(crate) struct Origin<'a> {
     /// `None` ends the replay at root finality.
     pub target: Option<NodeId>,
     pub votes: &'a CastVotes,
+    /// When `center` logs the plan change that some links need. `None` if no link needs one.
+    pub plan_change_time: Option<MissionTime>,
 }
 
 /// A time is [`MissionTime::MAX`] if the passes end first.
@@ -76,7 +79,8 @@ pub(crate) fn compute_first_sweep_end(fleet: &Fleet, links: &[Link]) -> MissionT
     let mut one_sweep_fleet = fleet.clone();
     one_sweep_fleet.quorums.fast = Some(fleet.quorums.two_phase);
     let Some(&center) = fleet.get_centers().first() else { return MissionTime::MAX };
-    let origin = Origin { start: MissionTime::ZERO, center, target: None, votes: &CastVotes::default() };
+    let votes = &CastVotes::default();
+    let origin = Origin { start: MissionTime::ZERO, center, target: None, votes, plan_change_time: None };
     Flood::new(&one_sweep_fleet).replay_command(&origin, links.iter().copied()).root_final
 }
 
@@ -118,6 +122,8 @@ pub(crate) struct SizedFlood<'a, const WORD_COUNT: usize> {
     /// Per node: the peer and the end of each link that has started. Ended ones are removed on use.
     open_links: Vec<Vec<(usize, MissionTime)>>,
     changed_nodes: Vec<usize>,
+    /// Per node: when it received the plan change, or [`MissionTime::MAX`].
+    plan_change_times: Vec<MissionTime>,
 }
 
 impl<'a, const WORD_COUNT: usize> SizedFlood<'a, WORD_COUNT> {
@@ -128,11 +134,13 @@ impl<'a, const WORD_COUNT: usize> SizedFlood<'a, WORD_COUNT> {
             knowledge: vec![Knowledge::EMPTY; node_count],
             open_links: vec![Vec::new(); node_count],
             changed_nodes: Vec::new(),
+            plan_change_times: vec![MissionTime::MAX; node_count],
         }
     }
 
     fn reset_knowledge(&mut self, center: usize, votes: &CastVotes) {
         self.knowledge.fill(Knowledge::EMPTY);
+        self.plan_change_times.fill(MissionTime::MAX);
         self.open_links.iter_mut().for_each(Vec::clear);
         self.knowledge[center].flags = HAS_ANCHOR
             | if votes.is_prepared { HAS_PREPARE_CERTIFICATE } else { 0 }
@@ -195,6 +203,12 @@ impl<'a, const WORD_COUNT: usize> SizedFlood<'a, WORD_COUNT> {
     #[inline(always)]
     fn open_link(&mut self, link: &Link) {
         let [first, second] = link.nodes.map(usize::from);
+        if link.needs_plan_change {
+            let received_at = self.plan_change_times[first].max(self.plan_change_times[second]);
+            if link.start.get_ms_since(received_at) < self.fleet.get_margin_ms() {
+                return;
+            }
+        }
         for (sender, receiver) in [(first, second), (second, first)] {
             self.open_links[sender].push((receiver, link.end));
             let known = self.knowledge[sender];
@@ -216,10 +230,13 @@ fn replay_sized<const WORD_COUNT: usize, Links: Iterator<Item = Link>>(
     let [Some(center), Some(proposer)] = nodes.map(|node| flood.fleet.get_index(node)) else { return arrival };
     let target = origin.target.and_then(|target| flood.fleet.get_index(target));
     flood.reset_knowledge(center, origin.votes);
-    let mut links = links.filter(|link| link.end > origin.start);
-    let mut now = origin.start;
+    let mut links = links.filter(|link| link.end > origin.start).peekable();
+    let (mut now, mut plan_change_time) = (origin.start, origin.plan_change_time);
     loop {
         while let Some(node) = flood.changed_nodes.pop() {
+            if flood.knowledge[node].flags & HAS_PLAN_CHANGE != 0 {
+                flood.plan_change_times[node] = flood.plan_change_times[node].min(now);
+            }
             flood.apply_protocol(node, proposer, center);
             flood.forward_knowledge(node, now);
         }
@@ -229,6 +246,12 @@ fn replay_sized<const WORD_COUNT: usize, Links: Iterator<Item = Link>>(
             if flood.knowledge[target].flags & HAS_PROOF != 0 {
                 return Arrival { on_board: now, ..arrival };
             }
+        }
+        if let Some(time) = plan_change_time.take_if(|time| links.peek().is_some_and(|link| *time <= link.start)) {
+            now = now.max(time);
+            flood.knowledge[center].flags |= HAS_PLAN_CHANGE;
+            flood.changed_nodes.push(center);
+            continue;
         }
         let Some(link) = links.next() else {
             let known = &flood.knowledge[center];

@@ -118,7 +118,8 @@ impl WaitModel<'_> {
     fn list_waits(&self, links: &[Link], milestone: Milestone) -> Vec<f64> {
         let votes = CastVotes::default();
         let replay_command = |flood: &mut Flood<'_>, start, target: Option<NodeId>, links: &[Link]| {
-            let origin = Origin { start, center: self.fleet.get_centers()[0], target, votes: &votes };
+            let center = self.fleet.get_centers()[0];
+            let origin = Origin { start, center, target, votes: &votes, plan_change_time: None };
             let arrival = flood.replay_command(&origin, links.iter().copied());
             if target.is_some() { arrival.on_board } else { arrival.root_final }
         };

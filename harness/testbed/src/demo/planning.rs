@@ -94,8 +94,9 @@ pub(super) fn expedite_burn(
     for booking in &report.bookings {
         let Pass { start, satellite, peer, .. } = booking.pass;
         let note = if booking.gain_ms == 0 { ", as a backup" } else { "" };
-        terminal
-            .print_line(&format!("    {} satellite {satellite} over center {peer}{note}", testbed.format_time(start)));
+        let relation = if booking.pass.is_crosslink() { "with satellite" } else { "over center" };
+        let start = testbed.format_time(start);
+        terminal.print_line(&format!("    {start} satellite {satellite} {relation} {peer}{note}"));
     }
     Ok(())
 }
@@ -112,8 +113,9 @@ async fn book_extra_passes(
     let (plan, command_report) = (client.get_fleet_plan().await?, client.get_command_report(BURN.center, id).await?);
     let (progress, head) = (client.get_command_votes(&command_report).await?, client.get_session().get_head());
     let now = context.clock.get_time();
-    let command = WaitingCommand::from_progress(&head.state.registry, progress, now, BURN.center, BURN.satellite);
-    let mut options = ExpediteOptions::default();
+    let (registry, clock_speed) = (&head.state.registry, context.clock.get_speed());
+    let command = WaitingCommand::from_progress(registry, progress, now, clock_speed, BURN.center, BURN.satellite);
+    let mut options = ExpediteOptions { allows_crosslinks: true, ..ExpediteOptions::default() };
     let report = loop {
         let report = block_in_place(|| expedite_command(&plan.current, &opportunities, &command, &options))?;
         // On the accelerated clock, a slow machine can compute for longer than the lead time.

@@ -28,12 +28,12 @@ pub struct ExpediteOptions {
     /// Backup passes are added until the command meets `deadline` with this probability.
     pub confidence: f64,
     pub miss_probability: f64,
-    /// The time that a station needs to accept a booking.
+    /// The time that a station needs to accept a booking. The plan change must be logged by its end.
     pub lead_ms: u64,
     pub slew_ms: u64,
-    /// Also books crosslinks, which reach a target that is far from every station (`journal/expediting.md`). It is
-    /// off because both satellites must learn of a new crosslink before it starts. Turn it on if they answer
-    /// unscheduled ones.
+    /// Also books crosslinks, which reach a target that is far from every station (`journal/expediting.md`). One
+    /// counts only if the plan change reaches both satellites before it starts. It is off because a ground pass needs
+    /// only the station to act. Turn it on if the satellites schedule their crosslink radios from plan changes.
     pub allows_crosslinks: bool,
 }
 
@@ -64,11 +64,12 @@ pub struct WaitingCommand {
 
 impl WaitingCommand {
     /// Takes the votes from `progress`, the account of the gateway of `center`. Its silent nodes get no bookings, unless
-    /// they are `center` or `target`.
+    /// they are `center` or `target`. `clock_speed` is the fleet's mission time per wall time.
     pub fn from_progress(
         registry: &Registry,
         progress: VoteProgress,
         now: MissionTime,
+        clock_speed: f64,
         center: NodeId,
         target: NodeId,
     ) -> Self {
@@ -78,7 +79,8 @@ impl WaitingCommand {
             two_phase: registry.committee.get_quorum_size(),
             fast: registry.get_fast_quorum_size().filter(|_| progress.is_fast_path_open),
         };
-        let fleet = Fleet::new(&nodes.collect(), quorums, registry.parameters.has_wan);
+        let mut fleet = Fleet::new(&nodes.collect(), quorums, registry.parameters.has_wan);
+        fleet.set_clock_speed(clock_speed);
         let pending_proposer = progress.proposer.filter(|_| progress.height.is_none());
         let VoteProgress { fast_voters, prepare_voters, commit_voters, is_prepared, is_final, .. } = progress;
         let votes = CastVotes { pending_proposer, fast_voters, prepare_voters, commit_voters, is_prepared, is_final };

@@ -52,7 +52,9 @@ impl<'a> Search<'a> {
         let candidates = list_two_way_passes(opportunities.get_contacts_from(command.now.add_ms(options.lead_ms)))
             .into_iter()
             .filter(|pass| (options.allows_crosslinks || !pass.is_crosslink()) && is_relevant(pass) && is_free(pass))
-            .filter_map(|pass| Some((pass, command.fleet.create_link(&pass)?)))
+            .filter_map(|pass| {
+                Some((pass, Link { needs_plan_change: pass.is_crosslink(), ..command.fleet.create_link(&pass)? }))
+            })
             .collect();
         let usable: Vec<Pass> = list_two_way_passes(plan.get_contacts()).into_iter().filter(is_relevant).collect();
         Self { command, options, candidates, planned_links: command.fleet.create_links(&usable) }
@@ -189,6 +191,7 @@ impl<'a> Search<'a> {
 
     fn replay_links(&self, flood: &mut Flood<'_>, links: impl Iterator<Item = Link>) -> Arrival {
         let WaitingCommand { now, center, target, ref votes, .. } = *self.command;
-        flood.replay_command(&Origin { start: now, center, target: Some(target), votes }, links)
+        let plan_change_time = self.options.allows_crosslinks.then(|| now.add_ms(self.options.lead_ms));
+        flood.replay_command(&Origin { start: now, center, target: Some(target), votes, plan_change_time }, links)
     }
 }

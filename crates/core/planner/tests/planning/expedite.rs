@@ -35,9 +35,13 @@ impl Problem {
 
 /// Returns a pass of 8 minutes with the only center for each start in minutes and satellite number.
 fn create_plan(passes: impl IntoIterator<Item = (u64, u16)>) -> ContactPlan {
-    ContactPlan::new(passes.into_iter().flat_map(|(minute, satellite)| {
+    create_plan_with_peers(passes.into_iter().map(|(minute, satellite)| (minute, NodeId(satellite), CENTER)))
+}
+
+fn create_plan_with_peers(passes: impl IntoIterator<Item = (u64, NodeId, NodeId)>) -> ContactPlan {
+    ContactPlan::new(passes.into_iter().flat_map(|(minute, satellite, peer)| {
         let [start, end] = [minute, minute + 8].map(|minute| MissionTime(minute * MINUTE_MS));
-        let directions = [(NodeId(satellite), CENTER), (CENTER, NodeId(satellite))];
+        let directions = [(satellite, peer), (peer, satellite)];
         directions.map(|(sender, receiver)| Contact { start, end, sender, receiver, bytes_per_s: 2000 })
     }))
 }
@@ -138,6 +142,32 @@ fn book_only_missing_voters_of_live_command() {
     assert_eq!(list_satellites(&problem), [2, 3]);
     problem.command.votes.is_final = true;
     assert_eq!(list_satellites(&problem), [3]);
+}
+
+#[test]
+fn replace_pass_that_ends_within_processing_delay_of_accelerated_clock() {
+    // The pass of satellite 1 ends 2 minutes after the submission, which is 0.5 s of wall time at speed 240.
+    let plan = create_plan([(0, 1), (10, 2), (20, 4), (30, 5), (40, 6), (50, 7), (70, 3)]);
+    for (clock_speed, expected) in [(1.0, vec![]), (240.0, vec![1]), (10_000.0, vec![1])] {
+        let mut problem = Problem::new(plan.clone(), create_plan([(60, 1)]), MissionTime(6 * MINUTE_MS));
+        problem.command.fleet.set_clock_speed(clock_speed);
+        let report = problem.expedite_command(ExpediteOptions::default());
+        assert_eq!(report.bookings.iter().map(|booking| booking.pass.satellite.0).collect_vec(), expected);
+        assert_eq!(report.with_bookings.on_board, Some(MissionTime(71 * MINUTE_MS)), "speed {clock_speed}");
+    }
+}
+
+#[test]
+fn book_crosslink_only_if_both_satellites_receive_plan_change() {
+    // The plan change is logged in minute 15. Satellite 7 completes the proof in minute 90.
+    for (target_pass_minute, expected_minute) in [(2, 301), (10, 121), (20, 121)] {
+        let plan =
+            create_plan([(target_pass_minute, 3), (40, 1), (50, 2), (60, 4), (70, 5), (80, 6), (90, 7), (300, 3)]);
+        let problem = Problem::new(plan, create_plan_with_peers([(120, TARGET, NodeId(7))]), MissionTime::ZERO);
+        let report = problem.expedite_command(ExpediteOptions { allows_crosslinks: true, ..Default::default() });
+        assert_eq!(report.with_bookings.on_board, Some(MissionTime(expected_minute * MINUTE_MS)));
+        assert_eq!(report.bookings.len(), usize::from(expected_minute == 121));
+    }
 }
 
 #[test]
