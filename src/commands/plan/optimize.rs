@@ -10,6 +10,7 @@ use orbital_contact_plan::{Contact, ContactPlan, MissionTime};
 use orbital_planner::{
     OptimizeOptions, OptimizeReport, WaitPercentiles, WaitReport, create_baseline, list_passes, optimize_plan,
 };
+use orbital_protocol::FastQuorum;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -41,6 +42,10 @@ pub struct Arguments {
     /// With equally many cores, a seed repeats a search that stays ahead of its time limit.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// The centers reach each other only through satellites, so the fleet has no fast path. The printed waits are
+    /// then lower bounds.
+    #[arg(long, conflicts_with = "fast_quorum")]
+    no_wan: bool,
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
@@ -98,10 +103,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     let (opportunities, baseline) = (read_plan(&arguments.opportunities)?, read_plan(&arguments.baseline)?);
     let listed = arguments.fixed.as_deref().map(read_plan).transpose()?.unwrap_or_default();
+    let fast_quorum = arguments.model.parse_fast_quorum(&baseline.collect_nodes())?;
     let options = OptimizeOptions {
         rules: arguments.rules.to_rules(),
         fixed: ContactPlan::new(fixed.iter().chain(listed.get_contacts()).copied()),
-        fast_quorum: arguments.model.parse_fast_quorum(&baseline.collect_nodes())?,
+        fast_quorum: if arguments.no_wan { FastQuorum::Off } else { fast_quorum },
         miss_probability: arguments.model.miss_probability,
         is_fleet_running: arguments.model.running_fleet,
         last_submit: arguments.last_submit_s,
@@ -124,6 +130,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         print_report(&report, options.miss_probability);
         println!("Wrote {} and {}.", arguments.output.display(), plot_path.display());
+    }
+    if arguments.no_wan {
+        eprintln!(
+            "warning: the search and the waits count a vote once any center has it; without a WAN the waits are \
+             longer, so compare both plans with `orbital scenario run`"
+        );
+    } else {
+        eprintln!("note: the waits assume a WAN between the centers; pass --no-wan if the fleet has none");
     }
     Ok(())
 }
