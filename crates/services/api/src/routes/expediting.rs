@@ -46,7 +46,8 @@ async fn compute_gain(
     let (plan, progress) = (state.get_contact_plan().await?, state.client.get_command_votes(report).await?);
     let (head, now) = (state.client.get_session().get_head(), state.clock.get_time());
     let (center, target) = (report.location.log.center, report.command.order.satellite);
-    let command = WaitingCommand::from_progress(&head.state.registry, progress, now, state.clock.get_speed(), center, target);
+    let command =
+        WaitingCommand::from_progress(&head.state.registry, progress, now, state.clock.get_speed(), center, target);
     tokio::task::block_in_place(|| {
         let opportunities = read_opportunities(state, path).map_err(|error| {
             tracing::warn!(%error, "cannot read the opportunities");
