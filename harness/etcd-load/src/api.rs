@@ -2,7 +2,7 @@
 
 use prost::Message;
 use tonic::codegen::http::uri::PathAndQuery;
-use tonic::transport::Channel;
+use tonic::transport::{Channel, Endpoint};
 
 pub type KeyValue = (Vec<u8>, Vec<u8>);
 
@@ -55,8 +55,8 @@ struct RangeResponse {
 pub struct EtcdClient(Channel);
 
 impl EtcdClient {
-    pub async fn connect_member(port: u16) -> anyhow::Result<Self> {
-        Ok(Self(Channel::from_shared(format!("http://127.0.0.1:{port}"))?.tcp_nodelay(true).connect().await?))
+    pub async fn connect_member(endpoint: &Endpoint) -> anyhow::Result<Self> {
+        Ok(Self(endpoint.clone().tcp_nodelay(true).connect().await?))
     }
 
     /// Writes all pairs in one transaction.

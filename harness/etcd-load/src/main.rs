@@ -1,7 +1,7 @@
-//! Runs a workload file against a local 7-member etcd cluster, with the arrival times and entries that
+//! Runs a workload file against an etcd cluster, with the arrival times and entries that
 //! `orbital workload run` uses. Each submission is one transaction, and each entry one key.
 //!
-//! etcd runs with its default timing and fsync, and without TLS or authentication, which favors it.
+//! A local cluster runs with etcd's default timing and fsync, and without TLS or authentication, which favors it.
 
 mod api;
 
@@ -24,13 +24,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
+use tonic::transport::Endpoint;
 
 const MEMBER_COUNT: usize = 7;
 /// Bounds the requests in flight; a submission beyond it is rejected.
 const MAX_REQUEST_COUNT: u32 = 16_384;
 const RECENT_PERIOD: Duration = Duration::from_secs(10);
 
-/// Run a workload against a local 7-member etcd cluster.
+/// Run a workload against a temporary local 7-member etcd cluster, or against a running one.
 #[derive(Parser)]
 struct Arguments {
     /// A workload with one center and no faults.
@@ -38,6 +39,9 @@ struct Arguments {
     /// The etcd server binary.
     #[arg(long, default_value = "etcd")]
     etcd: PathBuf,
+    /// Use a running cluster, which must have no keys. Clients are spread over these URLs, as in http://alpha:2379.
+    #[arg(long, value_name = "URL", value_delimiter = ',', conflicts_with = "etcd")]
+    endpoints: Vec<Endpoint>,
     /// Write the report to this JSON file.
     #[arg(long)]
     report: PathBuf,
@@ -71,11 +75,17 @@ fn main() -> anyhow::Result<()> {
         "the workload must have one center and no faults"
     );
     let (directory, mut ports) = (TemporaryDirectory::create_directory()?, PortReservation::default());
-    let (members, client_ports): (Vec<_>, Vec<_>) =
-        start_members(&arguments.etcd, directory.get_path(), &mut ports)?.into_iter().unzip();
+    let (members, endpoints): (Vec<_>, Vec<_>) = if arguments.endpoints.is_empty() {
+        start_members(&arguments.etcd, directory.get_path(), &mut ports)?.into_iter().unzip()
+    } else {
+        (Vec::new(), arguments.endpoints)
+    };
     let runtime = Runtime::new()?;
-    let connect_client = |index| runtime.block_on(connect_when_ready(client_ports[index as usize % MEMBER_COUNT]));
+    let connect_client = |index| runtime.block_on(connect_when_ready(&endpoints[index as usize % endpoints.len()]));
     let clients = (0..workload.client_count).map(connect_client).collect::<anyhow::Result<Vec<_>>>()?;
+    // Existing keys could be overwritten, and would hide lost entries from the final count.
+    let initial_key_count = runtime.block_on(clients[0].count_keys())?;
+    ensure!(initial_key_count == 0, "the etcd cluster must be empty, but has {initial_key_count} keys");
     let read_usages = || members.iter().map(|member| ProcessUsage::read_usage(member.get_pid()).unwrap_or_default());
     let initial_usages: Vec<_> = read_usages().collect();
 
@@ -85,19 +95,21 @@ fn main() -> anyhow::Result<()> {
     report.set_validator_usage(read_usages().zip(initial_usages).map(subtract_initial));
     let key_count = runtime.block_on(clients[0].count_keys())?;
     report.lost_count += report.acknowledged_count.saturating_sub(key_count);
-    report.disk_bytes_per_entry =
-        measure_allocated_bytes(&directory.get_path().join("member-0")) as f64 / key_count.max(1) as f64;
+    if !members.is_empty() {
+        report.disk_bytes_per_entry =
+            measure_allocated_bytes(&directory.get_path().join("member-0")) as f64 / key_count.max(1) as f64;
+    }
     std::fs::write(&arguments.report, serde_json::to_string_pretty(&report)? + "\n")?;
     ensure!(report.lost_count == 0, "etcd lacks or altered {} acknowledged entries", report.lost_count);
     Ok(())
 }
 
-/// Returns each member's process and client port.
+/// Returns each member's process and client endpoint.
 fn start_members(
     etcd: &Path,
     directory: &Path,
     ports: &mut PortReservation,
-) -> anyhow::Result<Vec<(ChildProcess, u16)>> {
+) -> anyhow::Result<Vec<(ChildProcess, Endpoint)>> {
     let member_ports = (0..MEMBER_COUNT)
         .map(|_| Ok([ports.allocate_port()?, ports.allocate_port()?]))
         .collect::<anyhow::Result<Vec<_>>>()?;
@@ -120,22 +132,24 @@ fn start_members(
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
         Ok((
             ChildProcess::spawn_command(command).with_context(|| format!("cannot run {}", etcd.display()))?,
-            client_port,
+            client_url.parse()?,
         ))
     };
     member_ports.iter().enumerate().map(start_member).collect()
 }
 
-async fn connect_when_ready(port: u16) -> anyhow::Result<EtcdClient> {
+async fn connect_when_ready(endpoint: &Endpoint) -> anyhow::Result<EtcdClient> {
     let connect_client = async {
         loop {
-            match EtcdClient::connect_member(port).await {
+            match EtcdClient::connect_member(endpoint).await {
                 Ok(client) if client.count_keys().await.is_ok() => return client,
                 _ => tokio::time::sleep(Duration::from_millis(100)).await,
             }
         }
     };
-    tokio::time::timeout(Duration::from_secs(60), connect_client).await.context("etcd was not ready within 60 s")
+    tokio::time::timeout(Duration::from_secs(60), connect_client)
+        .await
+        .with_context(|| format!("etcd at {} was not ready within 60 s", endpoint.uri()))
 }
 
 fn run_load(runtime: &Runtime, workload: Arc<Workload>, clients: Vec<EtcdClient>) -> WorkloadReport {
