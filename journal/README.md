@@ -17,6 +17,7 @@ were not measured with it.
 | | [ground-ledger](ground-ledger.md) | Strict blocks, fair admission, catch-up and leases for reads |
 | | [ground-dissemination](ground-dissemination.md) | Proposals by digest, a send window on commit latency, and the replacement of a slow leader |
 | | [ground-latency](ground-latency.md) | The roofline of latency and throughput, and what each change gained |
+| | [ground-peers](ground-peers.md) | Latency and throughput against etcd and a BFT peer on seven machines |
 | | [validator-machine](validator-machine.md) | One validator for the process and the simulator, and the mutants that its seeds catch |
 | | [anchors](anchors.md) | Compact ranges, anchor sizes that follow from the log, and one tree per epoch |
 | Storage | [entry-log](entry-log.md) | One stream of records, from which every index is derived |
