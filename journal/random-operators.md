@@ -81,3 +81,12 @@ and the first violation is of P2, is the seed reported as outside the fault mode
 Of the first 10,000 seeds, 863 wipe three or more satellites. 860 passed, and 4606, 5724 and 9580 left the fault model.
 Before, those seeds could not occur, but neither could the
 hundreds in which a gateway's certificate is the only thing that protects a final block.
+
+## Two checks that lacked a drawn fault
+
+Seed 5352 later ended its burn as `effect-unknown` instead of `missed`: a forged time can also place the gate's boot after the
+command's time. Forged times from every gateway now explain both outcomes.
+
+In seed 3912 a cancelled burn ran although a pass lay between. The option that hides a fork's branch from all gateways also
+applies to an attack by two twins, so no gateway could reach a validator that held the cancellation. The observer did not
+know of that partition. Removing it from the seeds would have weakened them, so the simulator now reports it to the observer.

@@ -38,6 +38,8 @@ pub struct Observer {
     final_logs: FinalLogs,
     /// Each start of a satellite or gateway.
     starts: BTreeSet<(NodeId, MissionTime)>,
+    /// The periods in which no gateway reaches the validators that give a center's receipts.
+    gateway_partitions: Vec<(NodeId, std::ops::RangeInclusive<MissionTime>)>,
     disk_losses: Vec<DiskLoss>,
     /// Mission time per wall time. It is 0 on virtual time, where processing takes no time.
     clock_speed: f64,
@@ -62,6 +64,7 @@ impl Observer {
             orders: BTreeMap::new(),
             final_logs: FinalLogs::default(),
             starts: BTreeSet::new(),
+            gateway_partitions: Vec::new(),
             disk_losses: Vec::new(),
             clock_speed: 0.0,
             usable_passes: scenario.fleet.get_satellites().map(|satellite| (satellite, OnceCell::new())).collect(),

@@ -25,6 +25,12 @@ pub(super) struct UsablePass {
 }
 
 impl Observer {
+    /// Records that the network separates the quorum of `center` from every gateway from `start` to `end`.
+    pub fn observe_gateway_partition(&mut self, center: NodeId, start: MissionTime, end: MissionTime) {
+        self.gateway_partitions.push((center, start..=end));
+        self.usable_passes.values_mut().for_each(|passes| drop(passes.take()));
+    }
+
     /// Lists the usable passes of `satellite` in time order.
     pub(super) fn list_usable_passes(&self, satellite: NodeId) -> &[UsablePass] {
         self.usable_passes.get(&satellite).map_or(&[], |cell| cell.get_or_init(|| self.compute_passes(satellite)))
@@ -81,7 +87,10 @@ impl Observer {
                 && conditions.iter().all(|state| state.is_node_online(node) && !state.is_node_byzantine(node))
         };
         let is_connected = |&other: &NodeId| {
-            conditions.iter().all(|state| has_quorum(state, other) && state.are_centers_connected(center, other))
+            let is_partitioned = (self.gateway_partitions.iter())
+                .any(|(center, period)| *center == other && *period.start() <= end && *period.end() >= start);
+            !is_partitioned
+                && conditions.iter().all(|state| has_quorum(state, other) && state.are_centers_connected(center, other))
         };
         // A gateway uplinks nothing while every window of the run has ended by its clock.
         let is_clock_past_run = conditions

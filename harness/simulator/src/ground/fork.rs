@@ -82,6 +82,12 @@ impl Ground {
         if let Some(partition_ms) = self.options.fork.partition_ms {
             context.schedule_after(partition_ms, GroundEvent::ForkRevealed(log));
         }
+        // The first branch has the quorum if only one does.
+        if self.options.fork.gateways[Branch::First as usize].as_ref().is_some_and(Vec::is_empty) {
+            let end =
+                self.options.fork.partition_ms.map_or(MissionTime::MAX, |duration_ms| context.now.add_ms(duration_ms));
+            context.observer.observe_gateway_partition(center, context.now, end);
+        }
         self.apply_conditions(context)?;
         [Branch::First, Branch::Second].into_iter().try_for_each(|branch| self.fill_log(context, log, branch))
     }

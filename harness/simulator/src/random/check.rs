@@ -63,7 +63,7 @@ impl RandomRun {
         let has_lost_disk = self.loses_disk_since(command.satellite, MissionTime::ZERO);
         let is_cancelled = command.cancel_time.is_some() || (has_lost_disk && operators.is_withdrawn(result.index));
         let may_expire = self.has_confirmed_clock_error(command.satellite);
-        let may_miss = self.may_miss_time(&command, result);
+        let may_miss = self.may_miss_time(&command, result) || self.has_only_forged_times(&command);
         // A fork voids the receipt with which a routine command was accepted.
         let is_revoked = self.is_retired(command.satellite)
             || (command.kind == CommandKind::Routine && self.scenario.does_center_fork(command.center));
@@ -72,7 +72,7 @@ impl RandomRun {
                 OutcomeKind::Accepted | OutcomeKind::Held => true,
                 OutcomeKind::Cancelled => is_cancelled,
                 OutcomeKind::Expired => may_expire,
-                OutcomeKind::Missed => may_miss || self.has_only_forged_times(&command),
+                OutcomeKind::Missed => may_miss,
                 OutcomeKind::Unauthorized => is_revoked,
                 OutcomeKind::EffectUnknown => {
                     (is_cancelled || may_expire || may_miss || is_revoked) && self.may_precede_boot(&command)
