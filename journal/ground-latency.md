@@ -327,3 +327,20 @@ a flood of clients could then delay votes. The goals of 6 ms and 0.5 cores stay 
 no saving per block lowers the cores much.
 
 Encryption stays on the consensus thread. In one profile of `saturation` with dissemination, on a busy machine, no cipher function reached 0.6% of that thread.
+
+## With mirrors and dissemination
+
+Three alternating rounds on one idle machine. The virtual CPUs waited 3, 31 and 1 s for the host in the rounds of the older commit,
+and 9, 5 and 17 s in those of the newer one.
+
+| Figure | `32725c8` | `6de5f09` |
+|---|---|---|
+| `nominal`, 12 s: p50, ms | 4.8, 5.1, 4.4 | 4.9, 4.9, 4.8 |
+| p99, ms | 7.7, 13.0, 7.7 | 7.8, 9.3, 7.5 |
+| `six-centers`, 8 s: p99, ms | 20.1, 46.5, 20.0 | 34.8, 29.4, 39.0 |
+| `saturation`, 4 s: thousand entries/s | 1,367, 1,340, 1,478 | 2,100, 2,421, 2,179 |
+| p50, ms | 184, 187, 172 | 78, 83, 104 |
+| p99.9, ms | 418, 462, 336 | 2,253, 1,527, 558 |
+
+`six-centers` now misses its 25 ms. Its p99 rises with the wait for the host in all six runs, so they do not show how much of that is
+the code's. At saturation, some submissions wait much longer than before. Neither cause was isolated.
