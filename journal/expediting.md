@@ -70,3 +70,25 @@ The hours until on board, by the model, on six optimized schedules. Without extr
 - **Not tried:** another target, submission time or speed. Each would hide a step that operators meet too.
 
 Offline and without `--crosslinks` nothing changes: three reports were equal byte for byte before and after.
+
+Every run, in hours and minutes after the submission. Runs 1 to 3 had 32 idle cores, and runs 5 to 13 shared them with other jobs.
+The change applies from run 8.
+
+| Run | Entries/s per center | Votes read at | Extra passes | Predicted | Root proof | Executed |
+|---|---|---|---|---|---|---|
+| 1 | 20,000 | | 15 | 1:38 | 1:38 | 1:37 |
+| 2 | 20,000 | | 21 | 1:35 | 1:34 | 1:34 |
+| 3 | 20,000 | | 1 | 4:51 | 2:33 | 4:50 |
+| 4 | 20,000 | | | a gain | | about 4:50 |
+| 5, debug build | 50 | | 0 | 4:56 | 2:40 | not recorded |
+| 6, receipts took 2.4 s | 20,000 | | 1 | 4:56 | 5:42 | 5:52 |
+| 7 | 5,000 | 260 s | 1 | 4:56 | 2:59 | 4:57 |
+| 8 | 20,000 | 154 s | 21 | 2:26 | 1:59 | 2:25 |
+| 9 | 20,000 | 318 s | 18 | 2:34 | 2:22 | 2:34 |
+| 10 | 20,000 | 262 s | 13 | 2:34 | 2:28 | 4:02 |
+| 11 | 20,000 | 240 s | 14 | 2:26 | 1:49 | 2:26 |
+| 12 | 20,000 | 122 s | 21 | 2:26 | 1:35 | 1:35 |
+| 13 | 20,000 | 185 s | 18 | 1:35 | 1:35 | 1:35 |
+
+In run 10 the proof came 7 minutes after the vote of the satellite that was to relay it, so probably at the end of that pass. Why it
+was that late is open. The trials model missed passes but no delays, so the printed probability does not cover this case.
