@@ -90,3 +90,4 @@ command's time. Forged times from every gateway now explain both outcomes.
 In seed 3912 a cancelled burn ran although a pass lay between. The option that hides a fork's branch from all gateways also
 applies to an attack by two twins, so no gateway could reach a validator that held the cancellation. The observer did not
 know of that partition. Removing it from the seeds would have weakened them, so the simulator now reports it to the observer.
+The first version discarded every pass during the partition; an independent reading narrowed it to what the center logged meanwhile.

@@ -100,7 +100,10 @@ impl Observer {
     fn find_delivery_pass(&self, execution: Execution, center: NodeId, known_time: MissionTime) -> Option<MissionTime> {
         let ready_time = known_time.add_ms(self.get_startup_ms());
         let pass = self.list_usable_passes(execution.satellite).iter().find(|pass| {
-            pass.start >= ready_time && pass.end <= execution.time && pass.connected_centers.contains(&center)
+            pass.start >= ready_time
+                && pass.end <= execution.time
+                && pass.connected_centers.contains(&center)
+                && !self.is_withheld_from_gateways(center, known_time, pass.start)
         });
         pass.map(|pass| pass.start)
     }

@@ -10,6 +10,8 @@ const MIN_PASS_BYTES: f64 = 32.0 * 1024.0;
 /// The time for a handshake with retransmissions, besides [`HANDSHAKE_DELAY_COUNT`] link delays.
 const HANDSHAKE_MS: u64 = 20_000;
 const HANDSHAKE_DELAY_COUNT: u64 = 20;
+/// The time in which a logged entry reaches the gateways.
+const GATEWAY_DELAY_MS: u64 = 1_000;
 const FRAME_BITS: i32 = 8 * 1024;
 /// Processes need this much wall time to start and to connect.
 const STARTUP_WALL_MS: f64 = 5_000.0;
@@ -28,7 +30,18 @@ impl Observer {
     /// Records that the network separates the quorum of `center` from every gateway from `start` to `end`.
     pub fn observe_gateway_partition(&mut self, center: NodeId, start: MissionTime, end: MissionTime) {
         self.gateway_partitions.push((center, start..=end));
-        self.usable_passes.values_mut().for_each(|passes| drop(passes.take()));
+    }
+
+    /// Tests whether a partition has kept what `center` logged at `logged_time` from every gateway until `time`.
+    pub(super) fn is_withheld_from_gateways(
+        &self,
+        center: NodeId,
+        logged_time: MissionTime,
+        time: MissionTime,
+    ) -> bool {
+        self.gateway_partitions.iter().any(|(partitioned, period)| {
+            *partitioned == center && *period.start() <= logged_time.add_ms(GATEWAY_DELAY_MS) && period.contains(&time)
+        })
     }
 
     /// Lists the usable passes of `satellite` in time order.
@@ -87,10 +100,7 @@ impl Observer {
                 && conditions.iter().all(|state| state.is_node_online(node) && !state.is_node_byzantine(node))
         };
         let is_connected = |&other: &NodeId| {
-            let is_partitioned = (self.gateway_partitions.iter())
-                .any(|(center, period)| *center == other && *period.start() <= end && *period.end() >= start);
-            !is_partitioned
-                && conditions.iter().all(|state| has_quorum(state, other) && state.are_centers_connected(center, other))
+            conditions.iter().all(|state| has_quorum(state, other) && state.are_centers_connected(center, other))
         };
         // A gateway uplinks nothing while every window of the run has ended by its clock.
         let is_clock_past_run = conditions
