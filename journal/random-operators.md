@@ -91,3 +91,14 @@ In seed 3912 a cancelled burn ran although a pass lay between. The option that h
 applies to an attack by two twins, so no gateway could reach a validator that held the cancellation. The observer did not
 know of that partition. Removing it from the seeds would have weakened them, so the simulator now reports it to the observer.
 The first version discarded every pass during the partition; an independent reading narrowed it to what the center logged meanwhile.
+
+## 10,000 seeds with the fast path, the planner and the shipped validator and client
+
+Eight failed at 6de5f09, and the same three as before left the fault model.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 3912, 7938, 5352 | The two checks above | |
+| 550, 5310 | The client correctly returned `UnknownResult` for a replaced epoch without a quorum. The simulated operator did not repeat the command, because it counted twins and the other side of a partition as reachable | It counts the validators that serve its client |
+| 8834 | The only gateway that the target had ever heard forged the time; the fleet's honest one had had no pass with it | A forged time explains a missed burn if it comes from every gateway that the target has heard |
+| 8667, 9225 | Nodes held different plan changes | See [plan changes](plan-changes.md) |

@@ -134,20 +134,24 @@ impl RandomRun {
             })
     }
 
-    /// Tests whether every gateway is Byzantine at a command's time, and has had a pass with its target since it became
-    /// so. The gate cannot tell a forged time from a corrected one.
+    /// Tests whether every gateway that the target of a command has heard is Byzantine at the command's time, and has had
+    /// a pass with the target since it became so. The gate cannot tell a forged time from a corrected one.
     fn has_only_forged_times(&self, command: &ScenarioCommand) -> bool {
         let Some(execute_time) = command.execute_time else { return false };
-        self.scenario.fleet.get_centers().all(|center| {
+        let uplinks = self.scenario.actual.get_contacts().iter().filter(|contact| {
+            contact.sender.is_center() && contact.receiver == command.satellite && contact.start <= execute_time
+        });
+        let has_forged_time = |center| {
             self.scenario.faults.iter().any(|fault| {
                 matches!(&fault.kind, FaultKind::StationByzantine { nodes } if nodes.contains(&center))
                     && fault.get_end().is_none_or(|end| end >= execute_time)
-                    && self.scenario.actual.get_contacts().iter().any(|contact| {
-                        (contact.sender, contact.receiver) == (center, command.satellite)
+                    && uplinks.clone().any(|contact| {
+                        contact.sender == center
                             && contact.start.max(fault.get_start()) <= contact.end.min(execute_time)
                     })
             })
-        })
+        };
+        uplinks.clone().next().is_some() && uplinks.clone().all(|contact| has_forged_time(contact.sender))
     }
 
     /// Tests whether the clock of `satellite`, and those of a gateway or of two other satellites, pass the end of every
