@@ -188,12 +188,26 @@ async fn end_submissions_of_revoked_key_that_shares_its_session() {
     let submitter = client.open_submitter(CENTER);
     submitter.submit_entries(create_digests(0)).await.unwrap();
     gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
-    let submit_until_refused = async {
-        while !submitter.submit_entries(create_digests(1)).await.is_err_and(|error| {
-            matches!(error, ClientError::Refused(_)) && error.to_string().contains("not registered or was revoked")
-        }) {}
+    let is_revocation = |error: &ClientError| {
+        matches!(error, ClientError::Refused(_)) && error.to_string().contains("not registered or was revoked")
     };
-    tokio::time::timeout(TIMEOUT, submit_until_refused).await.expect("a submission has no result");
+    let mut last_error = None;
+    let submit_until_refused = async {
+        while !last_error.as_ref().is_some_and(is_revocation) {
+            last_error = submitter.submit_entries(create_digests(1)).await.err();
+        }
+    };
+    let result = tokio::time::timeout(TIMEOUT, submit_until_refused).await;
+    assert!(result.is_ok(), "no refusal: last_error {last_error:?}, last failure {:?}", submitter.get_last_failure());
+    // The error is the same once the session's head no longer has the key.
+    let refresh_until_revoked = async {
+        while client.get_principal().is_ok() {
+            reader.refresh_head_from(CENTER).await.unwrap();
+        }
+    };
+    tokio::time::timeout(TIMEOUT, refresh_until_revoked).await.unwrap();
+    let error = tokio::time::timeout(TIMEOUT, submitter.submit_entries(create_digests(2))).await.unwrap().unwrap_err();
+    assert!(is_revocation(&error), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -45,6 +45,8 @@ pub(super) struct Driver<'a> {
     refusals: Option<((LogId, u64), BTreeMap<Ed25519PublicKey, Refusal>)>,
     /// The log and sequence number of the oldest signed submission, and since when it has been the oldest.
     stalled_submission: Option<((LogId, u64), Duration)>,
+    /// Whether an earlier root head had the client's key.
+    was_registered: bool,
 }
 
 pub(super) async fn run_driver(shared: Arc<SharedState>) {
@@ -70,7 +72,7 @@ pub(super) async fn run_driver(shared: Arc<SharedState>) {
 
 impl<'a> Driver<'a> {
     pub fn new(shared: &'a SharedState, route: Route) -> Self {
-        Self { shared, route, refusals: None, stalled_submission: None }
+        Self { shared, route, refusals: None, stalled_submission: None, was_registered: false }
     }
 
     /// Uses one validator for as long as it works. A timeout or connection error is retried; any other error ends
@@ -140,7 +142,7 @@ impl<'a> Driver<'a> {
             return Ok(position);
         }
         client.refresh_head_from(center).await?;
-        let (log, principal) = (session.get_current_log(center)?, client.get_principal()?);
+        let (log, principal) = (session.get_current_log(center)?, self.resolve_principal()?);
         let signed_log = self.shared.pipeline.lock().get_first_signed().map(|submission| submission.log);
         if let Some(signed_log) = signed_log.filter(|signed_log| *signed_log != log || self.check_open(log).is_err()) {
             self.leave_epoch(signed_log).await;
@@ -152,6 +154,19 @@ impl<'a> Driver<'a> {
         let last_sequence = newest.map(|(_, leaf)| leaf.sequence).max(unanswered_sequence);
         let next_sequence = last_sequence.map_or(0, |sequence| sequence + 1);
         Ok(*pipeline.position.insert(Position { log, client: principal, next_sequence }))
+    }
+
+    /// Returns the principal of the client's key. Another key of the session can fetch the head that revokes it before
+    /// the validators have refused it. Both orders give the same error.
+    fn resolve_principal(&mut self) -> Result<PrincipalId, ClientError> {
+        let result = self.shared.client.get_principal();
+        self.was_registered |= result.is_ok();
+        match result {
+            Err(ClientError::UnknownKey(key)) if self.was_registered => {
+                Err(Refusal::Invalid(format!("key {key} is not registered or was revoked")).into())
+            }
+            result => result,
+        }
     }
 
     fn check_open(&self, log: LogId) -> Result<(), ClientError> {
