@@ -102,3 +102,6 @@ Eight failed at 6de5f09, and the same three as before left the fault model.
 | 550, 5310 | The client correctly returned `UnknownResult` for a replaced epoch without a quorum. The simulated operator did not repeat the command, because it counted twins and the other side of a partition as reachable | It counts the validators that serve its client |
 | 8834 | The only gateway that the target had ever heard forged the time; the fleet's honest one had had no pass with it | A forged time explains a missed burn if it comes from every gateway that the target has heard |
 | 8667, 9225 | Nodes held different plan changes | See [plan changes](plan-changes.md) |
+
+An independent reading accepted both changes. It noted that the check for 8834 counts any pass of a Byzantine gateway, whether or not a forged
+briefing arrived, and that a lone gateway outvotes both the clock of the satellite and its honest neighbors. Letting those outvote it has not been tried.
