@@ -22,7 +22,7 @@ Checking 56 million entries takes 19 s on 8 cores, and 115 million take 34 s.
 
 ## Runs
 
-Runs 1 to 9 used 60 virtual machines, run 10 used 32, and later runs 59.
+Runs 1 to 9 used 60 virtual machines, run 10 used 32, runs 11 and 12 used 59, and run 13 one.
 
 | Run | Commit | Entries | Result |
 |---|---|---|---|
@@ -37,6 +37,8 @@ Runs 1 to 9 used 60 virtual machines, run 10 used 32, and later runs 59.
 | 9: the faults of run 8, after the fix | `970223c` | 59.5 million, 633,726 orphaned | No violation; see [Run 9](#run-9-the-first-batch-after-the-rewind) |
 | 10: outcome chains, holds and lost satellite disks | `6f235f5` | 12.0 million | `outcome-is-logged` violated by a documented limit; see [Run 10](#run-10-lost-satellite-disks) |
 | 11: fast path, dissemination, a destroyed center, Byzantine nodes | `1fd9176` | 50.6 million | `everything-settles` violated; see [Run 11](#run-11-a-revoked-key-that-never-got-a-result) |
+| 12: the faults of run 11, after the fix | `6de5f09` | 50.6 million | No violation; see [Run 12](#run-12-the-same-faults-after-the-fix) |
+| 13: from data written by `05a83c2`, without faults | `478c4f9` | 0.4 million | No violation after a clean stop; see [Run 13](#run-13-an-upgrade) |
 
 ## Findings
 
@@ -283,20 +285,19 @@ a tunneled network. Mission time ran at 600, and space links lost 2%. Six valida
 | 290 s | 1005 stops for 6 s, and runs as two branches with three twins for 16 s. `replace-validators` follows at 315 s |
 | 390 s | Power loss of two centers and all satellites, for 10 s |
 
-| Checked | Run 11 |
-|---|---|
-| Rules that held | 44 of 45 |
-| Acknowledged entries, root-final | 50,366,060 |
-| ...orphaned or lost, by the fork and the destruction | 185,457 |
-| ...of those, lost with the destroyed center | 1,707 |
-| Reads; of those over HTTP | 150,528; 60,029 |
-| Searches; packets through mission gates | 57,381; 125,933 |
-| Executions, none twice | 673 |
-| Longest time without a receipt, outside a center's own outages | 246 ms |
-| Time without a receipt after the destruction; the fork | 52 s; 41 s |
-
-`outcome-is-logged` held for all five interrupted executions. The default flight software now recalls them from its
-execution log, which this run kept on another file system; the run does not test flight software that recalls nothing.
+| Checked | Run 11 | Run 12 |
+|---|---|---|
+| Rules that held | 44 of 45 | 48 of 48 |
+| Acknowledged entries, root-final | 50,366,060 | 50,426,724 |
+| ...orphaned or lost, by the fork and the destruction | 185,457 | 209,798 |
+| ...of those, lost with the destroyed center | 1,707 | 2,959 |
+| Reads; of those over HTTP | 150,528; 60,029 | 141,848; 55,940 |
+| Reads under a fast certificate | not counted | 100,728 |
+| Searches; packets through mission gates | 57,381; 125,933 | 53,190; 125,923 |
+| Packets of the forked and the destroyed center whose digest is in no log; in two | 4; 4 | 8; 12 |
+| Executions, none twice | 673 | 796 |
+| Longest time without a receipt, outside a center's own outages | 246 ms | at most 500 ms |
+| Time without a receipt for the split of 7 s; the destruction; the fork | 7.1; 52; 41 s | 9.1; 54; 42 s |
 
 **The defect.** The revoked key's submissions got no result, at three centers for all the remaining 550 s, and at the others
 until a change of epoch. When all seven validators refused its handshake, the submitter ran a query to judge the refusals.
@@ -306,6 +307,27 @@ refusals itself (`end_submissions_of_revoked_key_that_shares_its_session`).
 
 Those three recorders spent their settle timeout on that key, and so confirmed no held command. That explains the ten
 violations that the report showed, of 126; the others were not listed.
+
+## Run 12: the same faults after the fix
+
+It ran once, with three more rules. The revoked key was refused at all six centers within 5 s of the start of the drafting.
+
+The five disk losses were declared with an empty period, so that they excused no missing result, and `outcome-is-logged`
+held all the same. The default flight software recalls executions from its log, which was on another file system. Flight
+software that recalls nothing was not tested. Why 1001 needed 2 s more than its split is unknown.
+
+Neither run had a hacked center, a full disk or a failed `fsync`. Neither added or retired a satellite, added a center, readmitted
+satellites, released a fast lock, or replaced the base plan, the dictionary, the parameters or the governance keys. Victims were chosen by
+number, so not each was a leader.
+
+## Run 13: an upgrade
+
+`05a83c2` created 7 satellites and 2 centers, and logged about 80 entries per center until the first was root-final. The new
+binary took over the directories, and governance enabled the fast path under 2,000 entries/s per center, for 100 s. The old proof
+file verified, 76 commands ran, and 4,141 reads had a fast certificate. No command had run before the upgrade.
+
+The first check reported `subscription-matches-log` for the log's last entry. `cluster down` kills the nodes, and the checker does
+not read write-ahead logs. After a restart the center served that entry, and after SIGTERM the same records passed.
 
 ## Promises without a rule
 
