@@ -45,6 +45,17 @@ The price is that a better schedule from a planner does not speed up the replace
 proposers. Governance does both with a new base plan. We took the upper quartile, not the median, because a leg starts just
 after a pass and is then longer than one that starts at a random time.
 
+## Changes that exceed a pass
+
+We first sent each change as one message, assuming that 16 KiB fits any pass. Random seeds 8667 and 9225 have short passes with
+uplinks of 2 kbps and 20% loss. Every pass restarted the newest change from its first byte, which also blocked the older ones.
+
+| Option | Drawback |
+|---|---|
+| A lower size limit | A week of a large fleet's plan would take much of a planner's share. |
+| Chunks from any peer in one buffer | The signature covers only the whole change, so one faulty peer could corrupt every attempt. |
+| **Chunks of 1 KiB, one buffer per peer, and its length in the inventory** | Up to 17 KiB of data per peer, and several peers may send the same prefix. |
+
 ## Other resources
 
 Without a budget, 40 forged changes took 480 kB of one pass (mutant `plan-changes-fill-pass`). With it, and with the lowest

@@ -14,6 +14,7 @@ mod catch_up_links;
 pub mod driver;
 mod message;
 mod node;
+mod plan_chunks;
 mod plans;
 mod radio;
 mod record;

@@ -3,6 +3,7 @@
 //! Two-way peers list the changes that they hold and then send the others, newest first. A fleet without changes sends
 //! nothing. The relay polls this layer last, and a budget bounds what a planner can add to a pass.
 
+use crate::plan_chunks::{CHUNK_SIZE, ChangeTag, ChunkBuffer, ChunkPosition, PlanChunk};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_command::courier::SessionKind;
 use orbital_contact_plan::ContactPlan;
@@ -21,20 +22,21 @@ const WAN_BUDGET_INTERVAL_MS: u64 = 1000;
 /// The plan is computed at most this often, however many changes arrive.
 const MIN_UPDATE_INTERVAL_MS: u64 = 5000;
 
-/// The start of a change's hash. A planner can make only its own changes collide.
-type ChangeTag = [u8; 8];
-
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum PlanMessage {
-    /// Every change that the sender holds.
-    Inventory(Vec<ChangeTag>),
+    /// Every change that the sender holds, and the end of the prefix that it has from the receiver.
+    Inventory(Vec<ChangeTag>, Option<ChunkPosition>),
     Change(Arc<SignedPlanChange>),
+    /// A two-way pass splits each change that exceeds one chunk.
+    Chunk(PlanChunk),
 }
 
 struct Session {
     kind: SessionKind,
     /// The changes that the peer holds or was sent. `None` until a two-way peer has sent its inventory.
     known_tags: Option<BTreeSet<ChangeTag>>,
+    /// The chunk that the peer expects next.
+    next_position: Option<ChunkPosition>,
     inventory_sent_at: Option<MissionTime>,
     budget_start: MissionTime,
     sent_bytes: usize,
@@ -55,6 +57,7 @@ pub struct Plans {
     registry_inputs: (Hash, Vec<OperationId>),
     /// The newest session with each peer, open or not.
     sessions: BTreeMap<NodeId, Session>,
+    chunk_buffers: BTreeMap<NodeId, ChunkBuffer>,
 }
 
 impl Plans {
@@ -75,6 +78,7 @@ impl Plans {
             written_revision: 0,
             registry_inputs: Default::default(),
             sessions: BTreeMap::new(),
+            chunk_buffers: BTreeMap::new(),
         };
         plans.follow_registry(replica);
         for signed in stored {
@@ -167,16 +171,26 @@ impl Plans {
         let previous_tags = self.sessions.remove(&peer).and_then(|session| session.known_tags);
         let known_tags =
             (kind == SessionKind::OneWayPass).then(|| previous_tags.filter(is_incomplete).unwrap_or_default());
-        self.sessions
-            .insert(peer, Session { kind, known_tags, inventory_sent_at: None, budget_start: now, sent_bytes: 0 });
+        self.sessions.insert(
+            peer,
+            Session {
+                kind,
+                known_tags,
+                next_position: None,
+                inventory_sent_at: None,
+                budget_start: now,
+                sent_bytes: 0,
+            },
+        );
     }
 
     pub(crate) fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: PlanMessage) {
         let session = self.sessions.get_mut(&peer);
         match message {
-            PlanMessage::Inventory(tags) => {
+            PlanMessage::Inventory(tags, next_position) => {
                 if let Some(session) = session {
                     session.known_tags = Some(tags.into_iter().take(MAX_PLAN_CHANGE_COUNT).collect());
+                    session.next_position = next_position;
                 }
             }
             PlanMessage::Change(signed) => {
@@ -184,6 +198,13 @@ impl Plans {
                     record_tag(tags, signed.change.compute_hash(), &self.changes);
                 }
                 self.insert_change(now, signed);
+            }
+            PlanMessage::Chunk(chunk) => {
+                let Some(encoded) = self.chunk_buffers.entry(peer).or_default().insert_chunk(chunk) else { return };
+                match codec::decode(&encoded) {
+                    Ok(signed) => self.handle_message(now, peer, PlanMessage::Change(signed)),
+                    Err(error) => tracing::debug!(%peer, %error, "dropped a plan change whose chunks do not decode"),
+                }
             }
         }
     }
@@ -195,7 +216,8 @@ impl Plans {
         }
         if session.kind != SessionKind::OneWayPass && !is_within(session.inventory_sent_at, PASS_INTERVAL_MS, now) {
             session.inventory_sent_at = Some(now);
-            return Some(PlanMessage::Inventory(list_tags(&self.changes).collect()));
+            let next_position = self.chunk_buffers.get(&peer).and_then(ChunkBuffer::get_next_position);
+            return Some(PlanMessage::Inventory(list_tags(&self.changes).collect(), next_position));
         }
         let (budget_bytes, interval_ms) = match session.kind {
             SessionKind::Wan => (WAN_BUDGET_BYTES, WAN_BUDGET_INTERVAL_MS),
@@ -206,9 +228,19 @@ impl Plans {
         }
         let tags = session.known_tags.as_mut().filter(|_| session.sent_bytes < budget_bytes)?;
         let (hash, signed) = self.changes.list_changes().rfind(|(hash, _)| !tags.contains(&get_tag(*hash)))?;
-        record_tag(tags, hash, &self.changes);
-        session.sent_bytes += codec::get_encoded_size(signed);
-        Some(PlanMessage::Change(signed.clone()))
+        let (message, is_complete) =
+            if session.kind == SessionKind::TwoWayPass && codec::get_encoded_size(signed) > CHUNK_SIZE {
+                let chunk = PlanChunk::new(get_tag(hash), &codec::encode(signed), session.next_position);
+                session.next_position = chunk.get_next_position();
+                (PlanMessage::Chunk(chunk), session.next_position.is_none())
+            } else {
+                (PlanMessage::Change(signed.clone()), true)
+            };
+        if is_complete {
+            record_tag(tags, hash, &self.changes);
+        }
+        session.sent_bytes += codec::get_encoded_size(&message);
+        Some(message)
     }
 }
 

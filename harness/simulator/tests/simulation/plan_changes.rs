@@ -57,6 +57,22 @@ fn carry_change_without_wan_and_over_one_way_passes() {
     }
 }
 
+/// An uplink carries 15,000 bytes per pass, which is less than one change.
+#[test]
+fn resume_change_that_exceeds_one_pass() {
+    let plan = ContactPlan::new(create_plan(4, 60.0).get_contacts().iter().map(|contact| Contact {
+        end: contact.start.add_ms(60_000),
+        bytes_per_s: if contact.sender.is_center() { 250 } else { 8000 },
+        ..*contact
+    }));
+    let scenario = Scenario { actual: plan.clone(), plan, ..create_scenario(&[], Vec::new()) };
+    let mut simulation = start_with_planner(&scenario, Some(PlannerAction::Flood(3)));
+    simulation.run_to_hour(20.0);
+    for satellite in scenario.fleet.get_satellites() {
+        assert_eq!(simulation.get_relay(satellite).unwrap().get_plan_status().change_count, 3, "satellite {satellite}");
+    }
+}
+
 /// With a pass every 4 hours, deadlines for permanent contact would expire between any two passes.
 #[test]
 fn keep_view_and_delays_under_malicious_planner() {
