@@ -11,3 +11,9 @@ Each of these lists was cut at a bound after a sort that one party could win. Ea
 
 A corrected clock also left future times in two records. Future pass times delayed a new command by up to 15 one-way
 passes, and a future arrival time postponed flooding by the size of the step. Both are now corrected with the clock.
+
+## Unmetered work of a peer
+
+The test of a validator's flood once measured 0.52 of a core at the gateway, against a limit of 0.5 and a budget of 0.22 for its 6 s.
+Only the handler and the poll were charged. Decryption, decoding and the rest of the iteration now are too, and ten runs measured
+0.34 to 0.35. The remainder was not profiled; thread wake-ups are the likely cause.

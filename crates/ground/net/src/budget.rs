@@ -42,6 +42,18 @@ impl ProcessingBudget {
         ProcessingPermit { budget: self.clone(), _queue_permit: queue_permit }
     }
 
+    /// Runs the reader of the peer's connection, and charges the peer for the time that decryption and decoding take.
+    pub async fn run_metered<F: Future>(&self, reader: F) -> F::Output {
+        let mut reader = std::pin::pin!(reader);
+        std::future::poll_fn(|context| {
+            let start = Instant::now();
+            let result = reader.as_mut().poll(context);
+            self.add_cost(start, start.elapsed());
+            result
+        })
+        .await
+    }
+
     fn compute_delay(&self, now: Instant) -> Duration {
         self.refilled_at.lock().saturating_duration_since(now).saturating_sub(BURST_DURATION.div_f64(self.share))
     }

@@ -72,14 +72,14 @@ pub async fn serve_gateway(network: &Network, connection: Connection, peer: Node
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         }
     };
-    let read_messages = async {
+    let read_messages = budget.run_metered(async {
         loop {
             if let WanFrame::Message(message) = timeout(WAN_SILENCE_TIMEOUT, reader.read_message()).await?? {
                 let permit = budget.acquire_permit().await;
                 network.send_input(Input::WanMessage { peer, link_id, message, permit });
             }
         }
-    };
+    });
     tokio::select! {
         result = read_messages => result,
         () = send_heartbeats => Ok(()),
@@ -100,13 +100,13 @@ pub async fn serve_validator(
     let addresses = network.config.validators.iter().map(|peer| (peer.center, peer.number, peer.address));
     link.try_send_frame(Frame::encode_message(&FromGateway::ValidatorAddresses(addresses.collect())));
     network.send_input(Input::ValidatorConnected { log, validator, link });
-    let read_messages = async {
+    let read_messages = budget.run_metered(async {
         loop {
             let message = reader.read_message().await?;
             let permit = budget.acquire_permit().await;
             network.send_input(Input::ValidatorMessage { log, validator, message, permit });
         }
-    };
+    });
     tokio::select! {
         result = read_messages => result,
         _ = dropped => Ok(()),

@@ -151,9 +151,9 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
         let poll_start = Instant::now();
         let GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events } =
             self.node.poll_effects(self.host.clock.get_time());
-        let message_cost = poll_start.elapsed() / self.permits.len().max(1) as u32;
-        self.permits.drain(..).for_each(|permit| permit.record_cost(message_cost));
+        let poll_cost = poll_start.elapsed();
         self.host.commit_effects(writes, transmits, &events)?;
+        let dispatch_start = Instant::now();
         if events.iter().any(|event| matches!(event, NodeEvent::Head { .. })) {
             self.head.send_replace(self.node.get_snapshot());
         }
@@ -162,7 +162,10 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
         self.send_validator_messages(validator_messages);
         self.ledger_writer.submit_requests(log_requests);
         self.send_replies();
-        for input in self.host.wait_for_inputs(self.node.get_deadline()) {
+        let deadline = self.node.get_deadline();
+        let message_cost = (poll_cost + dispatch_start.elapsed()) / self.permits.len().max(1) as u32;
+        self.permits.drain(..).for_each(|permit| permit.record_cost(message_cost));
+        for input in self.host.wait_for_inputs(deadline) {
             self.handle_input(self.host.clock.get_time(), input);
         }
         Ok(())
