@@ -35,6 +35,8 @@ A second connection for votes was not built. Both connections share the link's q
 queue short solves all three, and needs no new message: the commit is the acknowledgement. So each origin has a paced window that holds
 its commit latency at a target.
 
+Leader broadcast stayed behind the switch `leader_broadcast` up to commit `10e8ad4`. It won no measurement, so it was then removed.
+
 ## What each change gains by itself
 
 Seven machines at 200 Mbit/s, closed loop, single runs of 5 to 8 s unless there is a range. Rows marked * used the first controller, with a

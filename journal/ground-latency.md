@@ -344,3 +344,6 @@ and 9, 5 and 17 s in those of the newer one.
 
 `six-centers` now misses its 25 ms. Its p99 rises with the wait for the host in all six runs, so they do not show how much of that is
 the code's. At saturation, some submissions wait much longer than before. Neither cause was isolated.
+
+`propose_early` was then removed: it saved 0.4 ms for 18% more CPU, and only where the leader does not pipeline by itself. Commit `10e8ad4` is the last one
+that was released with it.

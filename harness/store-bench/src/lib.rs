@@ -94,7 +94,7 @@ impl ForkBenchmark {
         })?;
         ensure!(found_index == fork_index, "found_index {found_index} differs from fork_index {fork_index}");
         let (search_bytes, search_round_trip_count) = (peer.exchanged_bytes, peer.request_count);
-        let ((), rollback_ms) = measure_ms(|| Ok(log.set_branch_aside(found_index)?))?;
+        let ((), rollback_ms) = measure_ms(|| Ok(log.detach_branch(found_index)?))?;
         let ((), fetch_ms) = measure_ms(|| fetch_branch(&mut log, &mut peer, &winning_checkpoint))?;
 
         drop(log);

@@ -31,6 +31,9 @@ impl From<FormatVersion> for u32 {
 
 /// A TOML file in which unknown keys are errors and paths are relative to the file.
 pub trait ConfigFile: Serialize + DeserializeOwned {
+    /// Top-level keys that files of earlier releases may hold. They are ignored.
+    const REMOVED_KEYS: &[&str] = &[];
+
     /// Returns the fields that hold paths.
     fn get_paths(&mut self) -> Vec<&mut PathBuf>;
 
@@ -41,7 +44,7 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
 
     /// Reads and validates the file, and resolves its paths against the file's directory.
     fn read_file(path: &Path) -> Result<Self, ConfigError> {
-        let mut config: Self = read_toml(path)?;
+        let mut config: Self = read_toml_without_keys(path, Self::REMOVED_KEYS)?;
         config.validate_fields().map_err(|reason| ConfigError::from_reason(path, reason))?;
         let directory = path.parent().unwrap_or(Path::new(""));
         for field in config.get_paths() {
@@ -57,7 +60,7 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
 
     /// Rewrites the file. `update` sees the paths as written, so relative paths stay relative.
     fn update_file(path: &Path, update: impl FnOnce(&mut Self)) -> Result<(), ConfigError> {
-        let mut config: Self = read_toml(path)?;
+        let mut config: Self = read_toml_without_keys(path, Self::REMOVED_KEYS)?;
         update(&mut config);
         config.write_file(path)
     }
@@ -81,7 +84,21 @@ pub fn write_text(path: &Path, text: &str) -> Result<(), ConfigError> {
 
 /// Parses a TOML file. The error names the file, the line and the key.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
-    toml::from_str(&read_text(path)?).map_err(|error| ConfigError::from_reason(path, error.to_string().trim_end()))
+    read_toml_without_keys(path, &[])
+}
+
+fn read_toml_without_keys<T: DeserializeOwned>(path: &Path, ignored_keys: &[&str]) -> Result<T, ConfigError> {
+    let text = read_text(path)?;
+    let parsed = toml::de::DeTable::parse(&text).and_then(|mut table| {
+        for key in ignored_keys {
+            table.get_mut().remove(*key);
+        }
+        T::deserialize(toml::de::Deserializer::from(table))
+    });
+    parsed.map_err(|mut error| {
+        error.set_input(Some(&text));
+        ConfigError::from_reason(path, error.to_string().trim_end())
+    })
 }
 
 /// Reads and validates `genesis.json`.

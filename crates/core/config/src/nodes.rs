@@ -76,16 +76,6 @@ pub struct ValidatorConfig {
     /// How fast the scrubber rereads and rehashes the stored log.
     #[serde(default = "ValidatorConfig::get_default_scrub_rate")]
     pub scrub_bytes_per_s: NonZeroU64,
-    /// A leader proposes small blocks early by itself where a round of votes takes 1.5 ms or more. This starts them one
-    /// sync earlier on a faster network too. Off by default, because there it gains 0.4 ms for 18% more CPU, and loses
-    /// where validators share cores. Set it only if that fraction of a millisecond matters. See `journal/ground-latency.md`.
-    #[serde(default)]
-    pub propose_early: bool,
-    /// Sends every submission through the leader, which spares the followers' uplinks. Off by default, because the
-    /// leader's link then limits the center to a fifth of its throughput. Set it on all validators to compare the two
-    /// designs on your network. See `journal/ground-dissemination.md`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub leader_broadcast: bool,
     pub node: NodeFiles,
     /// Off by default, because it needs a location. It bounds the local disk and allows the center to be restored at
     /// another site, so set it on every validator in production. See `journal/retention.md`.
@@ -151,6 +141,8 @@ impl ValidatorConfig {
 }
 
 impl ConfigFile for ValidatorConfig {
+    const REMOVED_KEYS: &[&str] = &["propose_early", "leader_broadcast"];
+
     fn get_paths(&mut self) -> Vec<&mut PathBuf> {
         let location = self.archive.as_mut().map(|archive| &mut archive.location);
         let directory = location.filter(|location| !location.to_string_lossy().contains("://"));
@@ -349,6 +341,20 @@ mod tests {
         let path = directory.path().join("node.toml");
         write_text(&path, text).unwrap();
         (directory, path)
+    }
+
+    #[test]
+    fn ignore_removed_validator_keys_and_reject_unknown_ones() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read_with = |line: &str| {
+            let node = "node = { genesis = 'g', key = 'k', data_directory = 'd', clock = 'c' }";
+            let text = format!("{line}\nversion = 1\ncenter = 1001\nnumber = 1\nlisten = '127.0.0.1:1'\n{node}");
+            write_text(file.path(), &text).unwrap();
+            ValidatorConfig::read_file(file.path())
+        };
+        assert_eq!(read_with("propose_early = false\nleader_broadcast = true").unwrap(), read_with("").unwrap());
+        let message = read_with("propose_late = true").unwrap_err().to_string();
+        assert!(message.contains("propose_late") && message.contains("line 1"), "{message}");
     }
 
     #[test]

@@ -19,42 +19,42 @@ const MIN_QUEUE_WEIGHT: usize = 1 << 20;
 /// Up to this waiting weight the load is light. A client may also have this much in urgent submissions at any load.
 const LIGHT_LOAD_WEIGHT: usize = 16 << 10;
 
-struct Waiter<Ticket> {
-    ticket: Ticket,
+struct Waiter<ReplyAddress> {
+    address: ReplyAddress,
     submission: SharedSubmission,
     /// When the submission entered the send window.
     released_at: Option<Duration>,
 }
 
-struct ClientWaiters<Ticket> {
+struct ClientWaiters<ReplyAddress> {
     /// By sequence number. Retries and conflicting submissions share one.
-    uncommitted: BTreeMap<u64, Vec<Waiter<Ticket>>>,
+    uncommitted: BTreeMap<u64, Vec<Waiter<ReplyAddress>>>,
     /// Includes the client's waiters in [`Admission::uncertified`].
     weight: usize,
 }
 
 /// A committed submission that waits for a receipt of at least `size`.
-struct Uncertified<Ticket> {
+struct Uncertified<ReplyAddress> {
     size: u64,
-    waiter: Waiter<Ticket>,
+    waiter: Waiter<ReplyAddress>,
     placement: Option<Placement>,
 }
 
-pub(crate) struct Admission<Ticket> {
+pub(crate) struct Admission<ReplyAddress> {
     max_weight: usize,
     max_small_weight: usize,
     weight: usize,
-    clients: BTreeMap<PrincipalId, ClientWaiters<Ticket>>,
+    clients: BTreeMap<PrincipalId, ClientWaiters<ReplyAddress>>,
     /// The submissions that wait for `window`. One whose waiter is gone is dropped at its turn.
     backlog: FairQueue,
     pub window: SendWindow,
     /// In ascending order of size.
-    uncertified: VecDeque<Uncertified<Ticket>>,
+    uncertified: VecDeque<Uncertified<ReplyAddress>>,
     /// Drained before the next input.
-    pub replies: VecDeque<Reply<Ticket>>,
+    pub replies: VecDeque<Reply<ReplyAddress>>,
 }
 
-impl<Ticket> Admission<Ticket> {
+impl<ReplyAddress> Admission<ReplyAddress> {
     pub fn new(limits: &Limits) -> Self {
         Self {
             max_weight: limits.max_waiting_weight,
@@ -112,7 +112,7 @@ impl<Ticket> Admission<Ticket> {
             let waiters = self.clients.get_mut(&submission.get_client());
             let waiters = waiters.and_then(|waiters| waiters.uncommitted.get_mut(&submission.get_sequence()));
             let is_queued =
-                |waiter: &&mut Waiter<Ticket>| waiter.released_at.is_none() && waiter.submission == submission;
+                |waiter: &&mut Waiter<ReplyAddress>| waiter.released_at.is_none() && waiter.submission == submission;
             if let Some(waiter) = waiters.into_iter().flatten().find(is_queued) {
                 waiter.released_at = Some(now);
                 weight += submission.get_weight();
@@ -136,13 +136,13 @@ impl<Ticket> Admission<Ticket> {
         !self.uncertified.is_empty()
     }
 
-    pub fn add_waiter(&mut self, ticket: Ticket, submission: SharedSubmission) {
+    pub fn add_waiter(&mut self, address: ReplyAddress, submission: SharedSubmission) {
         let create_waiters = || ClientWaiters { uncommitted: BTreeMap::new(), weight: 0 };
         let waiters = self.clients.entry(submission.get_client()).or_insert_with(create_waiters);
         waiters.weight += submission.get_weight();
         self.weight += submission.get_weight();
         waiters.uncommitted.entry(submission.get_sequence()).or_default().push(Waiter {
-            ticket,
+            address,
             submission,
             released_at: None,
         });
@@ -237,7 +237,7 @@ impl<Ticket> Admission<Ticket> {
         }
     }
 
-    fn release_waiter(&mut self, Waiter { ticket, submission, released_at }: Waiter<Ticket>, outcome: Outcome) {
+    fn release_waiter(&mut self, Waiter { address, submission, released_at }: Waiter<ReplyAddress>, outcome: Outcome) {
         if let Some(released_at) = released_at {
             self.window.record_removal(released_at, submission.get_weight());
         }
@@ -248,6 +248,6 @@ impl<Ticket> Admission<Ticket> {
         if waiters.weight == 0 {
             self.clients.remove(&client);
         }
-        self.replies.push_back(Reply { ticket, submission, outcome });
+        self.replies.push_back(Reply { address, submission, outcome });
     }
 }

@@ -20,11 +20,6 @@ pub struct Limits {
     pub max_waiting_weight: usize,
     /// How far a block's time may be from the local mission clock, in mission milliseconds.
     pub max_clock_difference_ms: u64,
-    /// A block that is not well filled waits until its parent is applied. With this it waits only for the parent's commit
-    /// certificate, and not for the sync of that certificate. `ValidatorConfig::propose_early` says when to set it.
-    pub propose_early: bool,
-    /// Sends every submission through the leader. `ValidatorConfig::leader_broadcast` says when to set it.
-    pub leader_broadcast: bool,
     /// Under light load, a submission up to this weight goes to the leader alone: that is one message instead of six.
     pub max_small_weight: usize,
     /// The time from the release of a submission to its commit, above which a validator sends less.
@@ -38,8 +33,6 @@ impl Default for Limits {
         Self {
             max_waiting_weight: 8 << 20,
             max_clock_difference_ms: 30_000,
-            propose_early: false,
-            leader_broadcast: false,
             max_small_weight: 5 << 10,
             target_latency: Duration::from_millis(30),
             base_timeout: Duration::from_millis(150),

@@ -4,8 +4,8 @@ use crate::{AppendedBatch, Message, SharedSubmission, SyncId, VerificationJob, W
 use orbital_protocol::{MissionTime, Receipt, SubmissionError, ValidatorId};
 use std::sync::Arc;
 
-/// An action for the driver. Process effects in order. `Ticket` tells the driver where a reply goes.
-pub enum Effect<Ticket> {
+/// An action for the driver. Process effects in order. `ReplyAddress` tells the driver where a reply goes.
+pub enum Effect<ReplyAddress> {
     Send {
         recipient: ValidatorId,
         message: Message,
@@ -26,13 +26,13 @@ pub enum Effect<Ticket> {
     Certified(Arc<Receipt>),
     /// A verified receipt that contradicts the log: the center has forked.
     Conflict(Receipt),
-    Reply(Reply<Ticket>),
+    Reply(Reply<ReplyAddress>),
 }
 
 /// The answer to one call of [`crate::Ledger::handle_submission`].
 #[derive(Debug)]
-pub struct Reply<Ticket> {
-    pub ticket: Ticket,
+pub struct Reply<ReplyAddress> {
+    pub address: ReplyAddress,
     pub submission: SharedSubmission,
     pub outcome: Outcome,
 }

@@ -280,7 +280,7 @@ impl Mempool {
     }
 
     /// Removes the submissions that arrived before `cutoff` and still lack a predecessor, or that nobody watches.
-    pub fn remove_stranded(&mut self, cutoff: Duration) {
+    pub fn remove_unwatched(&mut self, cutoff: Duration) {
         self.queues.retain(|_, queue| {
             let is_expired = |_: &u64, item: &mut Item| item.ready_at < cutoff;
             if let Some((&sequence, _)) =
@@ -320,13 +320,12 @@ impl Mempool {
     }
 
     /// Fills a block round-robin over the clients, so that a busy client cannot delay the others. Inline submissions
-    /// stop at `max_inline_weight`. Returns nothing if the block would weigh less than `min_weight` and hold nothing
+    /// stop at [`LOADED_BATCH_WEIGHT`]. Returns nothing if the block would weigh less than `min_weight` and hold nothing
     /// urgent. The result is sorted by client and sequence number.
     pub fn select_submissions(
         &mut self,
         now: Duration,
         min_weight: usize,
-        max_inline_weight: usize,
         get_next_sequence: impl Fn(PrincipalId) -> u64,
     ) -> Vec<SharedSubmission> {
         let first_client = PrincipalId(self.next_client);
@@ -340,7 +339,7 @@ impl Mempool {
                 let Some(Item { submission, origin, .. }) = items.next() else { continue 'turns };
                 let is_inline = self.is_inline(now, *origin, submission.get_client());
                 let is_full = weight + submission.get_weight() > MAX_BATCH_WEIGHT;
-                if is_full || is_inline && inline_weight >= max_inline_weight {
+                if is_full || is_inline && inline_weight >= LOADED_BATCH_WEIGHT {
                     // A client that has had part of its turn does not go first again.
                     let has_started_turn = weight + TURN_WEIGHT > turn_end;
                     next_client = next_client.or(Some(submission.get_client().0.wrapping_add(has_started_turn.into())));

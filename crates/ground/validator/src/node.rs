@@ -221,12 +221,7 @@ fn create_machine_config(
         peers: config.validators.iter().map(|peer| peer.number).collect(),
         identities: identities.iter().map(create_key).collect(),
         verifier,
-        limits: Limits {
-            max_clock_difference_ms,
-            propose_early: config.propose_early,
-            leader_broadcast: config.leader_broadcast,
-            ..defaults
-        },
+        limits: Limits { max_clock_difference_ms, ..defaults },
         heartbeat_interval: Some(HEARTBEAT_INTERVAL),
         progress_delay: clock.convert_to_wall_duration(Duration::from_secs(1)).min(MAX_PROGRESS_DELAY),
         anchor_grace_ms: 0,

@@ -230,8 +230,6 @@ impl ClusterWriter<'_> {
                     number,
                     listen,
                     scrub_bytes_per_s,
-                    propose_early: false,
-                    leader_broadcast: false,
                     node,
                     archive: None,
                     mirror: Default::default(),

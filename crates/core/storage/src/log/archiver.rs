@@ -34,7 +34,7 @@ pub struct Archiver {
 }
 
 impl Archiver {
-    /// Continues after the archive's head. Create a new archiver when `reader`'s branch is set aside.
+    /// Continues after the archive's head. Create a new archiver when `reader`'s branch is detached.
     pub fn open(reader: LogReader, archive: LogArchive, verifier: &RootVerifier) -> Result<Self, StorageError> {
         let log = reader.get_log_id();
         archive.check_owner(log, verifier)?;
@@ -133,7 +133,7 @@ impl Archiver {
         let Some(head) = &self.head else { return Ok(ArchiveProgress::Finished) };
         let manifest = shared.durable.lock().manifest.clone();
         let durable = &manifest.get_active_branch().state;
-        // A branch that was set aside needs its own bytes, which are in the same files as the common prefix.
+        // A branch that was detached needs its own bytes, which are in the same files as the common prefix.
         let fork_offsets =
             manifest.branches.iter().skip(1).map(|fork| fork.start_offsets[StreamKind::Records as usize]);
         let limit = fork_offsets

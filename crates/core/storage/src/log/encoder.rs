@@ -1,6 +1,6 @@
 //! The pure function from a log state and records to the next state and the bytes of every stream.
 //!
-//! Appending, scrubbing, repair and setting a branch aside all run this one function. The last three start from a
+//! Appending, scrubbing, repair and detaching a branch all run this one function. The last three start from a
 //! *snapshot* of the state, which is stored at the end of each *span* of about a megabyte of records.
 
 use super::format::{GROUP_LEAF_COUNT, GROUP_LEVEL, LOCATION_ITEM_BYTES, Location, STREAM_COUNT};

@@ -10,7 +10,7 @@ pub(super) struct Manifest {
     pub format: LogFormat,
     /// The record segments below this offset have been deleted, and are read from the archive.
     pub released_offset: u64,
-    /// Each branch forks from the one before it. The last is active, and the others have been set aside.
+    /// Each branch forks from the one before it. The last is active, and the others have been detached.
     pub branches: Vec<BranchRecord>,
 }
 

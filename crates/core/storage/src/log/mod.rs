@@ -2,7 +2,7 @@
 //!
 //! | Handle | Thread | Does |
 //! |---|---|---|
-//! | [`EntryLog`] | one appender | hashes and buffers committed batches; sets a losing branch aside |
+//! | [`EntryLog`] | one appender | hashes and buffers committed batches; detaches a losing branch |
 //! | [`LogSyncer`] | background | writes and syncs the buffers, then commits the manifest |
 //! | [`LogReader`] | any | entries, tree nodes and lookups |
 //! | [`Scrubber`] | background | rehashes stored entries and repairs damage |
@@ -140,7 +140,7 @@ impl EntryLog {
         LogSyncer(self.shared.clone())
     }
 
-    /// The branches that were set aside, oldest first.
+    /// The branches that were detached, oldest first.
     pub fn get_orphaned_branches(&self) -> &[OrphanedBranch] {
         &self.orphaned_branches
     }
@@ -162,7 +162,7 @@ impl EntryLog {
         self.state.get_next_sequence(client)
     }
 
-    /// The marker of the newest append. Empty for a new log and after [`Self::set_branch_aside`].
+    /// The marker of the newest append. Empty for a new log and after [`Self::detach_branch`].
     pub fn get_marker(&self) -> Vec<u8> {
         self.branch.tip.read().marker.clone()
     }
@@ -217,7 +217,7 @@ impl EntryLog {
     ///
     /// The new branch ends before the submission that holds the last common entry, because the winner's version of
     /// that submission may have more entries. Readers and scrubbers of the new branch must be obtained afresh.
-    pub fn set_branch_aside(&mut self, fork_index: u64) -> Result<(), StorageError> {
+    pub fn detach_branch(&mut self, fork_index: u64) -> Result<(), StorageError> {
         if fork_index >= self.get_size() {
             return Err(StorageError::IndexOutOfRange { index: fork_index, size: self.get_size() });
         }

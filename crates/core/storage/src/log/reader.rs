@@ -13,7 +13,7 @@ const SCAN_BYTES: usize = 256 << 10;
 
 /// Read access to one branch of a log, from any thread. It sees every append, also before the append is durable.
 ///
-/// Every byte that it returns has passed a checksum. A reader stays on its branch when that branch is set aside.
+/// Every byte that it returns has passed a checksum. A reader stays on its branch when that branch is detached.
 #[derive(Clone)]
 pub struct LogReader {
     pub(super) branch: Arc<Branch>,

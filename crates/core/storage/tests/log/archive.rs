@@ -192,9 +192,9 @@ fn archive_winner_and_keep_losing_branch_local() {
     archive_log(&log, &store, &create_snapshot(&loser, 4000)).unwrap();
     let snapshot = create_snapshot(&winner, winner.get_size());
     assert_eq!(open_archiver(&log, &store).upload_records(&snapshot).unwrap(), ArchiveProgress::MissingAnchor);
-    assert!(matches!(log.set_branch_aside(10), Err(StorageError::ForkBelowArchive { .. })));
+    assert!(matches!(log.detach_branch(10), Err(StorageError::ForkBelowArchive { .. })));
 
-    log.set_branch_aside(4000).unwrap();
+    log.detach_branch(4000).unwrap();
     fetch_branch(&mut log, &mut create_peer(&winner), &winner.compute_checkpoint(winner.get_size())).unwrap();
     log.get_syncer().sync_log().unwrap();
     archive_log(&log, &store, &snapshot).unwrap();

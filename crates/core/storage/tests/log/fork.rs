@@ -43,7 +43,7 @@ fn resolve_repeated_forks_and_keep_losing_branches_readable() {
             assert_eq!(find_first_difference(&log.get_reader(), &mut peer, &checkpoint).unwrap(), Some(fork_index));
 
             let old_reader = log.get_reader();
-            log.set_branch_aside(fork_index).unwrap();
+            log.detach_branch(fork_index).unwrap();
             fetch_branch(&mut log, &mut peer, &checkpoint).unwrap();
             active.assert_matches(&old_reader);
             winner.assert_matches(&log.get_reader());
@@ -83,7 +83,7 @@ fn fetch_winner_that_extends_last_common_submission() {
     let (mut peer, checkpoint) = (create_peer(&winner), winner.compute_checkpoint(fork_index + 1));
     let mut log = create_log(&FaultyDisk::new(0), &loser);
     assert_eq!(find_first_difference(&log.get_reader(), &mut peer, &checkpoint).unwrap(), Some(fork_index));
-    log.set_branch_aside(fork_index).unwrap();
+    log.detach_branch(fork_index).unwrap();
     fetch_branch(&mut log, &mut peer, &checkpoint).unwrap();
     winner.assert_matches(&log.get_reader());
 }
@@ -115,7 +115,7 @@ fn reject_lying_peer_at_every_step() {
         let result = find_first_difference(&log.get_reader(), &mut create_lying_peer(honest_count), &checkpoint);
         assert!(matches!(result, Err(TransferError::Source(SourceFault::TreeMismatch { .. }))), "{result:?}");
     }
-    log.set_branch_aside(1233).unwrap();
+    log.detach_branch(1233).unwrap();
     let size = log.get_size();
     for checkpoint in [checkpoint, winner.compute_checkpoint(1234)] {
         assert!(matches!(
@@ -178,7 +178,7 @@ fn answer_out_of_range_requests_as_unavailable() {
 }
 
 #[test]
-fn set_branch_aside_atomically_under_power_loss() {
+fn detach_branch_atomically_under_power_loss() {
     let loser = Model::create_with_size(9, 2000);
     let mut prefix = loser.clone();
     prefix.truncate_to_size(1499);
@@ -186,7 +186,7 @@ fn set_branch_aside_atomically_under_power_loss() {
         let disk = FaultyDisk::new(seed);
         let mut log = create_log(&disk, &loser);
         disk.schedule_power_loss(seed % 24);
-        let is_acknowledged = log.set_branch_aside(1500).is_ok();
+        let is_acknowledged = log.detach_branch(1500).is_ok();
         disk.cycle_power();
         let log = open_log(&disk);
         match log.get_orphaned_branches() {
@@ -201,10 +201,10 @@ fn set_branch_aside_atomically_under_power_loss() {
 }
 
 #[test]
-fn set_branch_aside_without_reading_or_rewriting_it() {
+fn detach_branch_without_reading_or_rewriting_it() {
     let (disk, loser) = (FaultyDisk::new(0), Model::create_with_size(10, 60_000));
     let mut log = create_log(&disk, &loser);
     let transferred_bytes = disk.get_transferred_bytes();
-    log.set_branch_aside(1000).unwrap();
+    log.detach_branch(1000).unwrap();
     assert!(disk.get_transferred_bytes() - transferred_bytes < 200_000);
 }

@@ -11,7 +11,7 @@ const IDLE_CERTIFICATION_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a share that no client waits for may wait for the next vote.
 const MAX_SHARE_DELAY: Duration = Duration::from_millis(5);
 
-impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
+impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     pub(super) fn publish_share(&mut self, size: u64, root: Hash, waiting_validators: ValidatorMask) {
         let share = self.shares.sign_checkpoint(size, root);
         self.handle_share(self.own_id, share);

@@ -17,7 +17,7 @@ const MAX_ADMISSION_JOB_COUNT: usize = 6;
 const SHARED_PEER_WEIGHT: usize = 24 << 20;
 const RESERVED_PEER_WEIGHT: usize = 2 << 20;
 /// How long a submission may wait in the mempool for a missing predecessor.
-const STRANDED_TIMEOUT: Duration = Duration::from_secs(10);
+const UNWATCHED_TIMEOUT: Duration = Duration::from_secs(10);
 /// The weight of the overdue submissions that are shown to all validators at a time. More would congest a slow link.
 const MAX_OVERDUE_WEIGHT: usize = 32 << 10;
 /// Retransmissions are this many of their transmission times apart, so that they cannot sustain a congestion.
@@ -25,22 +25,22 @@ const RETRANSMISSION_SPACING: u32 = 16;
 /// A validator that finds the leader slow shows the others this many submissions per timeout.
 const PROBE_COUNT_PER_TIMEOUT: u32 = 4;
 
-impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
-    /// Starts work on a client's submission. Exactly one [`Effect::Reply`] with `ticket` follows, once a quorum is
+impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
+    /// Starts work on a client's submission. Exactly one [`Effect::Reply`] with `address` follows, once a quorum is
     /// reachable. The driver has authenticated the caller as the submission's client, whose share of the queue it takes.
-    pub fn handle_submission(&mut self, ticket: Ticket, submission: SharedSubmission) {
+    pub fn handle_submission(&mut self, address: ReplyAddress, submission: SharedSubmission) {
         self.has_new_input = true;
         let (client, sequence) = (submission.get_client(), submission.get_sequence());
         let next_sequence = self.log.get_next_sequence(client);
         if let Err(rejection) = self.check_admission(&submission, next_sequence) {
             return self.admission.replies.push_back(Reply {
-                ticket,
+                address,
                 submission,
                 outcome: Outcome::Rejected(rejection),
             });
         }
         let is_express = self.admission.is_express(&submission);
-        self.admission.add_waiter(ticket, submission.clone());
+        self.admission.add_waiter(address, submission.clone());
         if sequence < next_sequence {
             self.admission.mark_sequences_used(client, next_sequence, self.get_size());
         } else if self.mempool.contains_submission(&submission) {
@@ -48,13 +48,12 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         } else if is_express {
             self.unverified.push_submission(Origin { peer: None, is_disseminated: false }, submission);
         } else {
-            let origin = Origin { peer: None, is_disseminated: !self.limits.leader_broadcast };
-            self.admission.queue_submission(origin, submission);
+            self.admission.queue_submission(Origin { peer: None, is_disseminated: true }, submission);
         }
     }
 
     /// Returns the remaining reply of every submission, for a driver that stops.
-    pub fn cancel_submissions(&mut self) -> impl Iterator<Item = Reply<Ticket>> {
+    pub fn cancel_submissions(&mut self) -> impl Iterator<Item = Reply<ReplyAddress>> {
         self.admission.reject_all(&Rejection::NotReady);
         self.admission.replies.drain(..)
     }
@@ -202,7 +201,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
         let timeout = self.replica.get_status().timeout;
         let interval = timeout / 2;
         if self.is_due(self.inspect_mempool_at) {
-            self.mempool.remove_stranded(self.now.saturating_sub(STRANDED_TIMEOUT));
+            self.mempool.remove_unwatched(self.now.saturating_sub(UNWATCHED_TIMEOUT));
             let overdue = self.mempool.list_overdue(self.now.saturating_sub(interval));
             let oldest = split_by_weight(overdue.iter().cloned(), MAX_OVERDUE_WEIGHT).next();
             // The first message to the leader may have been lost.

@@ -70,7 +70,7 @@ pub fn compute_consensus_instance(context: &CryptoContext, log: LogId) -> orbita
 }
 
 /// One validator's state for one log. The crate documentation has the driver contract.
-pub struct Ledger<Log, Ticket> {
+pub struct Ledger<Log, ReplyAddress> {
     log_id: LogId,
     own_id: ValidatorId,
     validator_count: usize,
@@ -82,12 +82,12 @@ pub struct Ledger<Log, Ticket> {
     log: Log,
     replica: Replica<Batch>,
     /// Drained before the next input.
-    effects: VecDeque<Effect<Ticket>>,
+    effects: VecDeque<Effect<ReplyAddress>>,
     /// Whether anything has happened since the last pass over timers, queues and the proposal slot.
     has_new_input: bool,
     failure: Option<LedgerError>,
 
-    admission: Admission<Ticket>,
+    admission: Admission<ReplyAddress>,
     /// Bounded by `admission` for clients and by `unverified_weights` for peers.
     unverified: FairQueue,
     unverified_weights: PeerWeights,
@@ -130,7 +130,7 @@ pub struct Ledger<Log, Ticket> {
     transfer: Option<transfer::Transfer>,
 }
 
-impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
+impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     /// Starts from the durable `log` and the records of the write-ahead log. `nonce` is a fresh random number.
     pub fn new(
         now: Duration,
@@ -268,7 +268,7 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
     }
 
     /// Returns the next effect, or the failure that ends this ledger.
-    pub fn poll_effect(&mut self) -> Result<Option<Effect<Ticket>>, LedgerError> {
+    pub fn poll_effect(&mut self) -> Result<Option<Effect<ReplyAddress>>, LedgerError> {
         if self.effects.is_empty() && std::mem::take(&mut self.has_new_input) {
             self.drain_replica();
             self.restore_proposals();

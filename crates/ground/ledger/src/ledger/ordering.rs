@@ -17,7 +17,7 @@ const MAX_WEIGHT_STEP_COUNT: usize = 3;
 /// A lighter block is hashed in less time than a job costs.
 const MIN_PREPARED_WEIGHT: usize = 32 << 10;
 
-impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
+impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     pub(super) fn drain_replica(&mut self) {
         let view = self.replica.get_status().view;
         if self.observed_view != view {
@@ -80,13 +80,9 @@ impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
                 let in_flight_weight: usize = slot.ancestors.iter().map(|block| block.payload.get_weight()).sum();
                 let is_due = in_flight_weight <= crate::pacing::MAX_PACED_WEIGHT
                     && self.pacer.is_block_due(self.now, is_parent_certified);
-                let in_flight_count =
-                    if is_due || (self.limits.propose_early && is_parent_certified) { 0 } else { slot.ancestors.len() };
+                let in_flight_count = if is_due { 0 } else { slot.ancestors.len() };
                 let min_weight = LOADED_BATCH_WEIGHT * in_flight_count.min(MAX_WEIGHT_STEP_COUNT);
-                let max_inline_weight = if self.limits.leader_broadcast { usize::MAX } else { LOADED_BATCH_WEIGHT };
-                self.mempool.select_submissions(self.now, min_weight, max_inline_weight, |client| {
-                    tip.get_next_sequence(&self.log, client)
-                })
+                self.mempool.select_submissions(self.now, min_weight, |client| tip.get_next_sequence(&self.log, client))
             };
             if submissions.is_empty() {
                 return;

@@ -33,7 +33,7 @@ pub(super) struct PartialProposal {
     is_run_requested: Vec<bool>,
 }
 
-impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
+impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     /// Replaces a proposal by its compact form, if it has one. `recipient` is `None` for a broadcast.
     pub(super) fn compress_message(
         &mut self,

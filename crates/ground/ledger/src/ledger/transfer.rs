@@ -47,7 +47,7 @@ impl Transfer {
     }
 }
 
-impl<Log: LedgerLog, Ticket> Ledger<Log, Ticket> {
+impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     /// Returns the tree toward which [`Self::handle_records`] needs records now. Call it after draining the effects.
     pub fn get_catch_up_target(&self) -> Option<Checkpoint> {
         let transfer = self.transfer.as_ref().filter(|transfer| transfer.unsynced_bytes < MAX_UNSYNCED_BYTES)?;

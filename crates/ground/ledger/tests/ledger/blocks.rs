@@ -119,7 +119,7 @@ fn replace_leader_that_censors_one_client_while_serving_others() {
         network.run_for(Duration::from_millis(10));
         network.now = end;
     }
-    assert!(network.replies.iter().any(|reply| reply.ticket == ValidatorId(5) && is_committed(&reply.outcome)));
+    assert!(network.replies.iter().any(|reply| reply.address == ValidatorId(5) && is_committed(&reply.outcome)));
     assert_eq!(network.get_status(ValidatorId(5)).view, 2);
 }
 
@@ -163,33 +163,6 @@ fn refuse_child_of_block_with_maximum_sequence_number() {
     network.filter = Box::new(|_, _, message| Some(message));
     network.run_for(Duration::from_secs(10));
     assert_eq!(network.get_status(ValidatorId(2)).size, 2);
-}
-
-#[test]
-fn propose_small_block_before_parent_is_applied_only_with_propose_early() {
-    for propose_early in [false, true] {
-        let mut network = Network::start_with_limits(1, Limits { propose_early, ..Limits::default() });
-        let (sender, leader_messages) = std::sync::mpsc::channel();
-        network.filter = Box::new(move |source, recipient, message| {
-            match &message {
-                _ if (source, recipient) != (LEADER, ValidatorId(2)) => {}
-                Message::Consensus(orbital_bft::Message::Proposal { .. }) => sender.send("proposal").unwrap(),
-                Message::Share(_) => sender.send("share").unwrap(),
-                _ => {}
-            }
-            Some(message)
-        });
-        network.submit_at(ValidatorId(2), network.create_submission(CLIENTS[0], 0, 8));
-        let has_proposed = (0..100_000).any(|_| {
-            network.run_for(Duration::from_micros(10));
-            leader_messages.try_recv().is_ok()
-        });
-        assert!(has_proposed);
-        network.submit_at(LEADER, network.create_submission(CLIENTS[1], 0, 8));
-        network.run_until_idle();
-        assert_eq!(leader_messages.try_recv(), Ok(if propose_early { "proposal" } else { "share" }));
-        network.check_logs();
-    }
 }
 
 #[test]

@@ -18,13 +18,11 @@ fn create_large_submission(network: &Network, sequence: u64) -> SharedSubmission
 }
 
 #[test]
-fn send_payload_from_origin_unless_leader_broadcasts() {
-    for (leader_broadcast, expected) in [(false, [0, 0, 6, 0, 0, 0, 0]), (true, [6, 0, 1, 0, 0, 0, 0])] {
-        let mut network = Network::start_with_limits(1, Limits { leader_broadcast, ..Limits::default() });
-        assert!(is_committed(&network.submit_and_run(ValidatorId(3), create_large_submission(&network, 0))));
-        assert_eq!(count_sent_copies(&mut network), expected);
-        network.check_logs();
-    }
+fn send_payload_from_origin_only() {
+    let mut network = Network::start(1);
+    assert!(is_committed(&network.submit_and_run(ValidatorId(3), create_large_submission(&network, 0))));
+    assert_eq!(count_sent_copies(&mut network), [0, 0, 6, 0, 0, 0, 0]);
+    network.check_logs();
 }
 
 #[test]

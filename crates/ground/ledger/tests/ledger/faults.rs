@@ -7,9 +7,9 @@ use rand::RngExt;
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 /// Each client sends its oldest unacknowledged submissions to a random validator, over and over.
-fn run_random_schedule(seed: u64, propose_early: bool, byte_counts: &[usize]) {
+fn run_random_schedule(seed: u64, byte_counts: &[usize]) {
     const SUBMISSION_COUNT: u64 = 30;
-    let mut network = Network::start_with_limits(seed, Limits { propose_early, ..Limits::default() });
+    let mut network = Network::start(seed);
     network.loss = [0.0, 0.02, 0.2][seed as usize % 3];
     let get_next_sequence = |network: &Network, client| {
         let is_final = |reply: &&Reply<_>| !matches!(reply.outcome, Outcome::Rejected(_));
@@ -59,10 +59,8 @@ fn run_random_schedule(seed: u64, propose_early: bool, byte_counts: &[usize]) {
 #[test]
 fn lose_and_duplicate_nothing_under_random_faults() {
     let seed_count = std::env::var("ORBITAL_SEED_COUNT").map_or(60, |count| count.parse().unwrap());
-    for propose_early in [false, true] {
-        for byte_counts in [&[8][..], &[6_000, 6_000, 8, 40_000, 8]] {
-            (0..seed_count).for_each(|seed| run_random_schedule(seed, propose_early, byte_counts));
-        }
+    for byte_counts in [&[8][..], &[6_000, 6_000, 8, 40_000, 8]] {
+        (0..seed_count).for_each(|seed| run_random_schedule(seed, byte_counts));
     }
 }
 

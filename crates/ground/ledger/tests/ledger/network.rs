@@ -57,7 +57,6 @@ pub struct Network {
     /// Each message, sync and job takes from 100 microseconds to this.
     pub max_delay_us: u64,
     pub links: [Link; 7],
-    limits: Limits,
     pub replies: Vec<Reply<ValidatorId>>,
     pub chunk_count: usize,
     pub disks: BTreeMap<ValidatorId, Disk>,
@@ -70,10 +69,6 @@ pub struct Network {
 impl Network {
     /// Returns a center that has elected validator 1 and is idle.
     pub fn start(seed: u64) -> Self {
-        Self::start_with_limits(seed, Limits::default())
-    }
-
-    pub fn start_with_limits(seed: u64, limits: Limits) -> Self {
         let mut spec = FleetSpec::new(4, 1);
         spec.principals.truncate(3);
         for client in ALL_CLIENTS.map(PrincipalId) {
@@ -87,7 +82,6 @@ impl Network {
             loss: 0.0,
             max_delay_us: 1_000,
             links: Default::default(),
-            limits,
             replies: Vec::new(),
             chunk_count: 0,
             disks: BTreeMap::new(),
@@ -106,7 +100,7 @@ impl Network {
             context: self.fleet.context.clone(),
             registry: self.fleet.genesis.registry.clone(),
             signer: self.fleet.create_signer(KeyOwner::Validator(LOG, id)),
-            limits: self.limits,
+            limits: Limits::default(),
         };
         let Disk { log, wal, .. } = self.disks.entry(id).or_default().clone();
         self.ledgers.insert(id, Ledger::new(self.now, config, log, wal, self.random.random()).unwrap());

@@ -28,11 +28,13 @@ impl SubmissionReply {
         Self::Answer(SubmissionAnswer::new(signed, Err(refusal)))
     }
 
-    pub(crate) fn from_ledger<Ticket>(Reply { ticket, submission, outcome }: Reply<Ticket>) -> (Ticket, Self) {
+    pub(crate) fn from_ledger<ReplyAddress>(
+        Reply { address, submission, outcome }: Reply<ReplyAddress>,
+    ) -> (ReplyAddress, Self) {
         let result = match outcome {
             Outcome::Committed { placement, .. } => Ok(Run::new(&submission, placement)),
             Outcome::SequenceUsed { .. } | Outcome::Rejected(Rejection::Closed) => {
-                return (ticket, Self::Lookup(submission));
+                return (address, Self::Lookup(submission));
             }
             Outcome::Rejected(Rejection::Overloaded) => Err(Refusal::Overloaded),
             Outcome::Rejected(Rejection::NotReady) => Err(Refusal::NotReady),
@@ -41,7 +43,7 @@ impl SubmissionReply {
             }
             Outcome::Rejected(rejection) => Err(Refusal::Invalid(rejection.to_string())),
         };
-        (ticket, Self::Answer(SubmissionAnswer::new(&submission, result)))
+        (address, Self::Answer(SubmissionAnswer::new(&submission, result)))
     }
 }
 

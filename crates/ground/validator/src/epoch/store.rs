@@ -133,7 +133,7 @@ impl EpochLog for StoredLog {
 
     fn set_branch_aside(&mut self, fork_index: u64) -> Result<(), SourceError> {
         let mut orphaned_branch_count = self.epoch.orphaned_branch_count.lock();
-        self.writer.set_branch_aside(fork_index)?;
+        self.writer.detach_branch(fork_index)?;
         self.epoch.maintenance.wake_signal.notify_one();
         (self.reader, *orphaned_branch_count) = (self.writer.get_reader(), self.writer.get_orphaned_branches().len());
         Ok(())
