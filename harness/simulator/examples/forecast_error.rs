@@ -5,7 +5,7 @@
 //! The error is relative to the whole wait from submission. A negative bias means that the forecast is early.
 
 use anyhow::Context;
-use orbital_forecast::{Estimate, Forecast, ForecastInput, Prerequisites, apply_link_reports, compute_forecasts};
+use orbital_forecast::{Estimate, FleetHealth, Forecast, ForecastInput, Prerequisites, compute_forecasts};
 use orbital_protocol::*;
 use orbital_scenario::{CommandKind, Distribution, Scenario, ScenarioCommand};
 use orbital_simulator::{Branch, Simulation, SimulationOptions};
@@ -33,7 +33,7 @@ fn main() -> anyhow::Result<()> {
             let delay_ms = now.get_ms_since(command.submit_time) / STEP_MS * STEP_MS;
             if DELAYS_MS.contains(&delay_ms) {
                 forecasts.extend(
-                    forecast_command(&simulation, &scenario, &extra_orders, index)
+                    forecast_command(&mut simulation, &scenario, &extra_orders, index)
                         .map(|forecast| (delay_ms, index, forecast)),
                 );
             }
@@ -111,27 +111,24 @@ fn add_loads(scenario: &mut Scenario, image_bytes: usize) -> ExtraOrders {
 
 /// Returns `None` for a command that is not logged, and for one of the scenario that is root-final already.
 fn forecast_command(
-    simulation: &Simulation,
+    simulation: &mut Simulation,
     scenario: &Scenario,
     extra_orders: &ExtraOrders,
     index: usize,
 ) -> Option<Forecast> {
     let (ScenarioCommand { center, satellite: target, .. }, now) = (scenario.commands[index], simulation.get_time());
-    let read_report = |center| Some((center, simulation.get_relay(center)?.get_link_report()));
-    let reports = Vec::from_iter(scenario.fleet.get_centers().filter_map(read_report));
+    let reports = simulation.collect_link_reports();
     let predecessor = extra_orders.get(&index).and_then(|order| order.predecessor);
     let first_index = index - usize::from(predecessor.is_some_and(|id| !simulation.get_observer().was_executed(id)));
     let registry = &simulation.get_client_head(center).state.registry;
+    let health = &FleetHealth::from_reports(now, registry, &scenario.plan, &reports);
     let read_progress = |index| {
         let entry = simulation.get_observer().get_command_entry(index)?;
-        let mut progress =
-            orbital_gateway::read_vote_progress(simulation.get_relay(center)?, now, entry.log, entry.index);
-        let miss_probability =
-            apply_link_reports(&mut progress.silent_nodes, &scenario.plan, &registry.committee, &reports, now);
-        Some((index, progress, miss_probability))
+        let progress = orbital_gateway::read_vote_progress(simulation.get_relay(center)?, now, entry.log, entry.index);
+        Some((index, progress))
     };
     let votes: Vec<_> = (first_index..=index).map(read_progress).collect::<Option<_>>()?;
-    let inputs = votes.iter().map(|(index, progress, miss_probability)| {
+    let inputs = votes.iter().map(|(index, progress)| {
         let input = ForecastInput {
             now,
             plan: &scenario.plan,
@@ -141,7 +138,7 @@ fn forecast_command(
             logged_at: scenario.commands[*index].submit_time,
             not_after: scenario.duration,
             progress,
-            miss_probability: *miss_probability,
+            health,
         };
         let prerequisites = extra_orders.get(index).map(|order| Prerequisites::from_order(order, &reports));
         (input, Prerequisites { predecessor: (*index > first_index).then_some(0), ..prerequisites.unwrap_or_default() })

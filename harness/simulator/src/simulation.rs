@@ -100,6 +100,11 @@ impl Simulation {
         self.space.get_relay(node)
     }
 
+    /// Returns each gateway's account of its passes, or `None` while it is down.
+    pub fn collect_link_reports(&mut self) -> BTreeMap<NodeId, Option<LinkReport>> {
+        self.space.collect_link_reports(&self.context)
+    }
+
     /// Returns the newest head that the clients of `center` have verified.
     pub fn get_client_head(&self, center: NodeId) -> &Arc<RootSnapshot> {
         self.ground.get_client_head(center)

@@ -23,8 +23,12 @@ def two_center_deployment(tmp_path):
 
 
 @pytest.fixture
-def offline_deployment(tmp_path):
+def slow_deployment(tmp_path):
+    yield from run_deployment(tmp_path, center_count=2, speed=60)
+
+
+@pytest.fixture
+def offline_deployment(slow_deployment):
     """Two centers without a link to the satellites, so that every command stays in progress."""
-    for deployment in run_deployment(tmp_path, center_count=2, speed=60):
-        deployment.kill_nodes("emulator")
-        yield deployment
+    slow_deployment.kill_nodes("emulator")
+    return slow_deployment

@@ -7,8 +7,8 @@ from conftest import BURN, format_plan, wait_until
 WARNING_S = 48 * 3600
 
 
-def test_follow_plan_change_and_warn_before_its_end(offline_deployment, page):
-    deployment, http = offline_deployment, offline_deployment.open_http("auditor")
+def test_follow_plan_change_and_warn_before_its_end(slow_deployment, page):
+    deployment, http = slow_deployment, slow_deployment.open_http("auditor")
     command_id = deployment.create_client("operator-1").issue_command(2, BURN)
 
     def read_remaining_s():

@@ -212,8 +212,13 @@ mod tests {
     #[test]
     fn forecast_root_finality_only_until_it_is_reached() {
         let estimate = Estimate { expected: Some(MissionTime(120_000)), late: None };
-        let forecast =
-            orbital_client::Forecast { root_final: estimate, uplinked: estimate, executed: estimate, warning: None };
+        let forecast = orbital_client::Forecast {
+            root_final: estimate,
+            uplinked: estimate,
+            executed: estimate,
+            warning: None,
+            awaited: None,
+        };
         let progress = CommandProgress { forecast: Some(forecast), ..Default::default() };
         let format = OrderFormat { utc: UtcScale::new(0), now: MissionTime(0) };
         let format_stage = |stage| format.format_forecast(progress, CommandClass::Hazardous, stage).unwrap();

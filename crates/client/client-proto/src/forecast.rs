@@ -1,17 +1,12 @@
 //! Collects the inputs of forecasts from gateways and ledgers.
 
 use crate::{Client, ClientError, CommandReport, CommandStage};
-use futures::future::join_all;
 use orbital_contact_plan::ContactPlan;
-use orbital_forecast::{Forecast, ForecastInput, Prerequisites, apply_link_reports, compute_forecasts};
-use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
+use orbital_forecast::{FleetHealth, Forecast, ForecastInput, Prerequisites, compute_forecasts};
 use orbital_protocol::*;
 use serde::Serialize;
 use std::collections::{BTreeMap, VecDeque, btree_map};
-use std::time::Duration;
 
-/// The forecast does without the report of a slower gateway.
-const LINK_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A gate keeps no more commands waiting, so a longer chain cannot be on board at once.
 const MAX_PREDECESSOR_COUNT: usize = 256;
 
@@ -107,10 +102,10 @@ impl Client {
         self.forecast_subjects(subjects, plan, now).await
     }
 
-    /// Returns the votes that the gateway of a command's center has seen. A routine command counts as final.
+    /// Returns the votes on a command that a gateway has seen. A routine command counts as final.
     pub async fn get_command_votes(&self, report: &CommandReport) -> Result<VoteProgress, ClientError> {
         let location = ForecastSubject::from_report(report, report.logged_at).location;
-        let progress = self.get_vote_progress(location.log.center, location).await?;
+        let progress = self.fetch_votes(location, &self.fetch_link_reports().await).await?;
         Ok(VoteProgress { is_final: progress.is_final || report.class == CommandClass::Routine, ..progress })
     }
 
@@ -126,15 +121,14 @@ impl Client {
             futures::join!(self.sort_with_predecessors(requested, now), self.fetch_link_reports());
         let (pending, finished): (Vec<_>, Vec<_>) =
             subjects?.into_iter().partition(|subject| subject.stage.is_under_way());
+        let health = &FleetHealth::from_reports(now, registry, plan, &link_reports);
         let mut votes = BTreeMap::new();
         for subject in &pending {
             if let btree_map::Entry::Vacant(entry) = votes.entry(subject.get_vote_key(registry)) {
-                let (log, _, is_routine) = *entry.key();
-                let mut progress = self.get_vote_progress(log.center, subject.location).await?;
+                let (.., is_routine) = *entry.key();
+                let mut progress = self.fetch_votes(subject.location, &link_reports).await?;
                 progress.is_final |= is_routine || subject.stage == CommandStage::Reported(OutcomeKind::Accepted);
-                let miss_probability =
-                    apply_link_reports(&mut progress.silent_nodes, plan, &registry.committee, &link_reports, now);
-                entry.insert((progress, miss_probability));
+                entry.insert(progress);
             }
         }
         let indexes: BTreeMap<_, _> = pending.iter().map(|subject| subject.id).zip(0..).collect();
@@ -145,10 +139,9 @@ impl Client {
         };
         let mut inputs = Vec::new();
         for subject @ &ForecastSubject { ref order, stage, location, logged_at, .. } in &pending {
-            let (ref progress, miss_probability) = votes[&subject.get_vote_key(registry)];
+            let progress = &votes[&subject.get_vote_key(registry)];
             let (center, target, not_after) = (location.log.center, order.satellite, order.get_start_deadline());
-            let input =
-                ForecastInput { now, plan, registry, center, target, logged_at, not_after, progress, miss_probability };
+            let input = ForecastInput { now, plan, registry, center, target, logged_at, not_after, progress, health };
             let prerequisites = Prerequisites {
                 predecessor: order.predecessor.and_then(|id| indexes.get(&id).copied()),
                 is_blocked: order.predecessor.is_some_and(|id| !indexes.contains_key(&id) && !has_run(id)),
@@ -160,7 +153,7 @@ impl Client {
         let forecasts = compute_forecasts(&inputs);
         let create_progress = |&index: &usize| CommandProgress {
             forecast: Some(forecasts[index]),
-            miss_probability: Some(inputs[index].0.miss_probability),
+            miss_probability: Some(health.miss_probability),
             image_sent_bytes: inputs[index].1.image.map(|(image, unsent_bytes)| image.size - unsent_bytes),
         };
         Ok(ids.iter().map(|id| indexes.get(id).map(create_progress).unwrap_or_default()).collect())
@@ -191,16 +184,5 @@ impl Client {
             sorted.extend(chain.into_iter().rev());
         }
         Ok(sorted)
-    }
-
-    async fn fetch_link_reports(&self) -> Vec<(NodeId, LinkReport)> {
-        let fetch_report = |center| async move {
-            let response = self.query_gateway(center, &GatewayRequest::GetLinkReport);
-            match self.limit_request(center, LINK_REPORT_TIMEOUT, response).await {
-                Ok(GatewayResponse::LinkReport(report)) => Some((center, report)),
-                _ => None,
-            }
-        };
-        join_all(self.list_centers().into_iter().map(fetch_report)).await.into_iter().flatten().collect()
     }
 }

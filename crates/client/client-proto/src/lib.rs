@@ -22,6 +22,7 @@ mod error;
 mod forecast;
 mod gateway;
 mod governance;
+mod health;
 mod latency;
 mod machine;
 mod mirror;
@@ -47,7 +48,10 @@ pub use gateway::GatewayCall;
 pub use machine::{ClientMachine, Clock, Effects, Job};
 pub use mirror_report::MirrorReport;
 pub use note::SignedNote;
-pub use orbital_forecast::{Estimate, Forecast, WindowWarning};
+pub use orbital_forecast::{
+    Awaited, Estimate, FleetHealth, Forecast, LinkReports, NodeHealth, NodeState, QuorumHealth, QuorumState,
+    WindowWarning,
+};
 pub use orbital_protocol::ledger::{EntryLocation, MirrorStatus, Refusal, ValidatorStatus};
 pub use proof::ProvenEntry;
 pub use read::VerifiedBatch;

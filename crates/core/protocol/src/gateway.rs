@@ -48,6 +48,8 @@ pub enum GatewayRequest {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum GatewayResponse {
     Status(GatewayStatus),
     /// `None`: the gateway's head is not newer than the client's.
@@ -68,7 +70,8 @@ pub enum GatewayResponse {
     },
     /// Check it against the requested digest.
     Dictionary(Vec<u8>),
-    LinkReport(LinkReport),
+    /// Tag 10 is reserved: it was a report without the results of passes.
+    LinkReport(LinkReport) = 11,
 }
 
 /// A gateway's own account of its state. Nothing in it is proven.

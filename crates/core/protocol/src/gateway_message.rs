@@ -1,7 +1,7 @@
 //! Messages between validators and gateways. Each one verifies on its own, so neither side trusts the other.
 
 use crate::{derive::*, *};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Validators repeat a message on each new connection until the root or an outcome has made it obsolete.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -90,11 +90,44 @@ pub struct VoteProgress {
     pub silent_nodes: Vec<NodeId>,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum PassResult {
+    /// The satellite answered the gateway.
+    Heard,
+    /// The gateway ran throughout the pass, and the satellite did not answer.
+    Missed,
+    /// The gateway has no record of an answer, and did not run throughout the pass.
+    GatewayDown,
+}
+
+/// What became of one planned two-way pass over a gateway's station.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PassObservation {
+    pub satellite: NodeId,
+    pub start: MissionTime,
+    pub end: MissionTime,
+    pub result: PassResult,
+}
+
 /// A gateway's unproven account of its recent passes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LinkReport {
-    /// When it first heard the satellite in each of its newest passes since its start, oldest first.
-    pub heard_passes: Vec<(NodeId, MissionTime)>,
+    /// The planned passes that have ended or been heard, ordered by their ends.
+    pub passes: Vec<PassObservation>,
+    /// When each satellite last answered, in a planned pass or not.
+    pub last_heard_at: BTreeMap<NodeId, MissionTime>,
+    /// The satellites whose votes it has lacked for a long time.
+    pub non_voting_satellites: Vec<NodeId>,
+    /// The other gateways that it is connected to.
+    pub connected_gateways: Vec<NodeId>,
     /// For each target and image whose transfer it has taken part in, the bytes that it had not sent in the last pass.
     pub unsent_image_bytes: Vec<(NodeId, BlobId, u32)>,
+}
+
+impl LinkReport {
+    /// How long a gateway keeps the result of a pass.
+    pub const PERIOD_MS: u64 = 3 * 86_400_000;
+    /// One antenna serves at most 480 passes of 8 minutes in that period.
+    pub const MAX_PASS_COUNT: usize = 1024;
 }

@@ -9,6 +9,7 @@ mod difference;
 mod draft;
 mod estimate;
 mod file;
+mod ground_passes;
 mod hdtn;
 mod ionrc;
 mod names;
@@ -24,6 +25,7 @@ pub use difference::{MAX_ADDED_CONTACTS_PER_HOUR, MAX_DIFFERENCE_CONTACT_COUNT, 
 pub use draft::{DraftError, FleetPlan};
 pub use estimate::{FinalityEstimate, WaitSummary, estimate_finality};
 pub use file::{ParseError, PlanContext, PlanFile, PlanFormat, ScheduledContact};
+pub use ground_passes::GroundPass;
 pub use names::NodeNames;
 pub use orbital_protocol::{MissionTime, NodeId};
 pub use pass_list::DEFAULT_BYTES_PER_S;

@@ -1,8 +1,8 @@
 //! Continues each trial from the uplink to the execution: image transfers, predecessors and execution times.
 
-use crate::{Estimate, Forecast, ForecastInput, TRIAL_COUNT, Trial, WindowWarning};
+use crate::{Awaited, Estimate, Forecast, ForecastInput, LinkReports, TRIAL_COUNT, Trial, WindowWarning};
 use orbital_contact_plan::Contact;
-use orbital_protocol::{BlobId, CommandAction, CommandOrder, LinkReport, MissionTime, NodeId};
+use orbital_protocol::{BlobId, CommandAction, CommandOrder, MissionTime, NodeId};
 use std::collections::BTreeMap;
 
 /// The share of a pass's planned capacity that carries chunks, after framing, repeats and root traffic.
@@ -25,9 +25,9 @@ pub struct Prerequisites {
 
 impl Prerequisites {
     /// Returns the time and the image of `order`.
-    pub fn from_order(order: &CommandOrder, reports: &[(NodeId, LinkReport)]) -> Self {
+    pub fn from_order(order: &CommandOrder, reports: &LinkReports) -> Self {
         let image = if let CommandAction::SoftwareLoad { image } = order.action { Some(image) } else { None };
-        let transfers = reports.iter().flat_map(|(_, report)| &report.unsent_image_bytes);
+        let transfers = reports.values().flatten().flat_map(|report| &report.unsent_image_bytes);
         let unsent = transfers.filter(|(target, blob, _)| (*target, Some(*blob)) == (order.satellite, image));
         Self {
             earliest_time: order.execute_at.unwrap_or(order.not_before),
@@ -52,14 +52,29 @@ pub fn compute_forecasts(commands: &[(ForecastInput<'_>, Prerequisites)]) -> Vec
     let mut runs: Vec<Run> = (0..TRIAL_COUNT).map(|_| Run::default()).collect();
     for group in commands.chunk_by(|left, right| left.0.has_same_trials(&right.0)) {
         let contacts = group[0].0.list_possible_contacts();
-        let misses = Vec::from_iter(contacts.iter().map(|contact| group[0].0.draw_misses(contact)));
+        let misses = group[0].0.draw_failures(&contacts);
         for (index, run) in runs.iter_mut().enumerate() {
             let occurring = contacts.iter().zip(&misses).filter(|(_, is_missed)| !is_missed[index]);
             let trial = group[0].0.run_trial(occurring.map(|(contact, _)| *contact).collect());
             group.iter().for_each(|(input, prerequisites)| run.add_command(&trial, input, prerequisites));
         }
     }
-    (0..commands.len()).map(|index| summarize_runs(&runs, index, commands[index].0.not_after)).collect()
+    let mut forecasts: Vec<Forecast> = Vec::new();
+    for (index, (input, prerequisites)) in commands.iter().enumerate() {
+        let mut forecast = summarize_runs(&runs, index, input.not_after);
+        forecast.awaited = if forecast.executed.expected.is_some() {
+            None
+        } else if prerequisites.is_blocked {
+            Some(Awaited::Predecessor)
+        } else if forecast.root_final.expected.is_none() {
+            Some(input.explain_missing_finality())
+        } else {
+            let inherited = prerequisites.predecessor.and_then(|predecessor| forecasts[predecessor].awaited);
+            inherited.or_else(|| Some(input.explain_missing_delivery()))
+        };
+        forecasts.push(forecast);
+    }
+    forecasts
 }
 
 fn summarize_runs(runs: &[Run], index: usize, not_after: MissionTime) -> Forecast {
@@ -78,6 +93,7 @@ fn summarize_runs(runs: &[Run], index: usize, not_after: MissionTime) -> Forecas
         uplinked,
         executed: Estimate::from_trials(times.map(|times| times.executed)),
         warning,
+        awaited: None,
     }
 }
 
@@ -116,11 +132,7 @@ impl Run {
             return *end;
         }
         let start = uplinked?.max(transfers.last().map_or(uplinked, |(_, end)| *end)?);
-        let is_uplink = |contact: &&Contact| {
-            contact.receiver == input.target
-                && contact.sender.is_center()
-                && !input.progress.silent_nodes.contains(&contact.sender)
-        };
+        let is_uplink = |contact: &&Contact| contact.receiver == input.target && contact.sender.is_center();
         let end = compute_transfer_end(trial.contacts.iter().filter(is_uplink), start, unsent_bytes);
         transfers.push((image, end));
         end

@@ -2,20 +2,24 @@
 //!
 //! The forecast replays the command over the contact plan: to the proposer, one sweep of fast votes or two voting
 //! phases, back to the center, and on to the target. It does so many times, each with a random share of the passes missed, and reports the median and
-//! a late case. Votes that the gateway should have heard by now and has not mark past passes as missed. The result is
+//! a late case. Votes that the gateway should have heard by now and has not mark past passes as missed. A node that
+//! [`FleetHealth`] finds silent has no passes in the share of the trials that is its outage probability. The result is
 //! advice from unproven data; no rule of the protocol depends on it.
 
+mod awaited;
 mod execution;
-mod miss_rate;
+mod health;
 
+pub use awaited::Awaited;
 pub use execution::{Prerequisites, compute_forecasts};
-pub use miss_rate::apply_link_reports;
+pub use health::{FleetHealth, LinkReports, NodeHealth, NodeState, QuorumHealth, QuorumState};
 
 use orbital_contact_plan::{Contact, ContactPlan, NodeTimes, Topology};
 use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
+use std::collections::BTreeMap;
 
 /// Odd, so that one trial is the median.
 const TRIAL_COUNT: usize = 101;
@@ -44,11 +48,10 @@ pub struct ForecastInput<'a> {
     pub not_after: MissionTime,
     /// What the center's gateway knows about the votes on the command's entry. Its silent nodes are left out.
     pub progress: &'a VoteProgress,
-    /// The share of planned passes that do not occur, from 0 to 1.
-    pub miss_probability: f64,
+    pub health: &'a FleetHealth,
 }
 
-/// Both times are `None` if the plan has no way to get there within a week.
+/// Both times are `None` if the working nodes have no way to get there within a week.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Estimate {
     /// The median.
@@ -77,6 +80,8 @@ pub struct Forecast {
     /// When it runs: after its image, its predecessor and its execution time.
     pub executed: Estimate,
     pub warning: Option<WindowWarning>,
+    /// Present exactly if `executed` has no expected time.
+    pub awaited: Option<Awaited>,
 }
 
 /// Equal inputs give equal forecasts.
@@ -108,10 +113,18 @@ impl ForecastInput<'_> {
         self.logged_at.add_ms(self.registry.parameters.anchor_delay_ms.saturating_mul(3) / 2)
     }
 
+    fn get_outage_probability(&self, node: NodeId) -> f64 {
+        if self.progress.silent_nodes.contains(&node) { 1.0 } else { self.health.get_node(node).outage_probability }
+    }
+
+    fn may_be_down(&self, node: NodeId) -> bool {
+        self.get_outage_probability(node) > 0.0
+    }
+
     fn create_topology(&self, contacts: impl IntoIterator<Item = Contact>) -> Topology {
         let is_available = |node: &NodeId| !self.progress.silent_nodes.contains(node);
         let satellites = self.registry.committee.members.iter().map(|member| member.id).filter(is_available);
-        let centers = self.registry.centers.keys().copied().filter(is_available);
+        let centers = self.registry.centers.keys().copied();
         Topology::new(&ContactPlan::new(contacts), satellites, centers, self.registry.parameters.has_wan)
     }
 
@@ -121,9 +134,9 @@ impl ForecastInput<'_> {
         Some(arrival.add_ms(PROPOSAL_DELAY_MS))
     }
 
-    /// The sequencer is as near as the center's own gateway.
+    /// The sequencer is as near as the center's own gateway. So is, at best, the successor of a proposer that is down.
     fn get_proposer(&self) -> NodeId {
-        self.progress.proposer.unwrap_or(self.center)
+        self.progress.proposer.filter(|node| self.get_outage_probability(*node) < 1.0).unwrap_or(self.center)
     }
 
     fn compute_phase_end(
@@ -163,19 +176,32 @@ impl ForecastInput<'_> {
     }
 
     fn has_same_trials(&self, other: &Self) -> bool {
-        let get_key = |input: &Self| (input.now, input.center, input.logged_at, input.progress, input.miss_probability);
+        let get_key = |input: &Self| (input.now, input.center, input.logged_at, input.progress);
         std::ptr::eq(self.plan, other.plan)
+            && std::ptr::eq(self.health, other.health)
             && std::ptr::eq(self.registry, other.registry)
             && get_key(self) == get_key(other)
     }
 
-    /// Returns for each trial whether `contact` is missed. Both directions of a pass share their draws, which do not
-    /// change as time passes.
-    fn draw_misses(&self, contact: &Contact) -> [bool; TRIAL_COUNT] {
-        let (low, high) = (contact.sender.min(contact.receiver), contact.sender.max(contact.receiver));
-        let mut random = ChaCha8Rng::seed_from_u64(contact.start.0);
-        random.set_stream(u64::from(low.0) << 16 | u64::from(high.0));
-        std::array::from_fn(|_| contact.end > self.now && f64::from(random.random::<f32>()) < self.miss_probability)
+    /// Returns for each of `contacts` and each trial whether the contact fails, by chance or in an outage.
+    fn draw_failures(&self, contacts: &[Contact]) -> Vec<[bool; TRIAL_COUNT]> {
+        let mut outages = BTreeMap::new();
+        let draw_contact = |contact: &Contact| {
+            let is_coming = contact.end > self.now;
+            let nodes = [contact.sender.min(contact.receiver), contact.sender.max(contact.receiver)];
+            let miss_probability = if is_coming { self.health.miss_probability } else { 0.0 };
+            let mut failures = draw_trials(contact.start, nodes, miss_probability);
+            for node in nodes.into_iter().filter(|node| self.may_be_down(*node)) {
+                let is_unheard = self.health.get_node(node).last_heard_at.is_some_and(|time| time < contact.start);
+                if is_coming || is_unheard {
+                    let draw_outages = || draw_trials(MissionTime::ZERO, [node; 2], self.get_outage_probability(node));
+                    let outages = outages.entry(node).or_insert_with(draw_outages);
+                    failures = std::array::from_fn(|trial| failures[trial] || outages[trial]);
+                }
+            }
+            failures
+        };
+        contacts.iter().map(draw_contact).collect()
     }
 
     fn run_trial(&self, contacts: Vec<Contact>) -> Trial {
@@ -228,6 +254,13 @@ impl ForecastInput<'_> {
     }
 }
 
+/// Draws one event for each trial. The draws depend only on the arguments, so they do not change as time passes.
+fn draw_trials(start: MissionTime, nodes: [NodeId; 2], probability: f64) -> [bool; TRIAL_COUNT] {
+    let mut random = ChaCha8Rng::seed_from_u64(start.0);
+    random.set_stream(u64::from(nodes[0].0) << 16 | u64::from(nodes[1].0));
+    std::array::from_fn(|_| f64::from(random.random::<f32>()) < probability)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -242,6 +275,14 @@ mod tests {
 
     /// Satellite `s` of 4 passes over the only center at the hours `s`, `s + 4` and so on. The quorum is 3.
     fn forecast_command(change_input: impl FnOnce(&mut ForecastInput<'_>), progress: &VoteProgress) -> Forecast {
+        forecast_with_health(change_input, progress, &FleetHealth::default())
+    }
+
+    fn forecast_with_health(
+        change_input: impl FnOnce(&mut ForecastInput<'_>),
+        progress: &VoteProgress,
+        health: &FleetHealth,
+    ) -> Forecast {
         let plan = ContactPlan::new((1..40).flat_map(|hour| {
             let (satellite, start) = (NodeId((hour - 1) % 4 + 1), convert_hours(hour.into()));
             [(satellite, CENTER), (CENTER, satellite)].map(|(sender, receiver)| Contact {
@@ -262,7 +303,7 @@ mod tests {
             logged_at: MissionTime::ZERO,
             not_after: convert_hours(24),
             progress,
-            miss_probability: 0.0,
+            health,
         };
         change_input(&mut input);
         compute_forecast(&input)
@@ -345,10 +386,37 @@ mod tests {
         let progress = VoteProgress::default();
         let warning = forecast_command(|input| input.not_after = convert_hours(6), &progress).warning;
         assert_eq!(warning, Some(WindowWarning::ExpectedToMissWindow));
-        let warning =
-            forecast_command(|input| (input.not_after, input.miss_probability) = (convert_hours(8), 0.2), &progress)
-                .warning;
+        let health = FleetHealth { miss_probability: 0.2, ..FleetHealth::default() };
+        let warning = forecast_with_health(|input| input.not_after = convert_hours(8), &progress, &health).warning;
         assert_eq!(warning, Some(WindowWarning::MayMissWindow));
+    }
+
+    fn forecast_outage(nodes: &[u16], outage_probability: f64) -> Forecast {
+        let node_health = NodeHealth { outage_probability, ..NodeHealth::default() };
+        let nodes = nodes.iter().map(|node| (NodeId(*node), node_health));
+        let (stations, satellites) = nodes.partition(|(node, _)| node.is_center());
+        let health = FleetHealth { satellites, stations, ..FleetHealth::default() };
+        forecast_with_health(|_| {}, &VoteProgress::default(), &health)
+    }
+
+    #[test]
+    fn name_what_is_awaited_instead_of_time() {
+        let quorum = Awaited::Quorum { available_count: 2, quorum_size: 3 };
+        for (nodes, expected) in [(&[1, 2][..], quorum), (&[3], Awaited::Target), (&[CENTER.0], Awaited::Station)] {
+            let forecast = forecast_outage(nodes, 1.0);
+            assert_eq!((forecast.uplinked.expected, forecast.awaited), (None, Some(expected)));
+            assert_eq!(forecast.root_final.expected.is_some(), expected == Awaited::Target);
+        }
+        assert_eq!(forecast_outage(&[1], 1.0).awaited, None);
+        let after_plan = forecast_command(|input| input.now = convert_hours(50), &VoteProgress::default());
+        assert_eq!(after_plan.awaited, Some(Awaited::PlannedPasses));
+    }
+
+    #[test]
+    fn warn_and_give_no_late_case_while_target_may_be_down() {
+        let forecast = forecast_outage(&[3], 0.3);
+        assert_eq!(forecast.uplinked, Estimate { expected: Some(convert_hours(7)), late: None });
+        assert_eq!(forecast.warning, Some(WindowWarning::MayMissWindow));
     }
 
     #[test]

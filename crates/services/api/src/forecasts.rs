@@ -63,7 +63,7 @@ mod tests {
 
     fn create_forecast(time_ms: u64) -> Option<Forecast> {
         let estimate = Estimate { expected: Some(MissionTime(time_ms)), late: None };
-        Some(Forecast { root_final: estimate, uplinked: estimate, executed: estimate, warning: None })
+        Some(Forecast { root_final: estimate, uplinked: estimate, executed: estimate, warning: None, awaited: None })
     }
 
     #[tokio::test]

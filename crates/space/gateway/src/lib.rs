@@ -7,6 +7,7 @@ mod accounting;
 mod machine;
 mod node;
 mod outbox;
+mod pass_log;
 mod process;
 mod validator_feed;
 mod vote_status;

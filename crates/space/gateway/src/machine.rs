@@ -81,7 +81,7 @@ pub trait GatewayMachine: RadioNode {
     }
 
     /// A test double reports no pass.
-    fn get_link_report(&self) -> LinkReport {
+    fn get_link_report(&self, _now: MissionTime) -> LinkReport {
         LinkReport::default()
     }
 

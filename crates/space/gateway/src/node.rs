@@ -1,8 +1,11 @@
 //! The gateway as a state machine.
 
 use crate::accounting::{Accounting, list_receipt_messages};
+use crate::pass_log::PassLog;
 use crate::validator_feed::{ValidatorFeed, list_initial_messages};
-use crate::vote_status::{list_blocks_in_flight, list_last_vote_heights, read_vote_progress};
+use crate::vote_status::{
+    list_blocks_in_flight, list_last_vote_heights, list_non_voting_satellites, read_vote_progress,
+};
 use crate::{GatewayEffects, GatewayMachine, WanMessage};
 use orbital_command::courier::{SessionKind, Source, UploadError};
 use orbital_protocol::gateway::GatewayStatus;
@@ -21,6 +24,7 @@ pub struct GatewayNode {
     sequencer: Sequencer,
     accounting: Accounting,
     feed: ValidatorFeed,
+    pass_log: PassLog,
     wan_deadline: Option<MissionTime>,
 }
 
@@ -33,7 +37,15 @@ impl GatewayNode {
         let sequencer = Sequencer::new(sequencer_config, records.take_record(RecordName::Sequencer));
         let relay = Relay::new(now, setup, votes, &mut records);
         let accounting = Accounting::new(&relay, &mut records);
-        Self { feed: ValidatorFeed::new(relay.get_replica()), wan_deadline: None, accounting, relay, sequencer }
+        let pass_log = PassLog::new(now, relay.get_setup().node, &mut records);
+        Self {
+            feed: ValidatorFeed::new(relay.get_replica()),
+            wan_deadline: None,
+            accounting,
+            pass_log,
+            relay,
+            sequencer,
+        }
     }
 
     pub fn get_relay(&self) -> &Relay {
@@ -84,6 +96,8 @@ impl GatewayMachine for GatewayNode {
     fn poll_effects(&mut self, now: MissionTime) -> GatewayEffects {
         self.relay.get_courier_mut().set_exhausted_shares(self.accounting.outbox.get_exhausted_shares());
         self.relay.process_input(now);
+        let heard_satellites = self.relay.take_heard_satellites();
+        self.pass_log.observe_passes(now, self.relay.get_plans().get_current_plan(), heard_satellites);
         let sequencer_messages = self.sequencer.poll_messages(now, self.relay.get_replica_mut());
         let mut wan_messages: Vec<_> =
             sequencer_messages.into_iter().map(|(peer, message)| (peer, WanMessage::Sequencer(message))).collect();
@@ -100,6 +114,7 @@ impl GatewayMachine for GatewayNode {
         writes.extend(self.relay.take_vote_state().map(|votes| Write::new(RecordName::Votes, votes)));
         writes.extend(self.sequencer.take_durable_state().map(|state| Write::new(RecordName::Sequencer, state)));
         writes.extend(self.relay.take_courier_writes(now));
+        writes.extend(self.pass_log.take_write());
         let mut validator_messages = self.feed.poll_messages(now, self.relay.get_replica());
         validator_messages.extend(accounting_messages);
         GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events }
@@ -180,8 +195,14 @@ impl GatewayMachine for GatewayNode {
         is_dictionary.then(|| self.relay.get_courier().read_blob(id))?
     }
 
-    fn get_link_report(&self) -> LinkReport {
-        self.relay.get_link_report()
+    fn get_link_report(&self, now: MissionTime) -> LinkReport {
+        LinkReport {
+            passes: self.pass_log.list_passes(now, self.relay.get_plans().get_current_plan()),
+            last_heard_at: self.pass_log.get_last_heard_times().clone(),
+            non_voting_satellites: list_non_voting_satellites(self.relay.get_replica(), now),
+            connected_gateways: self.relay.list_peers().filter(|peer| peer.is_center()).collect(),
+            unsent_image_bytes: self.relay.get_courier().list_unsent_image_bytes(),
+        }
     }
 
     fn list_plan_changes(&self) -> Vec<Arc<SignedPlanChange>> {

@@ -6,12 +6,12 @@ use orbital_relay::Relay;
 use orbital_root::{Proposer, Replica};
 use std::collections::BTreeMap;
 
-/// A satellite that has not voted for a block of this age counts as silent.
-const SILENCE_TIMEOUT_MS: u64 = 18 * 3_600_000;
+/// A satellite that has not voted for a block of this age counts as non-voting.
+const VOTE_TIMEOUT_MS: u64 = 18 * 3_600_000;
 /// So does one whose newest vote is this many times the number of blocks in flight below the final head. The blocks in
 /// flight span about two sweeps on any plan.
-const SILENCE_DEPTH_FACTOR: u64 = 2;
-const MIN_SILENCE_DEPTH: u64 = 16;
+const VOTE_LAG_FACTOR: u64 = 2;
+const MIN_VOTE_LAG: u64 = 16;
 
 /// Lists the satellites whose newest vote in the replica's view is for `height` or a greater one.
 fn list_voters(replica: &Replica, phase: Phase, height: u64) -> impl Iterator<Item = NodeId> {
@@ -74,14 +74,14 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
         commit_voters: collect_voters(Phase::Commit),
         fast_voters: collect_voters(Phase::Fast),
         is_fast_path_open: replica.is_fast_path_open(),
-        silent_nodes: list_silent_satellites(replica, now)
+        silent_nodes: list_non_voting_satellites(replica, now)
             .into_iter()
             .chain(registry.centers.keys().copied().filter(is_cut_off))
             .collect(),
     }
 }
 
-fn list_silent_satellites(replica: &Replica, now: MissionTime) -> Vec<NodeId> {
+pub fn list_non_voting_satellites(replica: &Replica, now: MissionTime) -> Vec<NodeId> {
     let committee = &replica.get_final_state().registry.committee;
     let last_heights = BTreeMap::from_iter(list_last_vote_heights(replica));
     let list_satellites_below = |height: u64| -> Vec<NodeId> {
@@ -89,11 +89,11 @@ fn list_silent_satellites(replica: &Replica, now: MissionTime) -> Vec<NodeId> {
         satellites.filter(|satellite| last_heights.get(satellite).copied().unwrap_or(0) < height).collect()
     };
     if let Some((block, _)) =
-        replica.list_tip_chain().rfind(|(_, arrival)| now.get_ms_since(*arrival) > SILENCE_TIMEOUT_MS)
+        replica.list_tip_chain().rfind(|(_, arrival)| now.get_ms_since(*arrival) > VOTE_TIMEOUT_MS)
     {
         return list_satellites_below(block.id.height);
     }
-    let depth = (SILENCE_DEPTH_FACTOR * replica.list_tip_chain().count() as u64).max(MIN_SILENCE_DEPTH);
+    let depth = (VOTE_LAG_FACTOR * replica.list_tip_chain().count() as u64).max(MIN_VOTE_LAG);
     let satellites = list_satellites_below(replica.get_final_height().saturating_sub(depth));
     // A quorum has voted for the final head, so a longer list only means that this gateway has just started.
     if committee.members.len() - satellites.len() >= committee.get_quorum_size() { satellites } else { Vec::new() }

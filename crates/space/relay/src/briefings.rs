@@ -2,13 +2,12 @@
 
 use orbital_command::courier::{Attestation, Briefing, SessionKind};
 use orbital_protocol::{MissionTime, NodeId};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 
 /// A one-way pass repeats its briefing this often, because a lost frame is not sent again.
 const ONE_WAY_INTERVAL_MS: u64 = 60_000;
 /// A two-way pass does so this often, which matters only for a continuous contact or a step of the clock.
 const TWO_WAY_INTERVAL_MS: u64 = 900_000;
-const MAX_HEARD_PASS_COUNT: usize = 256;
 
 #[derive(Default)]
 pub struct Briefings {
@@ -17,9 +16,6 @@ pub struct Briefings {
     /// Each peer's newest briefing that has not been taken, and whether it is fresh.
     received: BTreeMap<NodeId, (Briefing, bool)>,
     clock_offsets_ms: BTreeMap<NodeId, i64>,
-    /// The peers that have sent no fresh briefing since their newest pass opened.
-    unheard_peers: BTreeSet<NodeId>,
-    heard_passes: VecDeque<(NodeId, MissionTime)>,
     /// Each gateway's last verified attestation that has not been taken.
     attestations: BTreeMap<NodeId, Attestation>,
 }
@@ -44,14 +40,8 @@ impl Briefings {
         self.clock_offsets_ms.iter().map(|(peer, offset_ms)| (*peer, *offset_ms)).collect()
     }
 
-    /// Lists the peer and the time of the first fresh briefing of each recent pass, oldest first.
-    pub fn list_heard_passes(&self) -> Vec<(NodeId, MissionTime)> {
-        self.heard_passes.iter().copied().collect()
-    }
-
     pub(crate) fn open_session(&mut self, peer: NodeId, kind: SessionKind) {
         self.passes.insert(peer, (kind, None));
-        self.unheard_peers.insert(peer);
     }
 
     pub(crate) fn is_due(&self, now: MissionTime, peer: NodeId) -> bool {
@@ -73,11 +63,6 @@ impl Briefings {
         if is_fresh {
             let offset_ms = briefing.time.0.checked_signed_diff(now.0).unwrap_or(i64::MAX);
             self.clock_offsets_ms.insert(peer, offset_ms);
-            let is_first_of_pass = self.unheard_peers.remove(&peer);
-            if is_first_of_pass {
-                self.heard_passes.push_back((peer, now));
-                self.heard_passes.drain(..self.heard_passes.len().saturating_sub(MAX_HEARD_PASS_COUNT));
-            }
         }
         self.received.insert(peer, (briefing.limit_size(), is_fresh));
     }

@@ -20,6 +20,8 @@ pub enum RecordName {
     Courier,
     /// The changes to the contact plan.
     PlanChanges,
+    /// The results of a gateway's recent passes.
+    Passes,
     /// A software image or contact plan, by digest.
     Blob(Hash),
 }

@@ -11,7 +11,7 @@ use orbital_contact_plan::ContactPlan;
 use orbital_link::{Event, MAX_MESSAGE_SIZE};
 use orbital_protocol::*;
 use orbital_root::Replica;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// The courier's records are written at the end of a pass, or this long after the last write.
@@ -43,6 +43,7 @@ pub struct Relay {
     view: Option<View>,
     plan_id: BlobId,
     events: Vec<NodeEvent>,
+    heard_satellites: BTreeSet<NodeId>,
     /// `None`: a write is due.
     last_courier_write: Option<MissionTime>,
 }
@@ -94,6 +95,7 @@ impl Relay {
             view: None,
             plan_id,
             events: Vec::new(),
+            heard_satellites: BTreeSet::new(),
             last_courier_write: Some(now),
         }
     }
@@ -132,11 +134,9 @@ impl Relay {
         &mut self.protocols.courier
     }
 
-    pub fn get_link_report(&self) -> orbital_protocol::LinkReport {
-        orbital_protocol::LinkReport {
-            heard_passes: self.get_briefings().list_heard_passes(),
-            unsent_image_bytes: self.get_courier().list_unsent_image_bytes(),
-        }
+    /// Returns the satellites that have sent a fresh message since the last call.
+    pub fn take_heard_satellites(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.heard_satellites)
     }
 
     pub fn get_briefings(&self) -> &Briefings {
@@ -196,6 +196,9 @@ impl Relay {
 
     /// `is_fresh`: the message cannot be a recording from before this node's start.
     pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: Message, is_fresh: bool) {
+        if is_fresh && peer.is_satellite() {
+            self.heard_satellites.insert(peer);
+        }
         match message {
             Message::Root(message) => self.protocols.replica.handle_message(now, peer, message),
             Message::Briefing(briefing) => self.protocols.briefings.handle_briefing(now, peer, briefing, is_fresh),

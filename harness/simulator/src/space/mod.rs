@@ -117,6 +117,13 @@ impl Space {
         self.hosts.get(&node.into())?.get_relay()
     }
 
+    pub fn collect_link_reports(&mut self, context: &Context) -> BTreeMap<NodeId, Option<LinkReport>> {
+        let read_report = |(id, host): (&HostId, &mut Host)| {
+            (id.node, host.get_gateway().map(|gateway| gateway.get_link_report(context.get_local_time(id.node))))
+        };
+        self.hosts.iter_mut().filter(|(id, _)| id.node.is_center() && !id.is_twin).map(read_report).collect()
+    }
+
     pub fn get_channel_deadline(&self) -> Option<MissionTime> {
         self.channel.get_deadline()
     }

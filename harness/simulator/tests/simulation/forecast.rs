@@ -1,12 +1,25 @@
 //! The forecast, from what a running gateway knows.
 
 use super::*;
-use orbital_forecast::{Forecast, ForecastInput, WindowWarning, compute_forecast};
+use orbital_forecast::{
+    Awaited, FleetHealth, Forecast, ForecastInput, NodeState, QuorumState, WindowWarning, compute_forecast,
+};
 
 const CENTER: NodeId = CENTERS[0];
 
-fn forecast_at_hour(simulation: &mut Simulation, scenario: &Scenario, hours: f64) -> (VoteProgress, Forecast) {
+fn assess_at_hour(simulation: &mut Simulation, scenario: &Scenario, hours: f64) -> FleetHealth {
     simulation.run_to_hour(hours);
+    let reports = simulation.collect_link_reports();
+    let registry = &simulation.get_client_head(CENTER).state.registry;
+    FleetHealth::from_reports(simulation.get_time(), registry, &scenario.plan, &reports)
+}
+
+fn list_nodes(health: &FleetHealth, state: NodeState) -> Vec<u16> {
+    health.list_nodes().filter(|(_, node)| node.state == state).map(|(id, _)| id.0).collect()
+}
+
+fn forecast_at_hour(simulation: &mut Simulation, scenario: &Scenario, hours: f64) -> (VoteProgress, Forecast) {
+    let health = FleetHealth { miss_probability: 0.0, ..assess_at_hour(simulation, scenario, hours) };
     let (now, entry) = (simulation.get_time(), simulation.get_observer().get_command_entry(0).unwrap());
     let progress =
         orbital_gateway::read_vote_progress(simulation.get_relay(CENTER).unwrap(), now, entry.log, entry.index);
@@ -19,7 +32,7 @@ fn forecast_at_hour(simulation: &mut Simulation, scenario: &Scenario, hours: f64
         logged_at: scenario.commands[0].submit_time,
         not_after: scenario.duration,
         progress: &progress,
-        miss_probability: 0.0,
+        health: &health,
     });
     (progress, forecast)
 }
@@ -54,4 +67,52 @@ fn warn_once_silent_satellites_leave_no_quorum() {
         forecast_at_hour(&mut Simulation::new(&scenario, &SimulationOptions::default()), &scenario, 22.0);
     assert_eq!(progress.silent_nodes, [NodeId(3), NodeId(4)]);
     assert_eq!((forecast.root_final.expected, forecast.warning), (None, Some(WindowWarning::ExpectedToMissWindow)));
+}
+
+#[test]
+fn await_quorum_from_second_missed_pass_until_satellites_return() {
+    let fault = create_fault(FaultKind::SatelliteDown { nodes: vec![NodeId(3), NodeId(4)] }, 2.0, Some(4.0));
+    let scenario = create_scenario(&[(2.1, CENTER, 1)], vec![fault]);
+    let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
+    assert_eq!(list_nodes(&assess_at_hour(&mut simulation, &scenario, 2.0), NodeState::Responsive).len(), 7);
+    let quorum = assess_at_hour(&mut simulation, &scenario, 2.41).quorum;
+    assert_eq!((quorum.state, quorum.voting_count), (QuorumState::AtRisk, 2));
+    let (_, forecast) = forecast_at_hour(&mut simulation, &scenario, 2.91);
+    assert_eq!(forecast.root_final.expected, None);
+    assert_eq!(forecast.awaited, Some(Awaited::Quorum { available_count: 2, quorum_size: 3 }));
+    assert_eq!(assess_at_hour(&mut simulation, &scenario, 4.41).quorum.state, QuorumState::Reachable);
+    assert_eq!(forecast_at_hour(&mut simulation, &scenario, 4.42).1.awaited, None);
+}
+
+#[test]
+fn report_station_that_hears_nothing_and_center_that_is_down() {
+    let fault = create_fault(FaultKind::CenterDown { nodes: vec![CENTERS[2]] }, 4.0, Some(5.5));
+    let mut scenario = create_scenario(&[], vec![fault]);
+    let is_lost = |contact: &Contact| {
+        [contact.sender, contact.receiver].contains(&CENTERS[1]) && contact.start > convert_hours(2.0)
+    };
+    scenario.actual = scenario.plan.filter_contacts(|contact| !is_lost(contact));
+    let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
+    let health = assess_at_hour(&mut simulation, &scenario, 3.5);
+    assert_eq!(list_nodes(&health, NodeState::Down), [1002]);
+    assert_eq!(CENTERS.map(|center| health.stations[&center].failed_pass_count), [0, 4, 0]);
+    assert_eq!(list_nodes(&assess_at_hour(&mut simulation, &scenario, 4.1), NodeState::Unreachable), [1003]);
+    let station = assess_at_hour(&mut simulation, &scenario, 6.0).stations[&CENTERS[2]];
+    assert_eq!((station.state, station.failed_pass_count, station.observed_pass_count), (NodeState::Responsive, 4, 16));
+}
+
+#[test]
+fn report_satellite_that_stops_within_continuous_contact() {
+    let fault = create_fault(FaultKind::SatelliteDown { nodes: vec![NodeId(2)] }, 1.9, None);
+    let mut scenario = create_scenario(&[], vec![fault]);
+    scenario.plan = ContactPlan::new((1..=4).map(NodeId).flat_map(|sender| {
+        let contact =
+            Contact { start: MissionTime::ZERO, end: scenario.duration, sender, receiver: CENTER, bytes_per_s: 2000 };
+        [contact, contact.reverse_direction()]
+    }));
+    scenario.actual = scenario.plan.clone();
+    let health = assess_at_hour(&mut Simulation::new(&scenario, &SimulationOptions::default()), &scenario, 3.0);
+    assert_eq!(list_nodes(&health, NodeState::Down), [2]);
+    assert_eq!(list_nodes(&health, NodeState::Responsive), [1, 3, 4, 1001]);
+    assert_eq!(health.stations[&CENTER].failed_pass_count, 2);
 }

@@ -250,7 +250,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                 Some(bytes) => GatewayResponse::Dictionary(bytes),
                 None => GatewayResponse::Refused("this gateway does not have the dictionary".into()),
             },
-            GatewayRequest::GetLinkReport => GatewayResponse::LinkReport(self.node.get_link_report()),
+            GatewayRequest::GetLinkReport => GatewayResponse::LinkReport(self.node.get_link_report(now)),
             GatewayRequest::UploadBlob(bytes) => match self.node.upload_blob(now, principal, &bytes) {
                 Ok(blob) => GatewayResponse::BlobStored(blob),
                 Err(error) => GatewayResponse::Refused(error.to_string()),

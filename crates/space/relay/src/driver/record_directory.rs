@@ -12,12 +12,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-const STORE_NAMES: [(RecordName, &str); 5] = [
+const STORE_NAMES: [(RecordName, &str); 6] = [
     (RecordName::Votes, "votes"),
     (RecordName::Outbox, "outbox"),
     (RecordName::Sequencer, "sequencer"),
     (RecordName::Courier, "courier"),
     (RecordName::PlanChanges, "plan-changes"),
+    (RecordName::Passes, "passes"),
 ];
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
