@@ -1,6 +1,6 @@
 //! Argument values and input files that several subcommands accept.
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use orbital_protocol::{BlobId, Hash, MAX_BLOB_BYTES, NodeId, Role};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -38,15 +38,23 @@ pub fn read_image(path: &Path) -> anyhow::Result<(BlobId, Vec<u8>)> {
     Ok((identify_blob(&bytes).with_context(|| format!("{} is not a usable image", path.display()))?, bytes))
 }
 
-/// Joins XTCE files into the text that the registry names, and warns of each command that is not supported.
-pub fn read_dictionary(paths: &[PathBuf]) -> anyhow::Result<(BlobId, String)> {
-    let texts = paths.iter().map(|path| orbital_config::read_text(path)).collect::<Result<Vec<_>, _>>()?;
-    let text = texts.join(orbital_xtce::FILE_SEPARATOR);
+/// Joins XTCE files into the text that the registry names.
+pub fn join_dictionary_files(paths: &[PathBuf]) -> anyhow::Result<(BlobId, String)> {
+    let read_file = |path: &PathBuf| {
+        orbital_xtce::decode_file(&read_input_file(path)?).map_err(|reason| anyhow!("{}: {reason}", path.display()))
+    };
+    let text = paths.iter().map(read_file).collect::<anyhow::Result<Vec<_>>>()?.join(orbital_xtce::FILE_SEPARATOR);
     let id = identify_blob(text.as_bytes()).context("the dictionary is not usable")?;
-    for command in orbital_xtce::Dictionary::parse(&text)?.list_commands() {
-        if let Some(reason) = command.unsupported {
-            eprintln!("warning: {:?} can be neither issued by name nor decoded: {reason}", command.name);
-        }
+    Ok((id, text))
+}
+
+/// Reads and checks a dictionary that is to be registered, and prints its warnings to standard error.
+pub fn read_dictionary(paths: &[PathBuf]) -> anyhow::Result<(BlobId, String)> {
+    let (id, text) = join_dictionary_files(paths)?;
+    let dictionary = orbital_xtce::Dictionary::parse(&text)?;
+    dictionary.check_completeness()?;
+    for warning in dictionary.list_warnings() {
+        eprintln!("warning: {warning}");
     }
     Ok((id, text))
 }

@@ -24,9 +24,10 @@ impl OfflineArguments {
         let (mut dictionaries, mut registry) = (Dictionaries::default(), Registry::clone(&genesis.registry));
         registry.extensions.dictionaries.clear();
         if !self.dictionary.is_empty() {
-            let (id, text) = super::input::read_dictionary(&self.dictionary)?;
+            let (id, text) = super::input::join_dictionary_files(&self.dictionary)?;
             dictionaries.insert_download(id, Ok(text.into()));
             registry.extensions.set_dictionary(id);
+            dictionaries.get_current(&registry)?;
         }
         Ok(TextContext { utc: UtcScale::from_genesis(genesis), dictionaries, registry: Hashed::new(registry) })
     }

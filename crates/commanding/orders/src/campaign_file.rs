@@ -217,7 +217,9 @@ impl Step {
         match (&self.command, &self.arguments, &self.packet, &self.image) {
             (Some(name), _, None, None) => {
                 let dictionary = dictionaries.get_current(registry)?;
-                let arguments = self.collect_arguments(&dictionary.list_argument_names(name)?)?;
+                let defined = dictionary.list_arguments(name)?;
+                let arguments =
+                    self.collect_arguments(&defined.iter().map(|argument| &*argument.name).collect_vec())?;
                 Ok(CommandAction::Packet { bytes: dictionary.encode_packet(name, &arguments)? })
             }
             (None, None, Some(digits), None) => {

@@ -3,7 +3,7 @@
 use crate::Arguments;
 use crate::bits::BitWriter;
 use crate::model::*;
-use crate::packet::{LENGTH_BITS, SEQUENCE_COUNT_BITS};
+use crate::packet::{Checksum, SEQUENCE_COUNT_BITS};
 use crate::scalar::format_plain;
 use itertools::Itertools;
 use orbital_protocol::escape_text;
@@ -13,18 +13,43 @@ use std::borrow::Cow;
 #[derive(Default)]
 pub struct Encoder<'a> {
     pub writer: BitWriter,
-    pub range_violations: Vec<String>,
     pub scope: Scope<'a>,
+    pub checksum: Checksum,
+    /// One for each value that is outside its valid range or has no certain meaning.
+    pub warnings: Vec<String>,
+    /// One for each value that its field cannot represent.
+    pub rounding_errors: Vec<String>,
+    /// What a decoder must return for each entry of a free argument. `null` stands for a computed field.
+    pub expected_values: Vec<Value>,
 }
 
-/// Refuses unknown arguments and values outside their valid ranges.
-pub fn encode_checked(command: &Command, arguments: &Arguments) -> Result<Vec<u8>, String> {
-    if let Some((_, Entry::Unsupported(reason))) = command.entries.last() {
-        return Err(reason.clone());
+/// Refuses unsupported commands, unknown arguments and values outside their valid ranges.
+pub fn encode_checked<'a>(
+    command: &'a Command,
+    arguments: &Arguments,
+    checksum: Checksum,
+) -> Result<Encoder<'a>, String> {
+    if let Some(reason) = command.find_unsupported_construct() {
+        return Err(reason);
     }
     check_names(command.list_free_arguments(), arguments)?;
-    let encoder = Encoder::encode_command(command, arguments)?;
-    encoder.range_violations.into_iter().next().map_or(Ok(encoder.writer.bytes), Err)
+    let encoder = Encoder::encode_command(command, arguments, checksum)?;
+    match encoder.warnings.first() {
+        Some(warning) => Err(warning.clone()),
+        None => Ok(encoder),
+    }
+}
+
+/// Returns the byte at `byte_index` of the container, as far as the dictionary defines it without an operator's value.
+pub fn find_predefined_byte(command: &Command, byte_index: usize, checksum: Checksum) -> Option<u8> {
+    let mut encoder = Encoder { checksum, ..Encoder::default() };
+    for entry in &command.entries {
+        let result = encoder.write_entry(command, entry, &command.assignments);
+        if result.is_err() || encoder.writer.position / 8 > byte_index {
+            break;
+        }
+    }
+    encoder.writer.bytes.get(byte_index).copied()
 }
 
 impl Command {
@@ -34,77 +59,126 @@ impl Command {
 }
 
 impl<'a> Encoder<'a> {
-    pub fn encode_command(command: &'a Command, arguments: &Arguments) -> Result<Self, String> {
-        let mut encoder = Self::default();
+    pub fn encode_command(command: &'a Command, arguments: &Arguments, checksum: Checksum) -> Result<Self, String> {
+        let mut encoder = Self { checksum, warnings: Vec::from_iter(command.defect.clone()), ..Self::default() };
         let values = arguments.clone().into_iter().chain(command.assignments.clone()).collect();
-        for (location, entry) in &command.entries {
-            encoder.writer.position = location.resolve_position(encoder.writer.position)?;
-            match entry {
-                Entry::Fixed(bits) => bits.iter().try_for_each(|bit| encoder.writer.write_bit(*bit))?,
-                Entry::Argument(index) => {
-                    encoder.write_field(&command.arguments[*index], &command.arguments, &values)?
-                }
-                Entry::Unsupported(reason) => return Err(reason.clone()),
-            }
+        for entry in &command.entries {
+            encoder.write_entry(command, entry, &values)?;
+        }
+        let byte_count = encoder.writer.bytes.len();
+        if let Some(size_bits) = command.size_bits
+            && size_bits.div_ceil(8) != byte_count
+        {
+            encoder.warnings.push(format!("its container declares {size_bits} bits, but has {byte_count} bytes"));
         }
         Ok(encoder)
     }
 
-    pub fn write_field(&mut self, field: &'a Field, siblings: &[Field], values: &Arguments) -> Result<(), String> {
-        let value = values.get(&field.name).cloned().or_else(|| infer_size_argument(field, siblings, values));
-        let value = value.or_else(|| field.default.clone()).or(self.is_header_counter(field).then(|| 0.into()));
+    fn write_entry(
+        &mut self,
+        command: &'a Command,
+        (location, entry): &(Location, Entry),
+        values: &Arguments,
+    ) -> Result<(), String> {
+        self.writer.position = location.resolve_position(self.writer.position)?;
+        match entry {
+            Entry::Fixed(bits) => bits.iter().try_for_each(|bit| self.writer.write_bit(*bit)),
+            Entry::Argument(index) => {
+                let field = &command.arguments[*index];
+                let expected = self.write_field(field, &command.arguments, values)?;
+                if !command.assignments.contains_key(&field.name) {
+                    self.expected_values.push(expected);
+                }
+                Ok(())
+            }
+            Entry::Unsupported(reason) => Err(reason.clone()),
+        }
+    }
+
+    /// Returns the value in the form of [`Self::expected_values`].
+    pub fn write_field(&mut self, field: &'a Field, siblings: &[Field], values: &Arguments) -> Result<Value, String> {
+        let bits = match &field.data_type.kind {
+            TypeKind::Scalar(scalar) => self.writer.position..self.writer.position + scalar.size_bits,
+            _ => 0..0,
+        };
+        let given = values.get(&field.name).map(|value| add_default_members(field, value));
+        let given = given.or_else(|| infer_size_argument(field, siblings, values));
+        let is_computed = given.is_none() && self.checksum.list_computed_fields().any(|(_, computed)| computed == bits);
+        let is_optional = is_computed || bits == SEQUENCE_COUNT_BITS;
+        let value = given.or_else(|| field.default.clone()).or(is_optional.then(|| 0.into()));
         let result = match (value, &field.data_type.kind) {
             (_, TypeKind::Unsupported(reason)) => Err(reason.clone()),
             (Some(value), _) => self.write_value(&field.name, &field.data_type, &value),
             (None, _) => Err(format!("a value is required ({})", field.data_type.describe_values())),
         };
-        result.map_err(|reason| format!("{}: {reason}", escape_text(&field.name)))
+        let expected = result.map_err(|reason| format!("{}: {reason}", escape_text(&field.name)))?;
+        Ok(if is_computed { Value::Null } else { expected })
     }
 
-    /// Returns whether `field`, at the current position, is the packet's sequence count or length.
-    fn is_header_counter(&self, field: &Field) -> bool {
-        let TypeKind::Scalar(scalar) = &field.data_type.kind else { return false };
-        [SEQUENCE_COUNT_BITS, LENGTH_BITS].contains(&(self.writer.position..self.writer.position + scalar.size_bits))
-    }
-
-    fn write_value(&mut self, name: &'a str, data_type: &'a DataType, value: &Value) -> Result<(), String> {
+    fn write_value(&mut self, name: &'a str, data_type: &'a DataType, value: &Value) -> Result<Value, String> {
         self.scope.count_field()?;
         match &data_type.kind {
-            TypeKind::Scalar(scalar) => {
-                let raw = scalar.convert_to_raw(value)?;
-                let violation = data_type.find_range_violation(Number::parse(&format_plain(value)).unwrap_or(raw), raw);
-                self.range_violations.extend(violation.map(|text| format!("{}: {text}", escape_text(name))));
-                if let (Meaning::Number, Ok(integer)) = (&scalar.meaning, raw.to_integer()) {
-                    self.scope.integers.push((name, integer));
-                }
-                self.writer.write_integer(scalar.pack_raw(raw)?, scalar.size_bits, scalar.is_little_endian)
-            }
+            TypeKind::Scalar(scalar) => self.write_scalar(name, data_type, scalar, value),
             TypeKind::String(buffer) | TypeKind::Binary(buffer) => {
-                let (bytes, is_string) =
-                    (parse_bytes(data_type, value)?, matches!(data_type.kind, TypeKind::String(_)));
+                let bytes = parse_bytes(data_type, value)?;
+                let is_string = matches!(data_type.kind, TypeKind::String(_));
                 let length = if is_string { format_plain(value).chars().count() } else { bytes.len() };
                 let length = Number::Integer(length as i128);
                 let violation = data_type.find_range_violation(length, length);
-                self.range_violations.extend(violation.map(|text| format!("{}: length {text}", escape_text(name))));
-                self.write_buffer(buffer, &bytes)
+                self.warnings.extend(violation.map(|text| format!("{}: length {text}", escape_text(name))));
+                self.write_buffer(buffer, &bytes)?;
+                Ok(if is_string { value.clone() } else { hex::encode(bytes).into() })
             }
             TypeKind::Aggregate(members) => {
                 let value = parse_json(value)?;
                 let values = value.as_object().ok_or_else(|| format!("expected {}", data_type.describe_values()))?;
                 check_names(members.iter(), values)?;
                 let outer_count = self.scope.integers.len();
-                members.iter().try_for_each(|member| self.write_field(member, members, values))?;
+                let mut expected = Arguments::new();
+                for member in members {
+                    expected.insert(member.name.clone(), self.write_field(member, members, values)?);
+                }
                 self.scope.integers.truncate(outer_count);
-                Ok(())
+                Ok(expected.into())
             }
             TypeKind::Array { element, length } => {
-                let (value, expected_count) = (parse_json(value)?, self.scope.resolve_size(length)?);
+                let value = parse_json(value)?;
+                let expected_count = self.scope.resolve_size(length)?;
                 let items = value.as_array().filter(|items| items.len() == expected_count);
                 let items = items.ok_or_else(|| format!("expected an array of {expected_count} elements"))?;
-                items.iter().try_for_each(|item| self.write_value(name, element, item))
+                items.iter().map(|item| self.write_value(name, element, item)).collect()
             }
             TypeKind::Unsupported(reason) => Err(reason.clone()),
         }
+    }
+
+    fn write_scalar(
+        &mut self,
+        name: &'a str,
+        data_type: &DataType,
+        scalar: &Scalar,
+        value: &Value,
+    ) -> Result<Value, String> {
+        let add_name = |text| format!("{}: {text}", escape_text(name));
+        let raw = scalar.convert_to_raw(value)?;
+        let text = format_plain(value);
+        let warning = match scalar.meaning {
+            Meaning::AmbiguousCalibrator(calibrator) => Some(calibrator.describe_ambiguity(raw)),
+            _ => data_type.find_range_violation(Number::parse(&text).unwrap_or(raw), raw),
+        };
+        self.warnings.extend(warning.map(add_name));
+        if let (Meaning::Number, Ok(integer)) = (&scalar.meaning, raw.to_integer()) {
+            self.scope.integers.push((name, integer));
+        }
+        let bits = scalar.pack_raw(raw)?;
+        self.writer.write_integer(bits, scalar.size_bits, scalar.is_little_endian)?;
+        let nearest = scalar.convert_from_raw(scalar.unpack_raw(bits))?;
+        if !scalar.is_same_value(value, &nearest) {
+            let nearest = format_plain(&nearest);
+            self.rounding_errors
+                .push(add_name(format!("its field cannot represent {text}; the nearest value is {nearest}")));
+        }
+        Ok(nearest)
     }
 
     fn write_buffer(&mut self, buffer: &Buffer, bytes: &[u8]) -> Result<(), String> {
@@ -143,6 +217,30 @@ fn check_names<'a>(fields: impl Iterator<Item = &'a Field> + Clone, values: &Arg
             Err(format!("{name:?} is not one of its arguments ({})", fields.map(|field| &field.name).join(", ")))
         }
         None => Ok(()),
+    }
+}
+
+/// Completes the value of an aggregate with the members of the initial value of `field`.
+fn add_default_members(field: &Field, value: &Value) -> Value {
+    if matches!(field.data_type.kind, TypeKind::Aggregate(_))
+        && let Some(default) = &field.default
+        && let Ok(mut merged) = parse_json(default).map(Cow::into_owned)
+        && let Ok(given) = parse_json(value)
+    {
+        merge_members(&mut merged, &given);
+        return merged;
+    }
+    value.clone()
+}
+
+fn merge_members(target: &mut Value, source: &Value) {
+    match (target, source) {
+        (Value::Object(target), Value::Object(members)) => {
+            for (name, member) in members {
+                merge_members(target.entry(name).or_insert(Value::Null), member);
+            }
+        }
+        (target, _) => target.clone_from(source),
     }
 }
 

@@ -1,5 +1,6 @@
 //! Encodes and decodes telecommands by an XTCE 1.1 to 1.3 dictionary. Where XTCE leaves a choice, it follows Yamcs.
 //!
+//! A packet is encoded only if decoding it gives back every given and fixed value.
 //! A packet is decoded only if encoding the decoded arguments gives the same packet, apart from its sequence count, so
 //! no bit escapes a reviewer. A construct that is not supported affects only the commands that use it: they cannot be
 //! encoded, and they remain candidates for every packet that matches them up to that construct.
@@ -10,18 +11,21 @@ mod encode;
 mod model;
 mod packet;
 mod parse;
+mod round_trip;
 mod scalar;
 mod summary;
 
+pub use parse::decode_file;
 pub use summary::{ArgumentSummary, CommandSummary};
 
-use decode::DecodeFailure;
+use decode::{DecodeFailure, Input};
 use itertools::Itertools;
 use model::Command;
 use orbital_protocol::escape_text;
 use packet::Checksum;
 use serde::Serialize;
 use serde_json::Value;
+use std::collections::BTreeMap;
 use std::fmt;
 
 /// Separates the files of a dictionary. XML cannot contain it.
@@ -41,6 +45,20 @@ pub enum XtceError {
     NoCommands,
     #[error("the dictionary's commands exceed {MAX_EXPANDED_BYTES} bytes with their inherited definitions")]
     TooLarge,
+    #[error(
+        "orbital:checksum puts the checksum at offset {byte_index}, where {command} has the value {value:#04x}; `cfs` \
+         is for offset 7, and `cfs-swapped` for offset 6"
+    )]
+    ChecksumConflict { command: String, byte_index: usize, value: u8 },
+    #[error(
+        "{command} has a calibrator, which XTCE applies to the raw value and Yamcs to the engineering value; state \
+         which by adding the file <SpaceSystem name=\"orbital\"><AncillaryDataSet><AncillaryData \
+         name=\"orbital:calibrators\">DIRECTION</AncillaryData></AncillaryDataSet></SpaceSystem>, where DIRECTION is \
+         raw-to-engineering (XTCE) or engineering-to-raw (Yamcs)"
+    )]
+    UndeclaredCalibratorDirection { command: String },
+    #[error("the dictionary includes {0:?} by XInclude; expand it first, as `xmllint --xinclude` does")]
+    UnexpandedInclude(String),
     #[error("the dictionary has no command `{name}`; the most similar is {closest}")]
     UnknownCommand { name: String, closest: String },
     #[error("`{name}` names several commands; use one of {}", candidates.join(", "))]
@@ -53,6 +71,10 @@ pub enum XtceError {
 pub struct Dictionary {
     commands: Vec<Command>,
     checksum: Checksum,
+    /// The `href` of the first XInclude element.
+    first_include: Option<String>,
+    /// The description of each construct that has no effect, and the number of its occurrences.
+    ignored_constructs: BTreeMap<String, usize>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize)]
@@ -84,7 +106,9 @@ pub struct DecodedArgument {
     pub name: String,
     pub value: Value,
     pub unit: Option<String>,
-    /// The value with its units, and with control characters escaped.
+    /// The number in the packet, if a calibrator or a time scale converts it to `value`.
+    pub raw: Option<Value>,
+    /// The value with its units and raw values, and with control characters escaped.
     pub text: String,
 }
 
@@ -94,48 +118,71 @@ impl Dictionary {
         parse::parse_dictionary(text)
     }
 
+    /// Checks what a dictionary needs before it is registered. Without it, the commands concerned cannot be encoded.
+    pub fn check_completeness(&self) -> Result<(), XtceError> {
+        if let Some(href) = &self.first_include {
+            return Err(XtceError::UnexpandedInclude(href.clone()));
+        }
+        let is_ambiguous =
+            |command: &&Command| command.arguments.iter().any(|field| field.data_type.has_ambiguous_calibrator);
+        match self.commands.iter().find(is_ambiguous) {
+            Some(command) => Err(XtceError::UndeclaredCalibratorDirection { command: escape_text(&command.name) }),
+            None => Ok(()),
+        }
+    }
+
+    /// Describes each command that cannot be encoded, and each construct that has no effect.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let unsupported = self.commands.iter().filter_map(|command| {
+            Some(format!("{:?} cannot be issued by name: {}", command.name, command.find_unsupported_construct()?))
+        });
+        let ignored = self.ignored_constructs.iter().map(|(text, count)| format!("{text} (occurrences: {count})"));
+        unsupported.chain(ignored).collect()
+    }
+
     pub fn list_commands(&self) -> Vec<CommandSummary> {
         self.commands.iter().map(CommandSummary::from_command).collect()
     }
 
-    pub fn list_argument_names(&self, name: &str) -> Result<Vec<&str>, XtceError> {
-        Ok(self.find_command(name)?.list_free_arguments().map(|field| field.name.as_str()).collect())
+    /// Lists the arguments that the dictionary does not assign.
+    pub fn list_arguments(&self, name: &str) -> Result<Vec<ArgumentSummary>, XtceError> {
+        Ok(CommandSummary::from_command(self.find_command(name)?).arguments)
     }
 
-    /// Returns the command's container, as Yamcs does before its link's postprocessor. `name` may omit leading parts.
+    /// Returns the command's container as Yamcs does before its link's postprocessor, with values rounded and padded.
+    /// It is for comparisons with other encoders: only [`Self::encode_packet`] verifies its result.
     pub fn encode_container(&self, name: &str, arguments: &Arguments) -> Result<Vec<u8>, XtceError> {
         let command = self.find_command(name)?;
-        encode::encode_checked(command, arguments).map_err(|reason| command.create_error(reason))
+        let encoder = encode::encode_checked(command, arguments, self.checksum);
+        encoder.map(|encoder| encoder.writer.bytes).map_err(|reason| command.create_error(reason))
     }
 
-    /// Returns the command as a CCSDS packet, with its length field and checksum.
+    /// Returns the command as a CCSDS packet, with its length field and checksum. `name` may omit leading parts.
     pub fn encode_packet(&self, name: &str, arguments: &Arguments) -> Result<Vec<u8>, XtceError> {
-        let (command, container) = (self.find_command(name)?, self.encode_container(name, arguments)?);
-        let packet = self.checksum.complete_packet(&container).map_err(|reason| command.create_error(reason))?;
-        let decode_given_arguments = |bytes| {
-            let decoded = decode::decode_container(command, bytes, self.checksum).ok()?.arguments.into_iter();
-            Some(decoded.filter(|argument| arguments.contains_key(&argument.name)).collect_vec())
-        };
-        if decode_given_arguments(&container) != decode_given_arguments(&packet[..container.len()]) {
-            return Err(command.create_error("the packet's length field or checksum overwrites an argument".into()));
-        }
-        Ok(packet)
+        let command = self.find_command(name)?;
+        round_trip::encode_packet(command, arguments, self.checksum).map_err(|reason| command.create_error(reason))
     }
 
     pub fn decode_packet(&self, packet: &[u8]) -> Decoding {
         match self.checksum.extract_container(packet) {
-            Ok(container) => self.decode_container(container),
+            Ok(container) => self.match_commands(container, Input::Packet),
             Err(reason) => Decoding::Undecodable { reason },
         }
     }
 
     /// The inverse of [`Self::encode_container`].
     pub fn decode_container(&self, container: &[u8]) -> Decoding {
-        let (mut matches, mut unsupported, mut invalid) = (Vec::new(), Vec::new(), Vec::new());
+        self.match_commands(container, Input::BareContainer)
+    }
+
+    fn match_commands(&self, container: &[u8], input: Input) -> Decoding {
+        let mut matches = Vec::new();
+        let mut unsupported = Vec::new();
+        let mut invalid = Vec::new();
         let mut bases = Vec::new();
         for command in &self.commands {
             let describe_failure = |reason| format!("{}, but {reason}", escape_text(&command.name));
-            match decode::decode_container(command, container, self.checksum) {
+            match decode::decode_container(command, container, self.checksum, input) {
                 Ok(decoded) => {
                     matches.push(decoded);
                     bases.extend(&command.bases);

@@ -1,7 +1,7 @@
 //! Commands and types, with inheritance and references resolved.
 
 use serde_json::Value;
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 
 #[derive(Debug, Default)]
@@ -14,6 +14,10 @@ pub struct Command {
     /// The values that derived commands give to arguments of their bases.
     pub assignments: crate::Arguments,
     pub entries: Vec<(Location, Entry)>,
+    /// The size that the command's own container declares.
+    pub size_bits: Option<usize>,
+    /// Why the entries do not carry all that the command defines. It can then be decoded, but not encoded.
+    pub defect: Option<String>,
 }
 
 /// An argument, or a member of an aggregate.
@@ -48,6 +52,10 @@ pub struct DataType {
     pub ranges: Vec<ValidRange>,
     /// The number of levels of aggregates and arrays in the type.
     pub height: usize,
+    /// What `signed` and `sizeInBits` of an integer type allow, whatever its encoding and its `ranges`.
+    pub type_range: Option<ValidRange>,
+    /// Whether the type, a member or an element has [`Meaning::AmbiguousCalibrator`].
+    pub has_ambiguous_calibrator: bool,
 }
 
 #[derive(Debug)]
@@ -71,12 +79,11 @@ pub struct Scalar {
 #[derive(Debug)]
 pub enum Meaning {
     Number,
-    /// The raw value is `slope * value + intercept`: in a command, a calibrator converts to the raw value.
-    Calibrated {
-        slope: f64,
-        intercept: f64,
-    },
-    Enumeration(Vec<(String, i128)>),
+    Calibrated(Calibrator, CalibratorDirection),
+    /// The dictionary declares no [`CalibratorDirection`], so only the raw value is known.
+    AmbiguousCalibrator(Calibrator),
+    /// Each label with its raw values.
+    Enumeration(Vec<(String, RangeInclusive<i128>)>),
     /// The labels of 0 and 1.
     Boolean([String; 2]),
     /// The Unix time is `scale_s * raw + offset_s`.
@@ -84,6 +91,19 @@ pub enum Meaning {
         scale_s: f64,
         offset_s: f64,
     },
+}
+
+/// The function `slope * x + intercept`.
+#[derive(Debug, Clone, Copy)]
+pub struct Calibrator {
+    pub slope: f64,
+    pub intercept: f64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum CalibratorDirection {
+    RawToEngineering,
+    EngineeringToRaw,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -124,7 +144,7 @@ pub enum Delimiter {
 }
 
 /// `slope * argument + intercept`, or only `intercept`.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Size {
     pub argument: Option<String>,
     pub slope: i128,

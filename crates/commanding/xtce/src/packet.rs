@@ -4,25 +4,50 @@ use orbital_protocol::ccsds::Packet;
 use std::ops::Range;
 
 pub const SEQUENCE_COUNT_BITS: Range<usize> = 18..32;
-pub const LENGTH_BITS: Range<usize> = 32..48;
+const LENGTH_BITS: Range<usize> = 32..48;
 const HEADER_BYTES: usize = 6;
-const CFS_CHECKSUM_INDEX: usize = 7;
 const CRC_16_CCITT: crc::Crc<u16> = crc::Crc::<u16>::new(&crc::CRC_16_IBM_3740);
 
-#[derive(Debug, Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub enum Checksum {
+    #[default]
     None,
     /// The packet error control of PUS, which follows the container.
     Crc16Ccitt,
     /// The byte of a cFS command header that makes the XOR of all bytes 0xff.
-    Cfs,
+    Cfs { byte_index: usize },
 }
 
 impl Checksum {
-    /// Returns whether the bit at `position` is computed, so that the dictionary's value for it is a placeholder.
+    /// Lists the name and the bits of each field that [`Self::complete_packet`] overwrites.
+    pub fn list_computed_fields(self) -> impl Iterator<Item = (&'static str, Range<usize>)> {
+        let checksum = match self {
+            Self::Cfs { byte_index } => Some(("checksum", 8 * byte_index..8 * (byte_index + 1))),
+            Self::None | Self::Crc16Ccitt => None,
+        };
+        [("length field", LENGTH_BITS)].into_iter().chain(checksum)
+    }
+
+    /// Returns whether the sender sets the bit at `position`, so that it does not identify a command.
     pub fn is_computed_bit(self, position: usize) -> bool {
-        (SEQUENCE_COUNT_BITS.start..LENGTH_BITS.end).contains(&position)
-            || (self == Self::Cfs && position / 8 == CFS_CHECKSUM_INDEX)
+        SEQUENCE_COUNT_BITS.contains(&position) || self.list_computed_fields().any(|(_, bits)| bits.contains(&position))
+    }
+
+    /// Checks that each computed field of `container` is 0, or already has its value in `packet`.
+    pub fn check_placeholders(self, container: &[u8], packet: &[u8]) -> Result<(), String> {
+        for (name, bits) in self.list_computed_fields() {
+            let indexes = bits.start / 8..bits.end / 8;
+            let Some((defined, computed)) = container.get(indexes.clone()).zip(packet.get(indexes)) else { continue };
+            if defined != computed && defined.iter().any(|byte| *byte != 0) {
+                return Err(format!(
+                    "the packet's {name}, 0x{}, overwrites an argument or a fixed value, 0x{} at offset {}",
+                    hex::encode(computed),
+                    hex::encode(defined),
+                    bits.start / 8
+                ));
+            }
+        }
+        Ok(())
     }
 
     pub fn complete_packet(self, container: &[u8]) -> Result<Vec<u8>, String> {
@@ -36,7 +61,7 @@ impl Checksum {
         match self {
             Self::None => {}
             Self::Crc16Ccitt => packet.extend(CRC_16_CCITT.checksum(&packet).to_be_bytes()),
-            Self::Cfs => packet[CFS_CHECKSUM_INDEX] ^= packet.iter().fold(0xff, |sum, byte| sum ^ byte),
+            Self::Cfs { byte_index } => packet[byte_index] ^= packet.iter().fold(0xff, |sum, byte| sum ^ byte),
         }
         Ok(packet)
     }

@@ -1,12 +1,17 @@
 //! Converts between engineering values, raw numbers and their bits.
 
-use crate::model::{DataType, Meaning, Number, NumberEncoding, Scalar, ValidRange};
+use crate::model::{Calibrator, CalibratorDirection, DataType, Meaning, Number, NumberEncoding, Scalar, ValidRange};
 use itertools::Itertools;
 use jiff::Timestamp;
 use serde_json::Value;
 use std::cmp::Ordering;
 use std::fmt;
 use std::ops::{Bound, RangeBounds, RangeInclusive};
+
+pub const AMBIGUOUS_CALIBRATOR: &str =
+    "the dictionary does not state its calibrators' direction in orbital:calibrators";
+/// An error of this fraction of one raw count is due to floating-point arithmetic, not to rounding.
+const MAX_COUNT_ERROR: f64 = 1e-6;
 
 impl Number {
     /// Accepts a decimal number, or an integer after `0x`, `0o` or `0b`.
@@ -35,7 +40,7 @@ impl Number {
         }
     }
 
-    fn to_value(self) -> Result<Value, String> {
+    pub fn to_value(self) -> Result<Value, String> {
         let number = match self {
             Self::Integer(integer) => serde_json::Number::from_i128(integer),
             Self::Float(float) => serde_json::Number::from_f64(float),
@@ -83,6 +88,11 @@ impl fmt::Display for ValidRange {
 impl DataType {
     /// Describes the violation if `value`, whose raw value is `raw`, is in none of the valid ranges.
     pub fn find_range_violation(&self, value: Number, raw: Number) -> Option<String> {
+        if let Some(range) = &self.type_range
+            && !range.bounds.contains(&value)
+        {
+            return Some(format!("{value} does not fit its type ({range})"));
+        }
         let is_inside =
             |range: &ValidRange| range.bounds.contains(if range.applies_to_raw_value { &raw } else { &value });
         let is_valid = self.ranges.is_empty() || self.ranges.iter().any(is_inside);
@@ -95,7 +105,84 @@ pub fn format_plain(value: &Value) -> String {
     value.as_str().map_or_else(|| value.to_string(), str::to_owned)
 }
 
+impl Calibrator {
+    fn convert_to_raw(self, direction: CalibratorDirection, value: f64) -> f64 {
+        match direction {
+            CalibratorDirection::RawToEngineering => (value - self.intercept) / self.slope,
+            CalibratorDirection::EngineeringToRaw => self.slope * value + self.intercept,
+        }
+    }
+
+    fn convert_from_raw(self, direction: CalibratorDirection, raw: f64) -> f64 {
+        match direction {
+            CalibratorDirection::RawToEngineering => self.slope * raw + self.intercept,
+            CalibratorDirection::EngineeringToRaw => (raw - self.intercept) / self.slope,
+        }
+    }
+
+    /// Describes the engineering value of `raw` in each direction.
+    pub fn describe_ambiguity(self, raw: Number) -> String {
+        let [by_xtce, by_yamcs] = [CalibratorDirection::RawToEngineering, CalibratorDirection::EngineeringToRaw]
+            .map(|direction| remove_arithmetic_error(self.convert_from_raw(direction, raw.to_float())));
+        format!("{AMBIGUOUS_CALIBRATOR}, so the raw value {raw} means {by_xtce} by XTCE and {by_yamcs} by Yamcs")
+    }
+}
+
+/// Rounds to 13 digits, which turns 0.30000000000000004 into 0.3.
+fn remove_arithmetic_error(value: f64) -> f64 {
+    format!("{value:.12e}").parse().unwrap_or(value)
+}
+
+/// Returns a text such as `10.0 A (raw 100)`.
+pub fn append_raw_value(text: &str, raw: Number) -> String {
+    format!("{text} (raw {raw})")
+}
+
 impl Scalar {
+    /// Returns whether `decoded` is the value `given`. A float field may round a fraction to its precision.
+    pub fn is_same_value(&self, given: &Value, decoded: &Value) -> bool {
+        let [given, decoded] = [given, decoded].map(format_plain);
+        let count_size = match self.meaning {
+            Meaning::Enumeration(_) | Meaning::Boolean(_) => {
+                return self.convert_to_raw(&given.into()) == self.convert_to_raw(&decoded.into());
+            }
+            Meaning::UnixTime { .. } => return given.parse::<Timestamp>().ok() == decoded.parse().ok(),
+            Meaning::Number | Meaning::AmbiguousCalibrator(_) => 0.0,
+            Meaning::Calibrated(calibrator, direction) => {
+                Calibrator { intercept: 0.0, ..calibrator }.convert_from_raw(direction, 1.0).abs()
+            }
+        };
+        let (Ok(given), Ok(decoded)) = (Number::parse(&given), Number::parse(&decoded)) else { return false };
+        let is_single_precision = self.encoding == NumberEncoding::Ieee754 && self.size_bits == 32;
+        let relative_tolerance = match (given, decoded) {
+            (Number::Integer(given), Number::Integer(decoded)) => return given == decoded,
+            (Number::Integer(integer), _) if integer as f64 as i128 != integer => return false,
+            (Number::Integer(integer), _) if is_single_precision && count_size == 0.0 => {
+                return given == decoded || integer as f32 as i128 == integer;
+            }
+            _ if is_single_precision => f32::EPSILON.into(),
+            _ => 4.0 * f64::EPSILON,
+        };
+        let tolerance = relative_tolerance * given.to_float().abs() + MAX_COUNT_ERROR * count_size;
+        (given.to_float() - decoded.to_float()).abs() <= tolerance
+    }
+
+    /// A label stands for its least raw value. `LABEL (raw 5)` selects another one.
+    fn parse_label(&self, states: &[(String, RangeInclusive<i128>)], text: &str) -> Result<i128, String> {
+        let find_selected_value = || {
+            let (label, raw) = text.strip_suffix(')')?.rsplit_once(" (raw ")?;
+            let raw = raw.parse().ok()?;
+            states.iter().any(|(known, values)| known == label && values.contains(&raw)).then_some(raw)
+        };
+        match states.iter().filter(|(label, _)| label == text).dedup().at_most_one() {
+            Ok(Some((_, values))) => Ok(*values.start()),
+            Ok(None) => {
+                find_selected_value().ok_or_else(|| format!("expected {}, found {text:?}", self.describe_values()))
+            }
+            Err(_) => Err(format!("the label {text:?} has several values; select one as in \"LABEL (raw 5)\"")),
+        }
+    }
+
     pub fn convert_to_raw(&self, value: &Value) -> Result<Number, String> {
         let text = format_plain(value);
         let round_raw = |raw: f64| match self.encoding {
@@ -103,17 +190,11 @@ impl Scalar {
             _ => Number::Integer((raw + 0.5).floor() as i128),
         };
         match &self.meaning {
-            Meaning::Number => Number::parse(&text),
-            Meaning::Calibrated { slope, intercept } => {
-                Ok(round_raw(slope * Number::parse(&text)?.to_float() + intercept))
+            Meaning::Number | Meaning::AmbiguousCalibrator(_) => Number::parse(&text),
+            Meaning::Calibrated(calibrator, direction) => {
+                Ok(round_raw(calibrator.convert_to_raw(*direction, Number::parse(&text)?.to_float())))
             }
-            Meaning::Enumeration(states) => {
-                match states.iter().filter(|(label, _)| *label == text).dedup().at_most_one() {
-                    Ok(Some((_, raw))) => Ok(Number::Integer(*raw)),
-                    Ok(None) => Err(format!("expected {}, found {text:?}", self.describe_values())),
-                    Err(_) => Err(format!("the label {text:?} has several values")),
-                }
-            }
+            Meaning::Enumeration(states) => self.parse_label(states, &text).map(Number::Integer),
             Meaning::Boolean(labels) => {
                 let find_label = |labels: [&str; 2]| labels.iter().position(|label| label.eq_ignore_ascii_case(&text));
                 let index = [labels.each_ref().map(String::as_str), ["false", "true"]].into_iter().find_map(find_label);
@@ -130,16 +211,18 @@ impl Scalar {
     pub fn convert_from_raw(&self, raw: Number) -> Result<Value, String> {
         let describe_unknown_state = || format!("the raw value {raw} has no label");
         match &self.meaning {
-            Meaning::Number => raw.to_value(),
-            Meaning::Calibrated { slope, intercept } => {
-                // Rounding to 13 digits removes the error of the division, as in 0.30000000000000004.
-                let exact = (raw.to_float() - intercept) / slope;
-                let rounded = Number::parse(&format!("{exact:.12e}"))?.to_value()?;
+            Meaning::Number | Meaning::AmbiguousCalibrator(_) => raw.to_value(),
+            Meaning::Calibrated(calibrator, direction) => {
+                let exact = calibrator.convert_from_raw(*direction, raw.to_float());
+                let rounded = Number::Float(remove_arithmetic_error(exact)).to_value()?;
                 if self.convert_to_raw(&rounded)? == raw { Ok(rounded) } else { Number::Float(exact).to_value() }
             }
             Meaning::Enumeration(states) => {
-                let state = states.iter().find(|(_, known)| Number::Integer(*known) == raw);
-                Ok(state.ok_or_else(describe_unknown_state)?.0.as_str().into())
+                let integer = raw.to_integer()?;
+                let state = states.iter().find(|(_, values)| values.contains(&integer));
+                let (label, _) = state.ok_or_else(describe_unknown_state)?;
+                let is_implied = self.parse_label(states, label) == Ok(integer);
+                Ok(if is_implied { label.clone() } else { append_raw_value(label, raw) }.into())
             }
             Meaning::Boolean(labels) => {
                 let label = usize::try_from(raw.to_integer()?).ok().and_then(|index| labels.get(index));

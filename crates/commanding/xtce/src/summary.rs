@@ -1,7 +1,7 @@
 //! Describes commands and the values that their arguments accept.
 
 use crate::model::*;
-use crate::scalar::format_plain;
+use crate::scalar::{AMBIGUOUS_CALIBRATOR, format_plain};
 use itertools::Itertools;
 use serde::Serialize;
 
@@ -13,7 +13,7 @@ pub struct CommandSummary {
     pub name: String,
     pub description: Option<String>,
     pub arguments: Vec<ArgumentSummary>,
-    /// Why the command can be neither encoded nor decoded.
+    /// Why the command cannot be encoded.
     pub unsupported: Option<String>,
 }
 
@@ -34,13 +34,23 @@ impl CommandSummary {
             unit: field.data_type.unit.clone(),
             default: field.default.as_ref().map(format_plain),
         };
-        let unsupported = command.entries.iter().find_map(|(_, entry)| match entry {
-            Entry::Unsupported(reason) => Some(reason.clone()),
-            Entry::Argument(index) => command.arguments[*index].data_type.check_support().err(),
-            Entry::Fixed(_) => None,
-        });
+        let unsupported = command.find_unsupported_construct();
         let arguments = command.list_free_arguments().map(summarize_argument).collect();
         Self { name: command.name.clone(), description: command.description.clone(), arguments, unsupported }
+    }
+}
+
+impl Command {
+    pub fn find_unsupported_construct(&self) -> Option<String> {
+        let in_entries = self.entries.iter().find_map(|(_, entry)| match entry {
+            Entry::Unsupported(reason) => Some(reason.clone()),
+            Entry::Argument(index) if self.arguments[*index].data_type.has_ambiguous_calibrator => {
+                Some(AMBIGUOUS_CALIBRATOR.into())
+            }
+            Entry::Argument(index) => self.arguments[*index].data_type.check_support().err(),
+            Entry::Fixed(_) => None,
+        });
+        in_entries.or_else(|| self.defect.clone())
     }
 }
 
@@ -79,7 +89,8 @@ impl DataType {
 impl Scalar {
     pub fn describe_values(&self) -> String {
         match (&self.meaning, self.encoding) {
-            (Meaning::Calibrated { .. }, _) | (Meaning::Number, NumberEncoding::Ieee754) => "number".into(),
+            (Meaning::Calibrated(..) | Meaning::AmbiguousCalibrator(_), _)
+            | (Meaning::Number, NumberEncoding::Ieee754) => "number".into(),
             (Meaning::Number, NumberEncoding::Unsigned) => format!("unsigned {}-bit integer", self.size_bits),
             (Meaning::Number, _) => format!("signed {}-bit integer", self.size_bits),
             (Meaning::Enumeration(states), _) => {

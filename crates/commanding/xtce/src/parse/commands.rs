@@ -2,11 +2,21 @@
 
 use super::*;
 use crate::bits::{MAX_BIT_COUNT, get_bit};
-use crate::model::{Command, Entry, Field, Location, Meaning, Scalar, TypeKind};
+use crate::model::{Command, Entry, Field, Location, Meaning, Scalar, Size, TypeKind};
 use serde_json::Value;
 
 const MAX_ENTRY_COUNT: usize = MAX_BIT_COUNT;
 const MAX_ARGUMENT_COUNT: usize = 4096;
+const MEMBER_SEPARATORS: [char; 2] = ['.', '/'];
+
+/// A value that a container requires of a parameter of its base container.
+struct Restriction<'a> {
+    parameter: Node<'a>,
+    /// The parameter's name, followed by the names of members.
+    path: Vec<&'a str>,
+    value: &'a str,
+    is_raw_value: bool,
+}
 
 impl<'a> Definitions<'a> {
     pub(super) fn build_command(&mut self, node: Node<'a>) -> Command {
@@ -29,27 +39,69 @@ impl<'a> Definitions<'a> {
             }
             for assignment in list_elements(node, "BaseMetaCommand/ArgumentAssignmentList") {
                 let name = get_attribute(assignment, "argumentName")?;
-                command.find_argument(name)?;
-                command.assign_value(name, get_attribute(assignment, "argumentValue")?)?;
+                let path = if command.find_argument(name).is_ok() { vec![name] } else { split_member_path(name)? };
+                command.find_argument(path[0])?;
+                command.assign_value(&path, get_attribute(assignment, "argumentValue")?)?;
             }
         }
+        let argument_nodes = lineage.iter().flat_map(|node| list_elements(*node, "ArgumentList")).collect_vec();
         // Like Yamcs, a command inherits the entries of its base even if its container names no BaseContainer.
         let mut containers = lineage.iter().filter_map(|node| find_element(*node, "CommandContainer"));
         let first = containers.next().ok_or("the command has no CommandContainer")?;
         let bases = self.list_lineage(first, Namespace::Container, "BaseContainer", "containerRef")?;
         self.add_expanded_bytes(bases.iter().dropping_back(1).map(|base| base.range().len()).sum())?;
         let containers = bases.into_iter().chain(containers).collect_vec();
-        let mut raw_paths = Vec::new();
-        containers.iter().try_for_each(|container| add_restrictions(command, *container, &mut raw_paths))?;
+        let mut restrictions = Vec::new();
+        for &container in &containers {
+            restrictions.extend(self.list_restrictions(container)?);
+        }
+        for restriction in &restrictions {
+            command.assign_value(&restriction.path, restriction.value)?;
+        }
+        let mut parameters = Vec::new();
         for (index, &container) in containers.iter().enumerate() {
             self.check_base_container(container, &containers[..index])?;
-            reject_elements(
-                container,
-                &["BinaryEncoding/ErrorDetectCorrect", "BinaryEncoding/ToBinaryTransformAlgorithm"],
-            )?;
-            list_elements(container, "EntryList").try_for_each(|entry| self.add_entry(command, entry, &raw_paths))?;
+            schema::check_element(container)?;
+            for entry in list_elements(container, "EntryList") {
+                self.add_entry(command, entry, &argument_nodes, &restrictions)?;
+                parameters.extend(self.resolve_reference(Namespace::Parameter, entry, "parameterRef"));
+            }
         }
+        // This follows the entries, so that they still tell the command's packets from those of other commands.
+        lineage.into_iter().try_for_each(schema::check_element)?;
+        command.size_bits = parse_container_size(containers[containers.len() - 1])?;
+        let unused_restriction = restrictions.iter().find(|restriction| !parameters.contains(&restriction.parameter));
+        let unused_name = unused_restriction.map(|restriction| restriction.path[0]).or(command.find_unused_argument());
+        command.defect = unused_name.map(|name| format!("no entry of the container has the value of {name:?}"));
         Ok(())
+    }
+
+    fn list_restrictions(&self, container: Node<'a>) -> Result<Vec<Restriction<'a>>, String> {
+        let criteria =
+            list_elements(container, "BaseContainer/RestrictionCriteria").flat_map(|node| node.descendants());
+        let comparisons = criteria.filter(|node| node.is_element() && !has_tag(*node, "ComparisonList"));
+        comparisons.map(|node| self.parse_restriction(node)).collect()
+    }
+
+    /// A slash separates both space systems and members, so the longest prefix that names a parameter is taken.
+    fn parse_restriction(&self, node: Node<'a>) -> Result<Restriction<'a>, String> {
+        if !has_tag(node, "Comparison") || node.attribute("comparisonOperator").is_some_and(|operator| operator != "==")
+        {
+            return Err("RestrictionCriteria other than equality are not supported".into());
+        }
+        let reference = get_attribute(node, "parameterRef")?;
+        check_depth(reference.matches(MEMBER_SEPARATORS).count())?;
+        let separator_indexes = reference.rmatch_indices(MEMBER_SEPARATORS).map(|(index, _)| index);
+        let resolve_prefix = |end| Some((self.resolve_name(Namespace::Parameter, node, &reference[..end]).ok()?, end));
+        let found = [reference.len()].into_iter().chain(separator_indexes).find_map(resolve_prefix);
+        let (parameter, end) = found.ok_or_else(|| format!("Parameter {reference:?} is not defined"))?;
+        let members = reference[end..].split(MEMBER_SEPARATORS).skip(1);
+        Ok(Restriction {
+            parameter,
+            path: [get_attribute(parameter, "name")?].into_iter().chain(members).collect(),
+            value: get_attribute(node, "value")?,
+            is_raw_value: !get_flag(node, "useCalibratedValue", true),
+        })
     }
 
     /// XTCE would include the entries of a BaseContainer that is not `inherited`, and Yamcs would not.
@@ -80,8 +132,14 @@ impl<'a> Definitions<'a> {
         Ok(lineage)
     }
 
-    fn add_entry(&mut self, command: &mut Command, node: Node<'a>, raw_paths: &[Vec<&str>]) -> Result<(), String> {
-        reject_elements(node, &["RepeatEntry", "IncludeCondition", "DimensionList"])?;
+    fn add_entry(
+        &mut self,
+        command: &mut Command,
+        node: Node<'a>,
+        argument_nodes: &[Node<'a>],
+        restrictions: &[Restriction],
+    ) -> Result<(), String> {
+        schema::check_entry(node)?;
         if command.entries.len() >= MAX_ENTRY_COUNT {
             return Err(format!("the command has more than {MAX_ENTRY_COUNT} entries"));
         }
@@ -92,13 +150,23 @@ impl<'a> Definitions<'a> {
                 Entry::Fixed(bits)
             }
             "ArgumentRefEntry" | "ArrayArgumentRefEntry" => {
-                Entry::Argument(command.find_argument(get_attribute(node, "argumentRef")?)?)
+                // XTCE 1.1 names an array argument in the attribute parameterRef.
+                let name = node.attribute("parameterRef").map_or_else(|| get_attribute(node, "argumentRef"), Ok)?;
+                let index = command.find_argument(name)?;
+                if find_element(node, "DimensionList").is_some() {
+                    let argument = argument_nodes.get(index).ok_or_else(|| format!("{name:?} is not an argument"))?;
+                    command.arguments[index].data_type = self.build_entry_type(*argument, node)?;
+                }
+                Entry::Argument(index)
             }
             // A parameter to which no restriction gives a value becomes an argument.
             "ParameterRefEntry" => {
                 let parameter = self.resolve_reference(Namespace::Parameter, node, "parameterRef")?;
                 let field = self.build_field(parameter, Namespace::ParameterType, "parameterTypeRef", 0)?;
-                if raw_paths.iter().any(|path| has_conversion(&field, path)) {
+                if restrictions
+                    .iter()
+                    .any(|restriction| restriction.is_raw_value && has_conversion(&field, &restriction.path))
+                {
                     return Err(format!(
                         "useCalibratedValue=\"false\" is not supported for the type of {:?}",
                         field.name
@@ -112,9 +180,29 @@ impl<'a> Definitions<'a> {
         command.entries.push((location.unwrap_or_default(), entry));
         Ok(())
     }
+
+    /// Returns the array type of `argument`, with the dimensions of `entry`.
+    fn build_entry_type(&mut self, argument: Node<'a>, entry: Node<'a>) -> Result<Arc<DataType>, String> {
+        let array_type = self.resolve_reference(Namespace::ArgumentType, argument, "argumentTypeRef")?;
+        if !has_tag(array_type, "ArrayArgumentType") {
+            return Err(format!("an entry has dimensions, but {:?} is not an array", get_qualified_name(array_type)));
+        }
+        self.add_expanded_bytes(array_type.range().len())?;
+        self.build_type(array_type, Namespace::ArgumentType, Some(entry), 1).map(Arc::new)
+    }
 }
 
 impl Command {
+    fn find_unused_argument(&self) -> Option<&str> {
+        let mut unused = BTreeMap::from_iter(self.arguments.iter().enumerate());
+        for (_, entry) in &self.entries {
+            if let Entry::Argument(index) = entry {
+                unused.remove(index);
+            }
+        }
+        unused.values().next().map(|field| field.name.as_str())
+    }
+
     /// Returns the argument's index. Values are assigned by name, so parameters and arguments share one namespace.
     fn add_argument(&mut self, field: Field) -> Result<usize, String> {
         if self.arguments.len() == MAX_ARGUMENT_COUNT {
@@ -134,15 +222,18 @@ impl Command {
             .ok_or_else(|| format!("argument {name:?} is not defined"))
     }
 
-    /// `path` is an argument's name, or a member's, as in `header.apid`.
-    fn assign_value(&mut self, path: &str, value: &str) -> Result<(), String> {
-        let mut names = split_member_path(path)?.into_iter();
-        let mut slot = self.assignments.entry(names.next().unwrap_or(path)).or_insert(Value::Null);
-        while let Some(member) = names.next().filter(|_| !slot.is_string()) {
+    /// `path` is an argument's name, followed by the names of members.
+    fn assign_value(&mut self, path: &[&str], value: &str) -> Result<(), String> {
+        let describe_conflict = || format!("{:?} is assigned two values", path.join("."));
+        let mut slot = self.assignments.entry(path[0]).or_insert(Value::Null);
+        for member in &path[1..] {
+            if slot.is_string() {
+                return Err(describe_conflict());
+            }
             slot = &mut slot[member];
         }
         if !slot.is_null() && *slot != value {
-            return Err(format!("{path:?} is assigned two values"));
+            return Err(describe_conflict());
         }
         *slot = value.into();
         Ok(())
@@ -150,7 +241,7 @@ impl Command {
 }
 
 fn split_member_path(path: &str) -> Result<Vec<&str>, String> {
-    let names = path.rsplit('/').next().unwrap_or(path).split('.').collect_vec();
+    let names = path.split(MEMBER_SEPARATORS).collect_vec();
     check_depth(names.len()).map(|()| names)
 }
 
@@ -164,25 +255,12 @@ fn has_conversion(field: &Field, path: &[&str]) -> bool {
     }
 }
 
-/// Appends to `raw_paths` the parameters whose restrictions give raw values.
-fn add_restrictions<'a>(
-    command: &mut Command,
-    container: Node<'a>,
-    raw_paths: &mut Vec<Vec<&'a str>>,
-) -> Result<(), String> {
-    let criteria = list_elements(container, "BaseContainer/RestrictionCriteria").flat_map(|node| node.descendants());
-    for node in criteria.filter(|node| node.is_element() && !has_tag(*node, "ComparisonList")) {
-        if !has_tag(node, "Comparison") || node.attribute("comparisonOperator").is_some_and(|operator| operator != "==")
-        {
-            return Err("RestrictionCriteria other than equality are not supported".into());
-        }
-        let path = get_attribute(node, "parameterRef")?;
-        command.assign_value(path, get_attribute(node, "value")?)?;
-        if !get_flag(node, "useCalibratedValue", true) {
-            raw_paths.push(split_member_path(path)?);
-        }
+fn parse_container_size(container: Node) -> Result<Option<usize>, String> {
+    let Some(node) = find_element(container, "BinaryEncoding/SizeInBits") else { return Ok(None) };
+    match encodings::parse_size(node)? {
+        Some(Size { argument: Some(_), .. }) => Err("a container with a dynamic size is not supported".into()),
+        size => Ok(size.map(|size| size.intercept as usize)),
     }
-    Ok(())
 }
 
 fn parse_location(node: Node) -> Result<Location, String> {

@@ -1,22 +1,26 @@
 //! Indexes the definitions of XTCE files, and resolves references between them.
 
 mod commands;
+mod document;
+mod encodings;
+mod schema;
+mod settings;
 mod types;
 
-use crate::model::{DataType, Number};
+pub use document::decode_file;
+
+use crate::encode::find_predefined_byte;
+use crate::model::{Command, DataType, Number};
 use crate::packet::Checksum;
 use crate::{Dictionary, FILE_SEPARATOR, MAX_EXPANDED_BYTES, XtceError};
+use document::parse_document;
 use itertools::Itertools;
-use roxmltree::Document;
+use settings::{SETTING_PREFIX, Settings};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use xmlparser::{ElementEnd, Token, Tokenizer};
 
 /// Bounds the nesting of elements, of types and of inheritance, and so ends circular definitions.
 const MAX_DEPTH: usize = 64;
-/// roxmltree compares each attribute of an element with all earlier ones.
-const MAX_ATTRIBUTE_COUNT: usize = 64;
-const CHECKSUM_DATA_NAME: &str = "orbital:checksum";
 
 type Node<'a> = roxmltree::Node<'a, 'a>;
 
@@ -34,7 +38,7 @@ enum Namespace {
 struct Definitions<'a> {
     nodes: BTreeMap<(Namespace, String), Node<'a>>,
     types: HashMap<Node<'a>, Arc<DataType>>,
-    checksum: Option<Checksum>,
+    settings: Settings,
     /// The size of the definitions built so far, each counted once per use.
     expanded_bytes: usize,
 }
@@ -53,30 +57,31 @@ pub fn parse_dictionary(text: &str) -> Result<Dictionary, XtceError> {
     if nodes.is_empty() {
         return Err(XtceError::NoCommands);
     }
-    let commands = nodes.into_iter().map(|node| definitions.build_command(node)).collect();
+    let commands = nodes.into_iter().map(|node| definitions.build_command(node)).collect_vec();
     if definitions.expanded_bytes > MAX_EXPANDED_BYTES {
         return Err(XtceError::TooLarge);
     }
-    Ok(Dictionary { commands, checksum: definitions.checksum.unwrap_or(Checksum::None) })
+    let checksum = definitions.settings.checksum.unwrap_or_default();
+    check_checksum_position(&commands, checksum)?;
+    let mut ignored_constructs = BTreeMap::new();
+    for text in documents.iter().flat_map(|document| schema::list_ignored_constructs(document.root_element())) {
+        *ignored_constructs.entry(text).or_default() += 1;
+    }
+    let include = documents.iter().flat_map(|document| document.descendants()).find(|node| has_tag(*node, "include"));
+    let first_include = include.map(|node| node.attribute("href").unwrap_or_default().to_owned());
+    Ok(Dictionary { commands, checksum, first_include, ignored_constructs })
 }
 
-/// The depth is checked first, because roxmltree recurses for each level.
-fn parse_document(text: &str) -> Result<Document<'_>, String> {
-    let (text, mut depth, mut attribute_count) = (text.trim_start(), 0usize, 0);
-    for token in Tokenizer::from(text) {
-        match token.map_err(|error| error.to_string())? {
-            Token::ElementEnd { end: ElementEnd::Open, .. } => depth += 1,
-            Token::ElementEnd { end: ElementEnd::Close(..), .. } => depth = depth.saturating_sub(1),
-            Token::ElementStart { .. } => attribute_count = 0,
-            Token::Attribute { .. } if attribute_count == MAX_ATTRIBUTE_COUNT => {
-                return Err(format!("an element has more than {MAX_ATTRIBUTE_COUNT} attributes"));
-            }
-            Token::Attribute { .. } => attribute_count += 1,
-            _ => {}
+/// A value in one command shows that the byte is not the checksum, also in the commands whose value there is 0.
+fn check_checksum_position(commands: &[Command], checksum: Checksum) -> Result<(), XtceError> {
+    let Checksum::Cfs { byte_index } = checksum else { return Ok(()) };
+    for command in commands {
+        if let Some(value @ 1..) = find_predefined_byte(command, byte_index, checksum) {
+            let command = orbital_protocol::escape_text(&command.name);
+            return Err(XtceError::ChecksumConflict { command, byte_index, value });
         }
-        check_depth(depth)?;
     }
-    Document::parse(text).map_err(|error| error.to_string())
+    Ok(())
 }
 
 fn check_depth(depth: usize) -> Result<(), String> {
@@ -89,6 +94,9 @@ impl<'a> Definitions<'a> {
             return Err(format!("the root element is {}, expected SpaceSystem", root.tag_name().name()));
         }
         for node in root.descendants().skip(1).filter(Node::is_element) {
+            if has_tag(node, "MetaCommand") {
+                get_attribute(node, "name")?;
+            }
             let Some((parent, name)) = node.parent().zip(node.attribute("name")) else { continue };
             let namespace = match (parent.tag_name().name(), node.tag_name().name()) {
                 ("ArgumentTypeSet", _) => Namespace::ArgumentType,
@@ -96,8 +104,8 @@ impl<'a> Definitions<'a> {
                 ("ParameterSet", "Parameter") => Namespace::Parameter,
                 (_, "MetaCommand") => Namespace::MetaCommand,
                 (_, "CommandContainer" | "SequenceContainer") => Namespace::Container,
-                (_, "AncillaryData") if name == CHECKSUM_DATA_NAME => {
-                    self.set_checksum(&get_text(node))?;
+                (_, "AncillaryData") if name.to_lowercase().starts_with(SETTING_PREFIX) => {
+                    self.settings.set_value(name, &get_text(node))?;
                     continue;
                 }
                 _ => continue,
@@ -116,21 +124,12 @@ impl<'a> Definitions<'a> {
         if self.expanded_bytes > MAX_EXPANDED_BYTES { Err(XtceError::TooLarge.to_string()) } else { Ok(()) }
     }
 
-    fn set_checksum(&mut self, name: &str) -> Result<(), String> {
-        let checksum = match name {
-            "crc-16-ccitt" => Checksum::Crc16Ccitt,
-            "cfs" => Checksum::Cfs,
-            _ => return Err(format!("{CHECKSUM_DATA_NAME} is {name:?}, expected crc-16-ccitt or cfs")),
-        };
-        match self.checksum.replace(checksum) {
-            Some(earlier) if earlier != checksum => Err(format!("{CHECKSUM_DATA_NAME} has two values")),
-            _ => Ok(()),
-        }
-    }
-
     /// Follows the reference in `attribute`. A relative one is tried from each enclosing space system, innermost first.
     fn resolve_reference(&self, namespace: Namespace, node: Node<'a>, attribute: &str) -> Result<Node<'a>, String> {
-        let reference = get_attribute(node, attribute)?;
+        self.resolve_name(namespace, node, get_attribute(node, attribute)?)
+    }
+
+    fn resolve_name(&self, namespace: Namespace, node: Node<'a>, reference: &str) -> Result<Node<'a>, String> {
         let systems = if reference.starts_with('/') { Vec::new() } else { list_system_names(node) };
         let find_from = |system_count| {
             let mut path = systems[..system_count].to_vec();
@@ -178,11 +177,6 @@ fn get_element<'a>(node: Node<'a>, path: &str) -> Result<Node<'a>, String> {
 /// Lists the child elements of the element at `path`.
 fn list_elements<'a>(node: Node<'a>, path: &str) -> impl Iterator<Item = Node<'a>> + use<'a> {
     find_element(node, path).into_iter().flat_map(|list| list.children()).filter(Node::is_element)
-}
-
-fn reject_elements(node: Node, tags: &[&str]) -> Result<(), String> {
-    let found = tags.iter().find(|tag| find_element(node, tag).is_some());
-    found.map_or(Ok(()), |tag| Err(format!("{tag} is not supported")))
 }
 
 fn get_attribute<'a>(node: Node<'a>, name: &str) -> Result<&'a str, String> {

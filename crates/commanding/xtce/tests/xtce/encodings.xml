@@ -1,5 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <SpaceSystem name="encodings" xmlns="http://www.omg.org/spec/XTCE/20180204">
+  <AncillaryDataSet><AncillaryData name="orbital:calibrators">engineering-to-raw</AncillaryData></AncillaryDataSet>
   <CommandMetaData>
     <ArgumentTypeSet>
       <IntegerArgumentType name="u3" sizeInBits="64" signed="false"><IntegerDataEncoding sizeInBits="3" encoding="unsigned"/></IntegerArgumentType>

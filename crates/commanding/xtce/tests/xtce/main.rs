@@ -1,6 +1,7 @@
 //! Encoding and decoding through the public API.
 
 mod definitions;
+mod round_trips;
 mod yamcs;
 
 use orbital_xtce::{Decoding, Dictionary, FILE_SEPARATOR};
@@ -18,6 +19,12 @@ fn encode_hex(text: &str, name: &str, arguments: Value) -> Result<String, String
 
 fn decode_hex(text: &str, packet_hex: &str) -> String {
     Dictionary::parse(text).unwrap().decode_packet(&hex::decode(packet_hex).unwrap()).to_string()
+}
+
+fn add_setting(text: &str, name: &str, value: &str) -> String {
+    let data =
+        format!("<AncillaryDataSet><AncillaryData name='orbital:{name}'>{value}</AncillaryData></AncillaryDataSet>");
+    format!("{text}{FILE_SEPARATOR}<SpaceSystem name='orbital'>{data}</SpaceSystem>")
 }
 
 fn create_burn() -> Value {
@@ -38,9 +45,9 @@ fn encode_and_decode_known_packets() {
         (
             ENCODINGS,
             "calibrated",
-            json!({"scaled": -0.72, "time": "2020-01-01T01:00:01.5+01:00"}),
+            json!({"scaled": -0.7, "time": "2020-01-01T01:00:01.5+01:00"}),
             "1102c0000005fffe00000003",
-            "(scaled = -0.7 m s^-2, time = 2020-01-01T00:00:01.5Z)",
+            "(scaled = -0.7 m s^-2 (raw -2), time = 2020-01-01T00:00:01.5Z (raw 3))",
         ),
     ];
     for (text, name, arguments, expected_hex, expected_text) in cases {
@@ -108,12 +115,7 @@ fn report_ambiguity_also_with_an_unsupported_command() {
 
 #[test]
 fn compute_and_verify_checksums() {
-    let add_checksum = |name| {
-        let data = format!(
-            "<AncillaryDataSet><AncillaryData name='orbital:checksum'>{name}</AncillaryData></AncillaryDataSet>"
-        );
-        format!("{EXAMPLE}{FILE_SEPARATOR}<SpaceSystem name='link'>{data}</SpaceSystem>")
-    };
+    let add_checksum = |name| add_setting(EXAMPLE, "checksum", name);
     let opcode = "<ArgumentRefEntry argumentRef=\"opcode\"/>";
     let cfs =
         add_checksum("cfs").replace(opcode, &format!("{opcode}<FixedValueEntry binaryValue='00' sizeInBits='8'/>"));

@@ -25,7 +25,9 @@ fn encode_with_yamcs(paths: &[PathBuf]) -> Vec<Value> {
 /// Returns the number of commands with equal bytes. Yamcs truncates a value that does not fit, which must be refused.
 fn compare_dictionary(paths: &[PathBuf]) -> usize {
     let texts: Vec<_> = paths.iter().map(|path| std::fs::read_to_string(path).unwrap()).collect();
-    let dictionary = Dictionary::parse(&texts.join(FILE_SEPARATOR)).unwrap();
+    let text = super::add_setting(&texts.join(FILE_SEPARATOR), "calibrators", "engineering-to-raw");
+    let dictionary = Dictionary::parse(&text).unwrap();
+    dictionary.check_completeness().unwrap();
     let commands = dictionary.list_commands();
     let mut unsupported: BTreeMap<_, _> =
         commands.iter().filter_map(|command| Some((&*command.name, command.unsupported.as_deref()?))).collect();
@@ -36,6 +38,8 @@ fn compare_dictionary(paths: &[PathBuf]) -> usize {
     }
     let (cases, mut equal_names, mut ambiguous_names) = (encode_with_yamcs(paths), BTreeSet::new(), BTreeSet::new());
     let mut packet_count = 0;
+    let mut issued_names = BTreeSet::new();
+    let mut refusals = BTreeMap::new();
     for case in &cases {
         let (name, arguments) = (case["name"].as_str().unwrap(), case["arguments"].as_object().unwrap());
         let Some(expected) = case["hex"].as_str().filter(|_| !unsupported.contains_key(name)) else { continue };
@@ -60,12 +64,19 @@ fn compare_dictionary(paths: &[PathBuf]) -> usize {
             }
             Decoding::Undecodable { reason } => panic!("{case}: {reason}"),
         }
+        if let Err(error) = dictionary.encode_packet(name, arguments) {
+            refusals.insert(name, error.to_string());
+        } else {
+            issued_names.insert(name);
+        }
         equal_names.insert(name);
         packet_count += 1;
     }
     let (path, count, equal_count) = (paths[0].display(), commands.len(), equal_names.len());
     println!("{path}: {count} commands, {equal_count} equal in {packet_count} packets");
     println!("  {} ambiguous; unsupported: {unsupported:?}", ambiguous_names.len());
+    refusals.retain(|name, _| !issued_names.contains(name));
+    println!("  {} as verified CCSDS packets; refused: {:#?}", issued_names.len(), refusals.values());
     equal_count
 }
 
