@@ -1,6 +1,7 @@
 //! `orbital mission-gate`: the gate between a mission control system and the ledger.
 
 use super::client_session::{ClientArguments, ClientSession};
+use orbital_client::DurableEvent;
 use orbital_config::ConfigFile;
 use orbital_mission_gate::{GateConfig, GateEvent, MissionGate};
 use orbital_protocol::CommandClass;
@@ -75,6 +76,8 @@ fn format_event(event: &GateEvent) -> String {
         GateEvent::InputRejected { satellite, source, byte_count, reason, .. } => {
             format!("REJECTED: {byte_count} bytes from {source} on a port of satellite {satellite}: {reason}")
         }
+        GateEvent::Submitter(event @ DurableEvent::EntriesLost { .. }) => format!("LOST: {event}"),
+        GateEvent::Submitter(event) => format!("WARNING: {event}"),
         GateEvent::ConnectionLost { peer, reason } => format!("LOST: the connection with {peer}: {reason}"),
         GateEvent::QueueRecovered { command_count, entry_count, has_crashed, is_damaged } => format!(
             "RECOVERED: {command_count} telecommands, which must not be sent again, and {entry_count} digests and events{}{}",

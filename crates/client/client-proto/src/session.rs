@@ -151,6 +151,15 @@ impl Session {
         self.get_evidence(log).is_some() && self.get_head().state.get_active_validators(log).is_some()
     }
 
+    /// Returns whether `log` is active and has no known fork.
+    pub fn is_log_open(&self, log: LogId) -> bool {
+        self.get_evidence(log).is_none() && self.get_head().state.get_active_validators(log).is_some()
+    }
+
+    pub fn get_timeouts(&self) -> Timeouts {
+        self.0.timeouts
+    }
+
     pub fn get_statistics(&self) -> SessionStatistics {
         self.0.statistics.lock().clone()
     }

@@ -1,6 +1,7 @@
 //! Decides whether a certified tree agrees with the root.
 
 use crate::channel::{Channel, expect_response};
+use crate::query::{Agreement, Query};
 use crate::{Client, ClientError};
 use orbital_merkle::PrefixProof;
 use orbital_protocol::ledger::{CertifiedTree, EntryLocation, Request};
@@ -36,6 +37,18 @@ pub(crate) fn get_anchor_size(head: &RootSnapshot, log: LogId) -> Option<u64> {
 }
 
 impl Client {
+    /// Returns whether `tree` extends `prefix`, by a proof from any validator or mirror that holds `tree`. With the root's
+    /// anchor as `tree`, that is whether every entry under a receipt is root-final.
+    pub async fn is_tree_prefix(&self, prefix: Checkpoint, tree: Checkpoint) -> Result<bool, ClientError> {
+        if prefix.log != tree.log || prefix.size >= tree.size {
+            return Ok(prefix == tree);
+        }
+        let fetch_proof = |channel: Arc<Channel>| async move { fetch_prefix_proof(&channel, prefix.size, &tree).await };
+        let query = Query { asks_all: true, ..Query::new(tree.log, Agreement::One) };
+        let (_, prefix_root) = self.query_with_mirrors(query, fetch_proof, || true).await?.swap_remove(0);
+        Ok(prefix_root == prefix.root)
+    }
+
     /// Verifies a tree of `log` that arrived on `channel`. It sends a request only if the session's head and the
     /// validator's have different anchors.
     pub(crate) async fn accept_tree(

@@ -23,14 +23,17 @@
 //! | [`Session`] | what a process knows: genesis, the newest root head, verified certificates, read connections |
 //! | [`Client`] | one key; reads, commands and uploads |
 //! | [`Submitter`] | one key's ordered pipeline of submissions to one center |
+//! | [`DurableSubmitter`] | entries on disk, which it logs until they are root-final |
 //! | [`Subscription`] | a position in a center's logs |
 //!
 //! This crate is the tokio driver of [`orbital_client_proto`], which makes every decision and states the rules. The
 //! first three types dereference to that crate's, and add what needs files or a runtime.
 
 mod driver;
+mod durable;
 mod handles;
 mod state_file;
 
+pub use durable::*;
 pub use handles::{Client, Session, Submitter};
 pub use orbital_client_proto::*;

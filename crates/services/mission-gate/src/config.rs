@@ -5,7 +5,7 @@ use orbital_protocol::NodeId;
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use std::fmt;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 
 /// The ports of one gate. Whoever may send to one of them acts as the gate's principal.
@@ -13,6 +13,9 @@ use std::path::PathBuf;
 #[serde(deny_unknown_fields)]
 pub struct GateConfig {
     pub version: FormatVersion,
+    /// The disk space for digests that are not root-final. Default: 128 GiB.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_queue_bytes: Option<NonZeroU64>,
     #[serde(default, rename = "command")]
     pub command_ports: Vec<CommandPort>,
     #[serde(default, rename = "telemetry")]

@@ -1,20 +1,22 @@
 //! Joins the ports to the ledger.
 
+use crate::drops::report_drops;
 use crate::forwarder::Forwarder;
 use crate::input::Input;
-use crate::queue::{Queue, QueueState, QueueWriter, QueuedCommand, open_unlocked_queue};
-use crate::recorder::Recorder;
+use crate::issuer::CommandIssuer;
+use crate::queue::{Queue, QueueState, QueuedCommand, open_unlocked_queue};
 use crate::stream::{Arrival, Rejection, StreamKind};
 use crate::{CommandPort, GateConfig, GateEvent, TelemetryPort};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::future::{join, join_all};
-use orbital_client::{Client, OrderOptions, Submitter};
+use orbital_client::{ChangeNumber, Client, DurableOptions, DurableSubmitter, OrderOptions, OutboxLimits};
 use orbital_config::MissionClock;
 use orbital_protocol::{CommandAction, Entry, Hash, NodeId, Role};
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::Path;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -34,11 +36,11 @@ const COMMAND_PACKET_TIMEOUT_MS: u32 = 500;
 const TELEMETRY_PACKET_TIMEOUT_MS: u32 = 30_000;
 
 pub struct MissionGate {
-    submitter: Submitter,
+    client: Client,
     center: NodeId,
     clock: MissionClock,
     queue: Queue,
-    writer: Option<QueueWriter>,
+    max_queue_bytes: Option<NonZeroU64>,
     command_ports: Vec<(CommandPort, Input)>,
     telemetry_ports: Vec<(TelemetryPort, Input, Option<Forwarder>)>,
 }
@@ -75,14 +77,17 @@ impl MissionGate {
             telemetry_ports.push((port, input, forwarder));
         }
         let queue_directory = data_directory.join("mission-gate");
-        let (queue, writer) = open_unlocked_queue(&queue_directory, center)
+        let mut limits = OutboxLimits::default();
+        limits.max_disk_bytes = config.max_queue_bytes.map_or(limits.max_disk_bytes, NonZeroU64::get);
+        let queue = open_unlocked_queue(&queue_directory, center, limits)
+            .await
             .with_context(|| format!("cannot open the queue in {}", queue_directory.display()))?;
         Ok(Self {
-            submitter: client.open_submitter(center),
+            client: client.clone(),
             center,
             clock,
             queue,
-            writer: Some(writer),
+            max_queue_bytes: config.max_queue_bytes,
             command_ports,
             telemetry_ports,
         })
@@ -92,6 +97,7 @@ impl MissionGate {
     pub fn get_config(&self) -> GateConfig {
         GateConfig {
             version: Default::default(),
+            max_queue_bytes: self.max_queue_bytes,
             command_ports: self.command_ports.iter().map(|(port, _)| port.clone()).collect(),
             telemetry_ports: self.telemetry_ports.iter().map(|(port, ..)| port.clone()).collect(),
         }
@@ -100,29 +106,40 @@ impl MissionGate {
     /// Serves the ports until `shutdown` completes, then logs what is queued. Fails if some of it got no receipt, or if
     /// the disk fails.
     pub async fn serve_ports(
-        mut self,
+        self,
         shutdown: impl Future<Output = ()>,
         report_event: &dyn Fn(&GateEvent),
     ) -> anyhow::Result<()> {
-        let writer = self.writer.take().expect("only this call takes the writer");
+        let recovery = self.queue.describe_recovery().inspect(report_event);
+        self.queue.update_state(|update| update.state.status.is_running = true);
+        let options = DurableOptions {
+            failover_timeout: self.client.get_session().get_timeouts().request,
+            recovery_entry: recovery.as_ref().map(GateEvent::create_entry),
+        };
+        let submitter = self.client.open_durable_submitter(self.center, self.queue.outbox.clone(), options);
         let log_event = |event: &GateEvent| {
-            self.queue.update_state(|state| {
-                state.status.dropped_telemetry_count += u64::from(!state.push_entry(event.create_entry()));
-            });
+            self.queue.push_entry(event.create_entry());
             report_event(event);
+        };
+        let log_submitter_events = async {
+            loop {
+                log_event(&GateEvent::Submitter(submitter.receive_event().await));
+            }
         };
         let forwarders = self.telemetry_ports.iter().flat_map(|(.., forwarder)| forwarder);
         let consumers = forwarders.map(|forwarder| forwarder.serve_consumers(&log_event));
         tokio::select! {
-            Err(error) = writer.write_changes(&self.queue) => Err(error),
+            error = self.queue.outbox.wait_for_failure() => Err(error.into()),
+            result = log_submitter_events => result,
+            never = report_drops(&self.queue, report_event) => match never {},
             (_, result) = join(join_all(consumers), std::future::pending()) => result,
             Err(error) = self.check_current_registry() => Err(error),
-            result = self.process_packets(shutdown, report_event, &log_event) => result,
+            result = self.process_packets(&submitter, shutdown, report_event, &log_event) => result,
         }
     }
 
     async fn check_current_registry(&self) -> anyhow::Result<Infallible> {
-        let client = self.submitter.get_client();
+        let client = &self.client;
         while client.refresh_head(self.center).await.is_err() {
             sleep(START_TIMEOUT).await;
         }
@@ -132,11 +149,21 @@ impl MissionGate {
 
     async fn process_packets(
         &self,
+        submitter: &DurableSubmitter,
         shutdown: impl Future<Output = ()>,
         report_event: &dyn Fn(&GateEvent),
         log_event: &dyn Fn(&GateEvent),
     ) -> anyhow::Result<()> {
-        let mut recorder = Recorder::new(&self.submitter, self.center, &self.queue, report_event);
+        let issuer = CommandIssuer { client: &self.client, submitter, queue: &self.queue, report_event };
+        let recovered_count = self.queue.read_state(|state| state.commands.len());
+        let has_recovered = Cell::new(false);
+        let drain_queue = async {
+            drop(submitter.lock_route().await);
+            has_recovered.set(true);
+            issuer.issue_commands(recovered_count).await?;
+            self.queue.wait_until(|state| !state.has_drops()).await;
+            self.queue.outbox.wait_until_acknowledged().await
+        };
         let (mut telemetry_inputs, mut telemetry_outputs) = (Vec::new(), Vec::new());
         for (port, input, forwarder) in &self.telemetry_ports {
             let (sender, receiver) = mpsc::channel(FORWARD_QUEUE_LENGTH);
@@ -150,16 +177,21 @@ impl MissionGate {
                 _ = join(join_all(command_inputs), join_all(telemetry_inputs)) => {}
                 () = shutdown => {}
             }
-            self.queue.update_state(|state| state.is_closed = true);
+            self.queue.update_state(|update| update.state.is_closed = true);
             sleep(DRAIN_TIMEOUT).await;
         };
         let is_drained = tokio::select! {
-            _ = join(recorder.record_queue(), join_all(telemetry_outputs)) => true,
+            (result, _) = join(drain_queue, join_all(telemetry_outputs)) => result.map(|()| true)?,
             () = stop_receiving => false,
         };
         // An unreported crash of the previous run must still be reported by the next one.
-        let stop_number = self.queue.update_state(|state| state.status.is_running = !recorder.has_recovered());
-        timeout(DRAIN_TIMEOUT, self.queue.wait_until_durable(stop_number)).await.context("cannot write the queue")?;
+        let change = self.queue.update_state(|update| update.state.status.is_running = !has_recovered.get());
+        timeout(DRAIN_TIMEOUT, self.queue.outbox.wait_until_durable(change))
+            .await
+            .context("cannot write the queue")??;
+        if let entry_count @ 1.. = self.queue.outbox.get_status().acknowledged_count {
+            tracing::warn!(entry_count, "entries await root finality; keep the queue, which the next start resumes");
+        }
         ensure!(
             is_drained,
             "received packets got no receipt within {DRAIN_TIMEOUT:?} of the stop; the next start of the gate logs them"
@@ -172,7 +204,7 @@ impl MissionGate {
     /// Each order gets a random nonce. Packets repeat byte for byte after a restart of mission control, so equal bytes
     /// do not mean a duplicate.
     async fn receive_commands(&self, port: &CommandPort, input: &Input, log_event: &dyn Fn(&GateEvent)) {
-        let client = self.submitter.get_client();
+        let client = &self.client;
         let queue_command = async |arrival, source| {
             let bytes = match arrival {
                 Arrival::Packet(bytes) | Arrival::Malformed(bytes) => bytes,
@@ -190,7 +222,7 @@ impl MissionGate {
             let mut order = client.create_order(port.satellite, CommandAction::Packet { bytes: bytes.into() }, options);
             order.extensions.issued_at = Some(not_before);
             let log = client.get_session().get_current_log(self.center).expect("bind_ports has found the center");
-            self.queue.update_state(|state| state.push_command(QueuedCommand { order, source, log }));
+            self.queue.update_state(|update| update.push_command(QueuedCommand { order, source, log }));
         };
         let packet_timeout = select_timeout(port.packet_timeout_ms, COMMAND_PACKET_TIMEOUT_MS);
         input.receive_packets(StreamKind::Commands, packet_timeout, queue_command, log_event).await;
@@ -216,9 +248,7 @@ impl MissionGate {
                 }
             };
             let entry = Entry::Telemetry { satellite: port.satellite, digest: Hash::compute(&bytes) };
-            let change_number = self.queue.update_state(|state| {
-                state.status.dropped_telemetry_count += u64::from(!state.push_entry(entry));
-            });
+            let change_number = self.queue.push_entry(entry);
             if is_forwarded {
                 let packet = HeldPacket { bytes, change_number, deadline: Instant::now() + MAX_FORWARD_DELAY };
                 let _is_stopping = held_packets.send(packet).await;
@@ -233,7 +263,7 @@ impl MissionGate {
     async fn forward_telemetry(&self, forwarder: &Forwarder, mut held_packets: mpsc::Receiver<HeldPacket>) {
         while let Some(HeldPacket { bytes, change_number, deadline }) = held_packets.recv().await {
             if Instant::now() < deadline {
-                let _disk_is_slow = timeout_at(deadline, self.queue.wait_until_durable(change_number)).await;
+                let _disk_is_slow = timeout_at(deadline, self.queue.outbox.wait_until_durable(change_number)).await;
             }
             forwarder.forward_packet(bytes).await;
         }
@@ -242,7 +272,7 @@ impl MissionGate {
 
 struct HeldPacket {
     bytes: Bytes,
-    change_number: u64,
+    change_number: ChangeNumber,
     deadline: Instant,
 }
 

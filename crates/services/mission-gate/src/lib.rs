@@ -7,13 +7,16 @@
 //! see [`GateConfig`] and `docs/mission-control.md`.
 
 mod config;
+mod drops;
+mod event;
 mod forwarder;
 mod gate;
 mod input;
+mod issuer;
+mod migration;
 mod queue;
-mod recorder;
 mod stream;
 
 pub use config::{CommandPort, Endpoint, GateConfig, TelemetryPort};
+pub use event::GateEvent;
 pub use gate::MissionGate;
-pub use recorder::GateEvent;

@@ -2,6 +2,7 @@
 
 mod command_reports;
 mod commands;
+mod durable;
 mod finality;
 mod mirror_reports;
 mod mock;

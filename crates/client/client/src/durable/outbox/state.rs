@@ -1,0 +1,115 @@
+//! What an outbox knows about its entries, and the records that restore it.
+//!
+//! Every record sets a part of the state to a value. Replaying a commit twice, or any suffix of the write-ahead log that
+//! holds a snapshot, therefore gives the same state.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{Checkpoint, Entry, LogId};
+use rangemap::RangeMap;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// A lower bound on the position of a key's next submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SequenceBound {
+    pub log: LogId,
+    pub sequence: u64,
+}
+
+/// The entries `numbers` may have been submitted, as one submission at or after `start`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attempt {
+    pub start: SequenceBound,
+    pub numbers: Range<u64>,
+}
+
+/// Locates entries with consecutive numbers: the certified `tree` holds them all, in order, from `first_index` on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReceiptSpan {
+    pub tree: Checkpoint,
+    pub first_index: u64,
+    /// How often the span has been a candidate for a merge.
+    pub merge_level: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Stage {
+    /// The entry has no receipt, or one of a branch that cannot become root-final.
+    Pending,
+    Acknowledged(ReceiptSpan),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) enum Record {
+    /// New entries, which are pending.
+    Entries {
+        first_number: u64,
+        entries: Vec<Entry>,
+    },
+    /// `None` releases the entries.
+    Stage {
+        numbers: Range<u64>,
+        stage: Option<Stage>,
+    },
+    Attempt(Option<Attempt>),
+    Metadata {
+        key: u64,
+        value: Option<Vec<u8>>,
+    },
+    /// Clears the state. The following records of the same commit restore it.
+    Snapshot {
+        next_number: u64,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct OutboxState {
+    pub next_number: u64,
+    /// By entry number. A released entry has no stage.
+    pub stages: RangeMap<u64, Stage>,
+    pub attempt: Option<Attempt>,
+    pub metadata: BTreeMap<u64, Vec<u8>>,
+}
+
+impl OutboxState {
+    pub(super) fn apply_record(&mut self, record: &Record) {
+        match record {
+            Record::Entries { first_number, entries } => {
+                let end_number = first_number + entries.len() as u64;
+                self.stages.insert(*first_number..end_number, Stage::Pending);
+                self.next_number = self.next_number.max(end_number);
+            }
+            Record::Stage { numbers, stage: Some(stage) } => self.stages.insert(numbers.clone(), *stage),
+            Record::Stage { numbers, stage: None } => self.stages.remove(numbers.clone()),
+            Record::Attempt(attempt) => self.attempt.clone_from(attempt),
+            Record::Metadata { key, value: Some(value) } => drop(self.metadata.insert(*key, value.clone())),
+            Record::Metadata { key, value: None } => drop(self.metadata.remove(key)),
+            Record::Snapshot { next_number } => *self = Self { next_number: *next_number, ..Self::default() },
+        }
+    }
+
+    pub(super) fn create_snapshot(&self) -> Vec<Record> {
+        let mut records =
+            vec![Record::Snapshot { next_number: self.next_number }, Record::Attempt(self.attempt.clone())];
+        for (numbers, stage) in self.stages.iter() {
+            records.push(Record::Stage { numbers: numbers.clone(), stage: Some(*stage) });
+        }
+        for (key, value) in &self.metadata {
+            records.push(Record::Metadata { key: *key, value: Some(value.clone()) });
+        }
+        records
+    }
+
+    /// Returns the oldest run of pending entries.
+    pub fn find_pending(&self) -> Option<Range<u64>> {
+        self.stages.iter().find(|(_, stage)| **stage == Stage::Pending).map(|(numbers, _)| numbers.clone())
+    }
+
+    pub fn list_spans(&self) -> Vec<(Range<u64>, ReceiptSpan)> {
+        let get_span = |(numbers, stage): (&Range<u64>, &Stage)| match stage {
+            Stage::Pending => None,
+            Stage::Acknowledged(span) => Some((numbers.clone(), *span)),
+        };
+        self.stages.iter().filter_map(get_span).collect()
+    }
+}

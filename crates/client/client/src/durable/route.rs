@@ -1,0 +1,135 @@
+//! Chooses the center to which a durable submitter sends.
+
+use super::{DurableEvent, EventSender, RETRY_DELAY, SequenceBound};
+use crate::{Client, ClientError, Submitter};
+use futures::future::select_ok;
+use orbital_protocol::ledger::list_mirror_centers;
+use orbital_protocol::{LogId, NodeId};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// Each candidate center is probed this much later than the previous one.
+const PROBE_STAGGER: Duration = Duration::from_millis(250);
+
+/// The exclusive right to submit, at the center in use. Only one submission is in flight, so that after a restart the
+/// receipt of any new one shows that the previous run's last one is either in the log or can never be.
+pub struct SubmissionRoute {
+    submitter: Arc<Submitter>,
+    failover_timeout: Duration,
+    events: EventSender,
+    /// Known after the first answer from the center.
+    pub(super) next_submission: Option<SequenceBound>,
+}
+
+impl SubmissionRoute {
+    pub(super) fn new(submitter: Submitter, failover_timeout: Duration, events: EventSender) -> Self {
+        Self { submitter: Arc::new(submitter), failover_timeout, events, next_submission: None }
+    }
+
+    pub fn get_center(&self) -> NodeId {
+        self.submitter.get_center()
+    }
+
+    /// Returns an open log whose center has answered, after a failover if necessary. With `needs_probe`, only an answer
+    /// during this call counts.
+    pub async fn select_log(&mut self, needs_probe: bool) -> LogId {
+        if needs_probe {
+            self.next_submission = None;
+        }
+        self.find_next_submission().await.log
+    }
+
+    pub(super) async fn find_next_submission(&mut self) -> SequenceBound {
+        let client = self.submitter.get_client().clone();
+        loop {
+            let center = self.get_center();
+            if let Some(bound) = self.next_submission
+                && get_open_log(&client, center).is_ok_and(|log| log == bound.log)
+            {
+                return bound;
+            }
+            self.next_submission =
+                self.run_with_failover(retry_operation(|| fetch_sequence_bound(&client, center))).await;
+        }
+    }
+
+    /// Returns the submitter for one call of [`Self::run_with_failover`].
+    pub fn get_submitter(&self) -> Arc<Submitter> {
+        self.submitter.clone()
+    }
+
+    /// Runs `operation`, unless it outlasts `failover_timeout` or the center has forked, and another center answers. The
+    /// route then changes to that center and returns `None`. A submission of `operation` may still be logged.
+    pub async fn run_with_failover<T>(&mut self, operation: impl Future<Output = T>) -> Option<T> {
+        let center = tokio::select! {
+            biased;
+            result = operation => return Some(result),
+            center = self.find_fallback_center() => center,
+        };
+        self.change_center(center);
+        None
+    }
+
+    pub(super) fn change_center(&mut self, center: NodeId) {
+        if center != self.get_center() {
+            self.events.send_event(DurableEvent::CenterChanged { previous_center: self.get_center(), center });
+            self.submitter = Arc::new(self.submitter.get_client().open_submitter(center));
+            self.next_submission = None;
+        }
+    }
+
+    async fn find_fallback_center(&self) -> NodeId {
+        let client = self.submitter.get_client();
+        let wait_for_fork = async {
+            while get_open_log(client, self.get_center()).is_ok() {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        let _has_timed_out = timeout(self.failover_timeout, wait_for_fork).await;
+        loop {
+            let centers = list_mirror_centers(&client.get_session().get_head().state.registry, self.get_center());
+            let probes = Vec::from_iter(centers.into_iter().zip(0..).map(|(center, rank)| {
+                Box::pin(async move {
+                    sleep(PROBE_STAGGER * rank).await;
+                    fetch_sequence_bound(client, center).await
+                })
+            }));
+            if !probes.is_empty()
+                && let Ok((bound, _)) = select_ok(probes).await
+            {
+                return bound.log.center;
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+fn get_open_log(client: &Client, center: NodeId) -> Result<LogId, ClientError> {
+    let log = client.get_session().get_current_log(center)?;
+    if client.get_session().is_log_open(log) { Ok(log) } else { Err(ClientError::Forked(log)) }
+}
+
+/// Succeeds only if the center's log is open and a quorum of its validators answers.
+pub(super) async fn fetch_sequence_bound(client: &Client, center: NodeId) -> Result<SequenceBound, ClientError> {
+    let log = get_open_log(client, center)?;
+    let newest = client.find_submission(log, client.get_principal()?, None).await?;
+    Ok(SequenceBound { log, sequence: newest.map_or(0, |(_, leaf)| leaf.sequence + 1) })
+}
+
+pub(super) async fn retry_operation<T, F: Future<Output = Result<T, ClientError>>>(
+    start_operation: impl Fn() -> F,
+) -> T {
+    let mut failure_count = 0u64;
+    loop {
+        let error = match start_operation().await {
+            Ok(value) => return value,
+            Err(error) => error,
+        };
+        failure_count += 1;
+        if failure_count.is_power_of_two() {
+            tracing::warn!(failure_count, %error, "cannot log the outbox yet");
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}

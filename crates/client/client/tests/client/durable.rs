@@ -1,0 +1,167 @@
+//! A durable submitter keeps each entry until the root's anchor is proven to hold it.
+
+use crate::mock::*;
+use orbital_client::{
+    Client, DurableEvent, DurableOptions, DurableSubmitter, Outbox, OutboxError, OutboxLimits, Refusal,
+};
+use orbital_net::ledger::{ClientMessage, Response};
+use orbital_protocol::*;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+const OTHER_LOG: LogId = LogId { center: OTHER_CENTER, epoch: 0 };
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Fixture {
+    fleet: MockFleet,
+    client: Client,
+    directory: tempfile::TempDir,
+}
+
+impl Fixture {
+    fn start_fleet() -> Self {
+        let fleet = MockFleet::start_fleet();
+        Self { client: fleet.create_client(OPERATOR), fleet, directory: tempfile::tempdir().unwrap() }
+    }
+
+    fn open_submitter(&self, failover_timeout: Duration) -> DurableSubmitter {
+        let outbox = Outbox::open_directory(self.directory.path(), OutboxLimits::UNLIMITED).unwrap();
+        self.client.open_durable_submitter(CENTER, outbox, DurableOptions { failover_timeout, recovery_entry: None })
+    }
+
+    fn close_epoch(&self, parent: &RootSnapshot) {
+        let head = finalize_governance(parent, vec![GovernanceAction::CloseEpoch { log: LOG }]);
+        self.client.get_session().accept_head(head).unwrap();
+    }
+
+    fn list_digests(&self, log: LogId) -> Vec<Entry> {
+        self.fleet.list_entries(log).into_iter().filter(|entry| matches!(entry, Entry::Telemetry { .. })).collect()
+    }
+
+    /// Checks that exactly the entries with `tags` are logged again, at the other center.
+    async fn assert_logged_again(&self, submitter: &DurableSubmitter, tags: Range<u8>) {
+        let expected = DurableEvent::EntriesRequeued { log: LOG, entry_count: tags.len() as u64 };
+        assert_eq!(limit_time(submitter.receive_event()).await, expected);
+        limit_time(submitter.get_outbox().wait_until_acknowledged()).await.unwrap();
+        assert_eq!(self.list_digests(OTHER_LOG), create_entries(tags.clone()));
+        assert_eq!(submitter.get_outbox().get_status().acknowledged_count, tags.len() as u64);
+    }
+}
+
+async fn limit_time<T>(operation: impl Future<Output = T>) -> T {
+    tokio::time::timeout(TIMEOUT, operation).await.unwrap()
+}
+
+async fn wait_until(is_expected: impl Fn() -> bool) {
+    let poll_condition = async {
+        while !is_expected() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    limit_time(poll_condition).await;
+}
+
+/// Logs each entry as a submission of its own.
+async fn log_entries(submitter: &DurableSubmitter, tags: impl IntoIterator<Item = u8>) {
+    for entry in create_entries(tags) {
+        submitter.store_entry(entry).await.unwrap();
+        limit_time(submitter.get_outbox().wait_until_acknowledged()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn release_only_anchored_entries() {
+    let fixture = Fixture::start_fleet();
+    let submitter = fixture.open_submitter(TIMEOUT);
+    assert_eq!(submitter.store_entry(Entry::Closing).await, Err(OutboxError::ControlEntry));
+    log_entries(&submitter, 0..3).await;
+    let head = fixture.fleet.finalize_branch(0);
+    log_entries(&submitter, 3..5).await;
+    assert_eq!(submitter.get_outbox().get_status().acknowledged_count, 5);
+    fixture.client.get_session().accept_head(head).unwrap();
+    wait_until(|| submitter.get_outbox().get_status().acknowledged_count == 2).await;
+    assert_eq!(fixture.fleet.list_entries(LOG), create_entries(0..5));
+}
+
+#[tokio::test]
+async fn log_tail_of_closed_epoch_again_after_restart() {
+    let fixture = Fixture::start_fleet();
+    let submitter = fixture.open_submitter(TIMEOUT);
+    // The anchor lies inside the first merged span.
+    log_entries(&submitter, 0..20).await;
+    fixture.fleet.append_entries(LOG, 0, create_entries([20]));
+    let head = fixture.fleet.finalize_branch(0);
+    log_entries(&submitter, 20..200).await;
+    submitter.close_submitter().await;
+    fixture.close_epoch(&head);
+    fixture.assert_logged_again(&fixture.open_submitter(TIMEOUT), 20..200).await;
+}
+
+#[tokio::test]
+async fn log_entries_of_losing_branch_again() {
+    let fixture = Fixture::start_fleet();
+    let submitter = fixture.open_submitter(TIMEOUT);
+    log_entries(&submitter, 0..5).await;
+    let backup = fixture.fleet.lock_world().logs[&(LOG, 0)].clone();
+    log_entries(&submitter, 5..10).await;
+    submitter.close_submitter().await;
+    // The center returns to an old disk, and its later receipts are anchored.
+    fixture.fleet.lock_world().logs.insert((LOG, 0), backup);
+    fixture.fleet.append_entries(LOG, 0, create_entries([255; 10]));
+    let submitter = fixture.open_submitter(TIMEOUT);
+    log_entries(&submitter, 10..200).await;
+    fixture.close_epoch(&fixture.fleet.finalize_branch(0));
+    fixture.assert_logged_again(&submitter, 5..10).await;
+}
+
+#[tokio::test]
+async fn log_anchored_entries_again_if_nobody_proves_them() {
+    let fixture = Fixture::start_fleet();
+    let submitter = fixture.open_submitter(TIMEOUT);
+    log_entries(&submitter, 0..3).await;
+    submitter.close_submitter().await;
+    fixture.fleet.append_entries(LOG, 0, create_entries([255]));
+    let withhold_proofs = change_results(|result| {
+        if matches!(result, Ok(Response::PrefixProof(_))) {
+            *result = Err(Refusal::Unavailable);
+        }
+    });
+    fixture.fleet.set_behavior(1..=7, withhold_proofs);
+    fixture.close_epoch(&fixture.fleet.finalize_branch(0));
+    fixture.assert_logged_again(&fixture.open_submitter(Duration::from_millis(200)), 0..3).await;
+}
+
+#[tokio::test]
+async fn use_other_center_during_outage() {
+    let fixture = Fixture::start_fleet();
+    fixture.fleet.set_behavior(1..=7, refuse_submissions(Refusal::NotReady));
+    let submitter = fixture.open_submitter(Duration::from_secs(2));
+    log_entries(&submitter, [0]).await;
+    fixture.fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
+    for (previous_center, center) in [(CENTER, OTHER_CENTER), (OTHER_CENTER, CENTER)] {
+        assert_eq!(
+            limit_time(submitter.receive_event()).await,
+            DurableEvent::CenterChanged { previous_center, center }
+        );
+    }
+    log_entries(&submitter, [1]).await;
+    assert_eq!([OTHER_LOG, LOG].map(|log| fixture.list_digests(log)), [[0], [1]].map(create_entries));
+}
+
+#[tokio::test]
+async fn log_submission_in_flight_once_after_restart() {
+    let fixture = Fixture::start_fleet();
+    let withhold_receipts: Behavior = Arc::new(|message, answer_honestly| {
+        let answers = answer_honestly();
+        if matches!(message, ClientMessage::Submit(_)) { Vec::new() } else { answers }
+    });
+    fixture.fleet.set_behavior(1..=7, withhold_receipts);
+    let submitter = fixture.open_submitter(TIMEOUT);
+    submitter.store_entry(create_entries([0]).remove(0)).await.unwrap();
+    wait_until(|| !fixture.list_digests(LOG).is_empty()).await;
+    submitter.close_submitter().await;
+    fixture.fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
+    log_entries(&fixture.open_submitter(TIMEOUT), [0, 1]).await;
+    assert_eq!(fixture.list_digests(LOG), create_entries([0, 0, 1]));
+}

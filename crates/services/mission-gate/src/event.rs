@@ -1,0 +1,50 @@
+//! The gate's reports.
+
+use orbital_client::{DurableEvent, EntryLocation};
+use orbital_protocol::{CommandClass, CommandId, Entry, Hash, NodeId};
+use serde::Serialize;
+use std::net::SocketAddr;
+
+/// What the gate reports to its operator. All kinds but the first are also logged, as the JSON of an operator action.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(tag = "event", rename_all = "kebab-case")]
+pub enum GateEvent {
+    /// A telecommand is ground-final. A hazardous one now awaits a second operator.
+    CommandLogged {
+        id: CommandId,
+        satellite: NodeId,
+        class: CommandClass,
+        packet_digest: Hash,
+        source: SocketAddr,
+        location: EntryLocation,
+    },
+    /// A telecommand has no receipt, and is never repeated. `reason` says whether it may still be in the log.
+    CommandFailed { id: CommandId, satellite: NodeId, packet_digest: Hash, source: SocketAddr, reason: String },
+    /// Telecommands arrived while the queue was full. They were not uplinked.
+    CommandsDropped { packet_count: u64 },
+    /// Telemetry packets arrived while the queue was full. They were passed on, but have no digest in the log.
+    TelemetryDropped { packet_count: u64 },
+    /// Bytes of a TCP stream were not whole packets. They were neither issued as commands nor passed on.
+    InputRejected { satellite: NodeId, source: SocketAddr, byte_count: usize, digest: Hash, reason: String },
+    /// A TCP peer stopped answering, reset its connection, or read too slowly.
+    ConnectionLost { peer: SocketAddr, reason: String },
+    /// The previous run crashed or left a queue. Each of its telecommands will be reported as logged or failed.
+    QueueRecovered {
+        command_count: usize,
+        /// Telemetry digests and events that have no receipt.
+        entry_count: u64,
+        /// Packets that the previous run had not synced yet are lost.
+        has_crashed: bool,
+        /// The disk has damaged a synced record. If it damaged both copies of one, packets are missing or digests may be
+        /// logged twice.
+        is_damaged: bool,
+    },
+    #[serde(untagged)]
+    Submitter(DurableEvent),
+}
+
+impl GateEvent {
+    pub(crate) fn create_entry(&self) -> Entry {
+        Entry::OperatorAction { bytes: serde_json::to_vec(self).expect("an event has only strings and numbers") }
+    }
+}

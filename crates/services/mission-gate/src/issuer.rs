@@ -1,0 +1,162 @@
+//! Issues the queued telecommands, oldest first, in turn with the submissions of digests.
+//!
+//! A routine command whose center stops answering is issued at the next one, with the same identifier, so its target
+//! runs it once. A hazardous one is never submitted to a second log.
+
+use crate::GateEvent;
+use crate::input::FailureCounter;
+use crate::queue::{Queue, QueuedCommand};
+use orbital_client::{
+    Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, SubmissionRoute,
+};
+use orbital_protocol::{CommandAction, CommandClass, Hash};
+use std::time::Duration;
+
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// The location of a command, or the reason for its failure.
+type IssueResult = Result<EntryLocation, String>;
+
+pub(crate) struct CommandIssuer<'a> {
+    pub client: &'a Client,
+    pub submitter: &'a DurableSubmitter,
+    pub queue: &'a Queue,
+    pub report_event: &'a dyn Fn(&GateEvent),
+}
+
+impl CommandIssuer<'_> {
+    /// Runs until the queue is closed and has no command. The previous run may have submitted the oldest
+    /// `recovered_count` commands.
+    pub async fn issue_commands(&self, mut recovered_count: usize) -> Result<(), OutboxError> {
+        loop {
+            self.queue.wait_until(|state| state.is_closed || !state.commands.is_empty()).await;
+            let oldest = self.queue.read_state(|state| {
+                state.commands.first_key_value().map(|(number, command)| (*number, command.clone()))
+            });
+            let Some((number, command)) = oldest else { return Ok(()) };
+            let mut route = self.submitter.lock_route().await;
+            let mut earlier_result = None;
+            if recovered_count > 0 {
+                recovered_count -= 1;
+                earlier_result = self.recover_command(&mut route, &command).await;
+            }
+            let result = match earlier_result {
+                Some(result) => result,
+                None => self.submit_command(&mut route, number, command.clone()).await?,
+            };
+            drop(route);
+            self.finish_command(number, command, result).await?;
+        }
+    }
+
+    fn classify_command(&self, command: &QueuedCommand) -> CommandClass {
+        self.client.get_session().get_head().state.registry.hazard_table.classify_action(&command.order.action)
+    }
+
+    /// Returns the failure of a hazardous command that may be in a log to which the route no longer leads.
+    fn refuse_repetition(&self, command: &QueuedCommand) -> Option<IssueResult> {
+        let center = command.log.center;
+        (self.classify_command(command) == CommandClass::Hazardous)
+            .then(|| Err(format!("center {center} gave no receipt; it may be in that center's log")))
+    }
+
+    async fn submit_command(
+        &self,
+        route: &mut SubmissionRoute,
+        number: u64,
+        mut command: QueuedCommand,
+    ) -> Result<IssueResult, OutboxError> {
+        loop {
+            // A hazardous command has one attempt, so it waits for a center that answers now.
+            command.log = route.select_log(self.classify_command(&command) == CommandClass::Hazardous).await;
+            let change = self.queue.update_state(|update| update.set_command(number, command.clone()));
+            self.queue.outbox.wait_until_durable(change).await?;
+            let submitter = route.get_submitter();
+            let result = match route.run_with_failover(submitter.issue_command(command.order.clone())).await {
+                Some(Ok(receipt)) => Some(Ok(receipt.get_location(0))),
+                Some(Err(error)) => Some(Err(error.to_string())),
+                None => self.refuse_repetition(&command),
+            };
+            if let Some(result) = result {
+                return Ok(result);
+            }
+        }
+    }
+
+    async fn finish_command(
+        &self,
+        number: u64,
+        command: QueuedCommand,
+        result: IssueResult,
+    ) -> Result<(), OutboxError> {
+        let class = self.classify_command(&command);
+        let QueuedCommand { order, source, .. } = command;
+        let id = order.compute_id();
+        let satellite = order.satellite;
+        let CommandAction::Packet { bytes } = &order.action else { unreachable!("the gate queues only packets") };
+        let packet_digest = Hash::compute(bytes);
+        match result {
+            Ok(location) => {
+                (self.report_event)(&GateEvent::CommandLogged {
+                    id,
+                    satellite,
+                    class,
+                    packet_digest,
+                    source,
+                    location,
+                });
+                self.queue.update_state(|update| update.remove_command(number));
+            }
+            Err(reason) => {
+                let event = GateEvent::CommandFailed { id, satellite, packet_digest, source, reason };
+                let change = self.queue.update_state(|update| {
+                    update.remove_command(number);
+                    if update.outbox.append_entry(event.create_entry()).is_err() {
+                        update.state.status.dropped_command_count += 1;
+                    }
+                });
+                // An operator who sees the failure may send the packet again, so no restart may issue this one.
+                self.queue.outbox.wait_until_durable(change).await?;
+                (self.report_event)(&event);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if a command of the previous run is to be issued.
+    async fn recover_command(&self, route: &mut SubmissionRoute, command: &QueuedCommand) -> Option<IssueResult> {
+        if route.get_center() != command.log.center {
+            let earlier_result = self.find_earlier_result(command).await.unwrap_or_default();
+            return earlier_result.or_else(|| self.refuse_repetition(command));
+        }
+        let find_with_retry = async {
+            let mut failures = FailureCounter::default();
+            loop {
+                match self.find_earlier_result(command).await {
+                    Ok(result) => return result,
+                    Err(error) => failures.report_failure(format_args!("cannot look up a queued command yet: {error}")),
+                }
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        };
+        route.run_with_failover(find_with_retry).await.unwrap_or_else(|| self.refuse_repetition(command))
+    }
+
+    /// Returns the location of a command that a previous run has logged, or the reason not to issue it.
+    async fn find_earlier_result(&self, command: &QueuedCommand) -> Result<Option<IssueResult>, ClientError> {
+        let center = command.log.center;
+        Ok(match self.client.get_command_report(center, command.order.compute_id()).await {
+            Ok(report) if matches!(report.stage, CommandStage::Contested | CommandStage::Orphaned) => {
+                Some(Err(format!("it is in the log, and {}", report.stage)))
+            }
+            Ok(report) => Some(Ok(report.location)),
+            Err(ClientError::CommandNotFound { .. }) => {
+                // A lookup does not find a command on a losing branch, and such a command is never replayed.
+                let has_ended = self.client.get_session().get_current_log(center)? != command.log
+                    || !self.client.get_session().is_log_open(command.log);
+                has_ended.then(|| Err(format!("{} has ended since it arrived; it may be in that log", command.log)))
+            }
+            Err(error) => return Err(error),
+        })
+    }
+}
