@@ -3,7 +3,7 @@
 use crate::SourceFault;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{CompactRange, MerkleError, SourceError};
-use orbital_protocol::{Checkpoint, Leaf, LogView, MissionTime, PrincipalId, SignedSubmission};
+use orbital_protocol::{Checkpoint, Leaf, LogView, MissionTime, PrincipalId, SignedSubmission, codec};
 use std::ops::Range;
 
 /// About 20,000 telemetry entries. With its successor leaf, a chunk fits in a frame of 1 MiB.
@@ -89,6 +89,14 @@ impl RecordChunk {
     /// Returns the index after the last record, as the source states it.
     pub fn get_end_index(&self) -> u64 {
         self.records.last().map_or(self.request.from_index, |record| record.get_indexes().end)
+    }
+
+    /// Returns the size of the records relative to an honest source's answer.
+    pub(crate) fn compute_fill_fraction(&self) -> f64 {
+        match self.successor {
+            Some(_) => codec::get_encoded_size(&self.records) as f64 / CHUNK_BYTES as f64,
+            None => 1.0,
+        }
     }
 
     /// Returns whether `frontier`, the tree after the records, is a prefix of `target` that ends with a whole submission.

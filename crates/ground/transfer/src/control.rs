@@ -6,7 +6,7 @@
 //!
 //! The driver contract is that of [`crate::Replicator`].
 
-use crate::*;
+use crate::{rotation::SourceRotation, *};
 use orbital_protocol::*;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -28,8 +28,20 @@ pub struct ControlEffects {
 struct Exchange {
     /// The root's record of the log when the indexes were requested.
     record: EpochRecord,
-    /// Set while proofs are requested: the indexes that need one, and the end of the source's page.
-    unproven_page: Option<ControlPage>,
+    step: ExchangeStep,
+    /// When a backlog stops waiting for this source.
+    hedge_at: Duration,
+}
+
+enum ExchangeStep {
+    Indexes {
+        turn_end: Duration,
+    },
+    /// `page` has the indexes that need a proof, and the end of the source's page.
+    Proofs {
+        page: ControlPage,
+        is_page_full: bool,
+    },
 }
 
 pub struct ControlFollower {
@@ -46,20 +58,23 @@ pub struct ControlFollower {
     has_outdated_proofs: bool,
     earliest_renewal_at: Duration,
     exchanges: BTreeMap<SourceId, Exchange>,
-    next_source_index: usize,
+    first_source_index: usize,
+    rotation: SourceRotation,
+    /// How many further sources are asked without a pause, because a full page with new proofs has shown a backlog.
+    backlog_poll_count: usize,
     poll_at: Duration,
     effects: ControlEffects,
 }
 
 impl ControlFollower {
-    /// `head` is verified and names `log`. `stored_size` is an earlier [`Self::get_final_size`]. Followers with
-    /// different values of `first_source_index` spread their requests.
+    /// `head` is verified and names `log`. `stored_size` is an earlier [`Self::get_final_size`]. `own_id` is the
+    /// follower's validator; its number selects the first source, which spreads the requests.
     pub fn new(
         verifier: RootVerifier,
         head: Arc<RootSnapshot>,
         log: LogId,
         stored_size: u64,
-        first_source_index: usize,
+        own_id: SourceId,
     ) -> Self {
         Self {
             verifier,
@@ -71,7 +86,9 @@ impl ControlFollower {
             has_outdated_proofs: false,
             earliest_renewal_at: Duration::ZERO,
             exchanges: BTreeMap::new(),
-            next_source_index: first_source_index,
+            first_source_index: own_id.number.get_index(),
+            rotation: SourceRotation::new(own_id.center),
+            backlog_poll_count: 0,
             poll_at: Duration::ZERO,
             effects: ControlEffects::default(),
         }
@@ -88,9 +105,19 @@ impl ControlFollower {
 
     /// Takes the answer to the source's request. `None` reports a timeout or a transport error.
     pub fn handle_reply(&mut self, now: Duration, source: SourceId, reply: Option<SourceReply>) {
-        let (Some(exchange), Some(reply)) = (self.exchanges.remove(&source), reply) else { return };
-        if let Err(fault) = self.continue_exchange(now, source, exchange, reply) {
+        let Some(exchange) = self.exchanges.remove(&source) else { return };
+        let is_answered = reply.is_some();
+        if let Some(reply) = reply
+            && let Err(fault) = self.continue_exchange(source, exchange, reply)
+        {
             self.effects.source_faults.push((source, fault));
+        }
+        if !self.exchanges.contains_key(&source) {
+            self.rotation.finish_request(now, source, is_answered);
+        }
+        if self.backlog_poll_count > 0 {
+            let hedge_at = self.exchanges.values().map(|exchange| exchange.hedge_at).fold(now, Duration::max);
+            self.poll_at = hedge_at.min(now + POLL_INTERVAL);
         }
     }
 
@@ -101,7 +128,7 @@ impl ControlFollower {
                 self.discard_unruled_proofs(u64::MAX);
                 (self.has_outdated_proofs, self.earliest_renewal_at) = (false, now + MIN_RENEWAL_INTERVAL);
             }
-            self.request_indexes();
+            self.request_indexes(now);
         }
         std::mem::take(&mut self.effects)
     }
@@ -145,41 +172,59 @@ impl ControlFollower {
         self.get_validators().members.len() - self.get_validators().get_quorum_size()
     }
 
-    fn request_indexes(&mut self) {
-        let (center, source_count) = (self.get_log().center, self.get_validators().members.len());
-        let indexes = (0..source_count).map(|offset| (self.next_source_index + offset) % source_count);
-        let mut sources = indexes.map(|index| SourceId { center, number: ValidatorId::from_index(index) });
-        let Some(source) = sources.find(|source| !self.exchanges.contains_key(source)) else { return };
-        self.next_source_index = source.number.get_index() + 1;
-        let (from_index, anchor_size) = (self.get_complete_size(), self.record.checkpoint.size);
-        self.exchanges.insert(source, Exchange { record: self.record.clone(), unproven_page: None });
+    /// Each range needs the lists of several sources, so a turn is one page.
+    fn request_indexes(&mut self, now: Duration) {
+        let center = self.get_log().center;
+        let source_count = self.get_validators().members.len();
+        let indexes = (0..source_count).map(|offset| (self.first_source_index + offset) % source_count);
+        let mut sources: Vec<_> =
+            indexes.map(|index| SourceId { center, number: ValidatorId::from_index(index) }).collect();
+        sources.iter().for_each(|source| self.rotation.add_source(*source));
+        sources.retain(|source| !self.exchanges.contains_key(source));
+        self.rotation.end_turn();
+        let Some((source, turn_end)) = self.rotation.start_request(now, &sources, self.exchanges.len()) else { return };
+        // The second half of the turn is for the proofs.
+        let hedge_at = (now + turn_end) / 2;
+        self.backlog_poll_count = self.backlog_poll_count.saturating_sub(1);
+        if self.backlog_poll_count > 0 {
+            self.poll_at = self.poll_at.min(hedge_at);
+        }
+        let from_index = self.get_complete_size();
+        let anchor_size = self.record.checkpoint.size;
+        let step = ExchangeStep::Indexes { turn_end };
+        self.exchanges.insert(source, Exchange { record: self.record.clone(), step, hedge_at });
         self.effects.requests.push((source, LogRequest::ControlIndexes { from_index, anchor_size }));
     }
 
     fn continue_exchange(
         &mut self,
-        now: Duration,
         source: SourceId,
-        Exchange { record, unproven_page }: Exchange,
+        Exchange { record, step, .. }: Exchange,
         SourceReply { key, response }: SourceReply,
     ) -> Result<(), SourceFault> {
-        let end_index = match (unproven_page, response) {
-            (None, LogResponse::ControlIndexes(mut page)) if page.indexes.len() <= MAX_CONTROL_PAGE_COUNT => {
-                if page.indexes.len() == MAX_CONTROL_PAGE_COUNT {
-                    self.poll_at = now + POLL_INTERVAL / 20;
-                }
-                let final_size = self.get_final_size();
-                page.indexes.retain(|index| *index >= final_size && !self.proven_indexes.contains_key(index));
+        let end_index = match (step, response) {
+            (ExchangeStep::Indexes { turn_end }, LogResponse::ControlIndexes(mut page))
+                if page.indexes.len() <= MAX_CONTROL_PAGE_COUNT =>
+            {
+                let is_page_full = page.indexes.len() == MAX_CONTROL_PAGE_COUNT;
+                self.retain_unproven_indexes(&mut page);
                 if !page.indexes.is_empty() {
                     self.effects.requests.push((source, LogRequest::Proofs(page.indexes.clone())));
-                    self.exchanges.insert(source, Exchange { record, unproven_page: Some(page) });
+                    let hedge_at = if is_page_full { turn_end } else { Duration::ZERO };
+                    let step = ExchangeStep::Proofs { page, is_page_full };
+                    self.exchanges.insert(source, Exchange { record, step, hedge_at });
                     return Ok(());
                 }
                 page.end_index
             }
-            (Some(page), LogResponse::Proofs(proofs)) if proofs.len() == page.indexes.len() => {
+            (ExchangeStep::Proofs { page, is_page_full }, LogResponse::Proofs(proofs))
+                if proofs.len() == page.indexes.len() =>
+            {
                 for (index, proof) in page.indexes.into_iter().zip(proofs) {
                     self.accept_proof(index, proof)?;
+                }
+                if is_page_full {
+                    self.backlog_poll_count = 2 * self.get_validators().members.len();
                 }
                 page.end_index
             }
@@ -190,6 +235,20 @@ impl ControlFollower {
         let known_size = self.listed_sizes.entry(key).or_default();
         *known_size = listed_size.max(*known_size);
         Ok(())
+    }
+
+    /// One short page shifts all later ones. The few entries that this adds to a full page are left to the next page.
+    fn retain_unproven_indexes(&self, page: &mut ControlPage) {
+        let final_size = self.get_final_size();
+        let is_unproven = |index: &u64| *index >= final_size && !self.proven_indexes.contains_key(index);
+        if page.indexes.len() == MAX_CONTROL_PAGE_COUNT
+            && let Some(proven_count) = page.indexes.iter().position(is_unproven)
+            && proven_count >= MAX_CONTROL_PAGE_COUNT * 3 / 4
+        {
+            page.end_index = page.indexes[proven_count];
+            page.indexes.clear();
+        }
+        page.indexes.retain(is_unproven);
     }
 
     fn accept_proof(&mut self, index: u64, proof: EntryProof) -> Result<(), SourceFault> {

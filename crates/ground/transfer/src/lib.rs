@@ -16,6 +16,7 @@ mod error;
 mod fork_search;
 mod message;
 mod replicator;
+mod rotation;
 mod trust;
 
 pub use chunk::{ChunkRequest, IndexedLog, LogRecord, RecordChunk, RecordSource};

@@ -19,7 +19,7 @@ mod fetch;
 mod planning;
 mod sources;
 
-use crate::*;
+use crate::{rotation::SourceRotation, *};
 use fetch::{Fetch, FetchGoal};
 use orbital_merkle::{CompactRange, MerkleError};
 use orbital_protocol::*;
@@ -88,6 +88,7 @@ pub struct Replicator {
     /// The last repair failed, so the log's growth has the next turn.
     defers_repair: bool,
     sources: Sources,
+    rotation: SourceRotation,
     fetch: Option<Fetch>,
     /// No data is requested before this time.
     resume_at: Option<Duration>,
@@ -100,6 +101,7 @@ impl Replicator {
     pub fn new(config: ReplicatorConfig, head: Arc<RootSnapshot>) -> Self {
         Self {
             sources: Sources::new(config.log.center),
+            rotation: SourceRotation::new(config.own_center),
             config,
             head,
             matching_size: 0,
@@ -116,9 +118,12 @@ impl Replicator {
         }
     }
 
-    /// Adds the sources that are not known yet. Of two equally fast ones, the earlier is preferred.
+    /// Adds the sources that are not known yet. Their first turns are in this order.
     pub fn handle_sources(&mut self, sources: impl IntoIterator<Item = SourceId>) {
-        sources.into_iter().for_each(|source| self.sources.add_source(source));
+        for source in sources {
+            self.sources.add_source(source);
+            self.rotation.add_source(source);
+        }
     }
 
     /// Takes a verified head, and the size of the largest root anchor that the log is known to hold.
@@ -152,12 +157,13 @@ impl Replicator {
 
     /// Takes the answer to the source's request. `None` reports a timeout or a transport error.
     pub fn handle_reply(&mut self, now: Duration, view: &dyn LogView, id: SourceId, reply: Option<SourceReply>) {
-        let Some(request) = self.sources.find_source(id).and_then(|source| source.finish_request(now)) else { return };
+        let Some(request) = self.sources.find_source(id).and_then(sources::Source::finish_request) else { return };
         let reply = reply.filter(|reply| request == LogRequest::Summary || reply.response != LogResponse::Unavailable);
+        self.rotation.finish_request(now, id, reply.is_some());
         let result = match request {
             LogRequest::Summary => self.handle_summary(view, id, reply).map_err(TransferError::from),
             LogRequest::MatchingHead => self.handle_older_head(reply).map_err(TransferError::from),
-            _ => self.handle_fetch_reply(view, id, reply),
+            _ => self.handle_fetch_reply(now, view, id, reply),
         };
         match result {
             Ok(()) => {}
@@ -304,6 +310,7 @@ impl Replicator {
 
     fn handle_fetch_reply(
         &mut self,
+        now: Duration,
         view: &dyn LogView,
         id: SourceId,
         reply: Option<SourceReply>,
@@ -313,8 +320,15 @@ impl Replicator {
         fetch.attempt.unanswered_sources.remove(&id);
         fetch.attempt.hedge_at = None;
         let (context, registry) = (self.config.verifier.get_context(), &self.head.state.registry);
-        let write = fetch.handle_reply(view, context, registry, reply.ok_or(SourceFault::Unavailable)?)?;
-        if write.is_some() {
+        let reply = reply.ok_or(SourceFault::Unavailable)?;
+        let fraction = match &reply.response {
+            LogResponse::Records(chunk) => chunk.compute_fill_fraction(),
+            _ => 1.0,
+        };
+        let request = fetch.get_request();
+        let write = fetch.handle_reply(view, context, registry, reply)?;
+        if fetch.is_finished || fetch.get_request() != request {
+            self.rotation.record_delivery(now, id, fraction);
             self.sources.find_source(id).expect("the source had a request").record_progress();
         }
         self.finish_step(write);

@@ -6,13 +6,10 @@ use super::{
     holds_checkpoint,
     sources::Source,
 };
-use crate::LogRequest;
+use crate::{LogRequest, SourceId};
 use orbital_merkle::{CompactRange, MerkleError};
 use orbital_protocol::{Checkpoint, LogView};
 use std::time::Duration;
-
-/// After this time without an answer another source is asked too. The late answer still counts.
-const HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 impl Replicator {
     pub(super) fn advance_replication(&mut self, now: Duration, view: &dyn LogView) -> Result<(), MerkleError> {
@@ -120,10 +117,16 @@ impl Replicator {
         if !self.sources.list.iter().any(has_older_head) {
             self.is_settled = true;
         } else if !self.sources.has_request(&LogRequest::MatchingHead)
-            && let Some(source) = self.sources.select_source(has_older_head)
+            && let Some((source, _)) =
+                self.rotation.start_request(now, &self.sources.list_idle_sources(has_older_head), 0)
         {
-            self.effects.requests.push(source.start_request(now, LogRequest::MatchingHead));
+            self.send_request(now, source, LogRequest::MatchingHead);
         }
+    }
+
+    fn send_request(&mut self, now: Duration, id: SourceId, request: LogRequest) {
+        let source = self.sources.find_source(id).expect("only known sources are selected");
+        self.effects.requests.push(source.start_request(now, request));
     }
 
     /// Sends the fetch's request to a further source, or ends the attempt once every holder has answered.
@@ -139,11 +142,20 @@ impl Replicator {
         let is_candidate =
             |source: &Source| source.get_size() >= target_size && !attempt.asked_sources.contains(&source.id);
         let has_candidate = self.sources.list.iter().any(is_candidate);
-        if let Some(source) = self.sources.select_source(is_candidate) {
-            attempt.asked_sources.insert(source.id);
-            attempt.unanswered_sources.insert(source.id);
-            attempt.hedge_at = Some(now + HEDGE_DELAY);
-            self.effects.requests.push(source.start_request(now, request));
+        // No byte crosses the WAN while an honest validator of the own center offers it.
+        let own_center = self.config.own_center;
+        let is_local_candidate = |source: &Source| source.id.center == own_center && is_candidate(source);
+        let local_count = self.sources.list.iter().filter(|source| is_local_candidate(source)).count();
+        let candidates = match local_count > self.rotation.get_fault_count(own_center) {
+            true => self.sources.list_idle_sources(is_local_candidate),
+            false => self.sources.list_idle_sources(is_candidate),
+        };
+        let late_count = attempt.unanswered_sources.len();
+        if let Some((source, deadline)) = self.rotation.start_request(now, &candidates, late_count) {
+            attempt.asked_sources.insert(source);
+            attempt.unanswered_sources.insert(source);
+            attempt.hedge_at = Some(deadline);
+            self.send_request(now, source, request);
         } else if has_candidate {
             // Its answer to an earlier request causes the next poll.
         } else if !fetch.has_copy() && fetch.attempt.unanswered_sources.is_empty() {

@@ -33,8 +33,6 @@ pub(super) struct Source {
     polled_at: Option<Duration>,
     poll_backoff: Backoff,
     fault_backoff: Backoff,
-    /// The duration of the last request for data.
-    latency: Duration,
     /// The local log holds everything that the source had certified at this time.
     matched_at: Duration,
     /// The oldest claimed size that the local log has not reached, and the time of that claim.
@@ -57,11 +55,10 @@ impl Source {
     }
 
     /// Returns the request that has just been answered or has failed.
-    pub fn finish_request(&mut self, now: Duration) -> Option<LogRequest> {
+    pub fn finish_request(&mut self) -> Option<LogRequest> {
         let (request, sent_at) = self.request.take()?;
-        match request {
-            LogRequest::Summary => self.polled_at = Some(sent_at),
-            _ => self.latency = now - sent_at,
+        if request == LogRequest::Summary {
+            self.polled_at = Some(sent_at);
         }
         Some(request)
     }
@@ -110,7 +107,6 @@ impl Sources {
                 polled_at: None,
                 poll_backoff: Backoff::default(),
                 fault_backoff: Backoff::default(),
-                latency: Duration::ZERO,
                 matched_at: Duration::ZERO,
                 unmatched_claim: None,
             });
@@ -166,10 +162,8 @@ impl Sources {
         poll_times.chain(origins.map(|source| source.fault_backoff.end.max(self.origin_poll_at))).min()
     }
 
-    /// Returns the idle source that satisfies `is_candidate` and answered fastest, so that a slow one is used once.
-    pub fn select_source(&mut self, is_candidate: impl Fn(&Source) -> bool) -> Option<&mut Source> {
-        let candidates = self.list.iter_mut().filter(|source| source.is_idle() && is_candidate(source));
-        candidates.min_by_key(|source| source.latency)
+    pub fn list_idle_sources(&self, is_candidate: impl Fn(&Source) -> bool) -> Vec<SourceId> {
+        self.list.iter().filter(|source| source.is_idle() && is_candidate(source)).map(|source| source.id).collect()
     }
 
     pub fn match_claims(&mut self, certified_size: u64) {

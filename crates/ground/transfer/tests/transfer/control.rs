@@ -16,9 +16,21 @@ struct ControlNetwork {
     statuses: BTreeMap<u64, EntryStatus>,
     /// Applied to the responses of validators 1 and 2.
     alter_response: fn(&mut LogResponse),
+    /// Added to the round trip of those validators.
+    faulty_delay: Duration,
+    replies: Vec<(Duration, SourceId, SourceReply)>,
 }
 
 impl ControlNetwork {
+    fn new(alter_response: fn(&mut LogResponse)) -> Self {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
+        let head = Arc::new(fleet.genesis.create_snapshot());
+        let own_id = SourceId { center: NodeId(1002), number: ValidatorId(1) };
+        let follower = ControlFollower::new(fleet.create_verifier(), head.clone(), LOG, 0, own_id);
+        let (log, now, statuses, faulty_delay, replies) = Default::default();
+        Self { fleet, head, log, follower, now, statuses, alter_response, faulty_delay, replies }
+    }
+
     fn append_commands(&mut self, command_count: u64) {
         for _ in 0..command_count {
             self.log.fill_to_size(self.log.get_size() + 9);
@@ -64,10 +76,15 @@ impl ControlNetwork {
             for (source, request) in effects.requests {
                 let key = self.fleet.create_signer(KeyOwner::Validator(LOG, source.number)).get_ed25519_key();
                 let mut response = self.answer_request(request);
+                let mut arrival_time = self.now;
                 if source.number.0 <= 2 {
+                    arrival_time += self.faulty_delay;
                     (self.alter_response)(&mut response);
                 }
-                self.follower.handle_reply(self.now, source, Some(SourceReply { key, response }));
+                self.replies.push((arrival_time, source, SourceReply { key, response }));
+            }
+            for (_, source, reply) in self.replies.extract_if(.., |(arrival_time, ..)| *arrival_time <= self.now) {
+                self.follower.handle_reply(self.now, source, Some(reply));
             }
         }
     }
@@ -89,11 +106,7 @@ fn store_every_control_entry_and_its_root_proof_despite_two_faulty_sources() {
         },
     ];
     for alter_response in faults {
-        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
-        let head = Arc::new(fleet.genesis.create_snapshot());
-        let follower = ControlFollower::new(fleet.create_verifier(), head.clone(), LOG, 0, 0);
-        let (log, now, statuses) = Default::default();
-        let mut network = ControlNetwork { fleet, head, log, follower, now, statuses, alter_response };
+        let mut network = ControlNetwork::new(alter_response);
         network.append_commands(200);
         let anchoring_head = Arc::new(network.fleet.finalize_log(&network.head, &network.log, LOG));
         network.append_commands(10);
@@ -117,13 +130,8 @@ fn store_every_control_entry_and_its_root_proof_despite_two_faulty_sources() {
 
 #[test]
 fn renew_pending_proofs_less_often_than_anchors_arrive() {
-    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
-    let head = Arc::new(fleet.genesis.create_snapshot());
-    let follower = ControlFollower::new(fleet.create_verifier(), head.clone(), LOG, 0, 0);
-    let (log, now, statuses) = Default::default();
-    let mut network =
-        ControlNetwork { fleet, head: head.clone(), log, follower, now, statuses, alter_response: |_| {} };
-    let mut heads = vec![head];
+    let mut network = ControlNetwork::new(|_| {});
+    let mut heads = vec![network.head.clone()];
     for index in 0..20 {
         network.append_commands(1);
         heads.push(Arc::new(network.fleet.finalize_log(&heads[index], &network.log, LOG)));
@@ -141,4 +149,31 @@ fn renew_pending_proofs_less_often_than_anchors_arrive() {
         }
     }
     assert_eq!((renewal_seconds, network.count_entries(EntryStatus::RootFinal)), (vec![0, 1, 16, 31], 20));
+}
+
+#[test]
+fn copy_a_backlog_at_half_rate_or_more_despite_two_slow_sources() {
+    let measure_duration = |alter_response, delay_ms| {
+        let mut network = ControlNetwork::new(alter_response);
+        network.faulty_delay = Duration::from_millis(delay_ms);
+        network.append_commands(20 * MAX_CONTROL_PAGE_COUNT as u64);
+        while network.follower.get_complete_size() < network.log.get_size() {
+            network.run_for(Duration::from_millis(100));
+        }
+        network.now
+    };
+    let shorten_page: fn(&mut LogResponse) = |response| {
+        if let LogResponse::ControlIndexes(page) = response {
+            page.end_index = page.indexes.get(1).copied().unwrap_or(page.end_index);
+            page.indexes.truncate(1);
+        }
+    };
+    let honest_duration = measure_duration(|_| {}, 0);
+    for (alter_response, delay_ms) in
+        [(shorten_page, 0), (shorten_page, 100), (|_| {}, 200), (|_| {}, 900), (|_| {}, 9_000)]
+    {
+        let rate = honest_duration.div_duration_f64(measure_duration(alter_response, delay_ms));
+        println!("delay_ms {delay_ms}: {rate:.2} of the rate without faults, which takes {honest_duration:?}");
+        assert!(rate >= 0.5, "delay_ms {delay_ms}: rate {rate:.2}");
+    }
 }

@@ -3,4 +3,5 @@
 mod control;
 mod network;
 mod replication;
+mod slow_sources;
 mod trust;

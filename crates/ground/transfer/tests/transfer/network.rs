@@ -48,6 +48,7 @@ pub struct Network {
     pub conflicting_receipts: Vec<Arc<Receipt>>,
     pub faults: Vec<(u8, SourceFault)>,
     pub request_count: usize,
+    pub chunk_request_count: u64,
     replies: BTreeMap<(Duration, SourceId), Option<SourceReply>>,
 }
 
@@ -77,15 +78,20 @@ impl Network {
             conflicting_receipts: Vec::new(),
             faults: Vec::new(),
             request_count: 0,
+            chunk_request_count: 0,
             replies: BTreeMap::new(),
         }
     }
 
     /// Returns `log` with further submissions of 4 entries, which differ with `tag`.
     pub fn extend_log(&self, log: &MemoryLog, submission_count: u64, tag: u8) -> MemoryLog {
+        self.append_submissions(log, submission_count, &vec![Entry::OperatorAction { bytes: vec![tag] }; 4])
+    }
+
+    pub fn append_submissions(&self, log: &MemoryLog, submission_count: u64, entries: &[Entry]) -> MemoryLog {
         let (mut log, signer) = (log.clone(), self.fleet.create_signer(KeyOwner::Principal(CLIENT)));
         let sign_submission = |sequence| {
-            let entries = vec![Entry::OperatorAction { bytes: vec![tag] }; 4];
+            let entries = entries.to_vec();
             SharedSubmission::new(
                 Submission { log: LOG, client: CLIENT, sequence, entries }.sign(&self.fleet.context, &*signer),
             )
@@ -160,6 +166,7 @@ impl Network {
 
     fn send_request(&mut self, source: SourceId, request: &LogRequest) {
         self.request_count += 1;
+        self.chunk_request_count += u64::from(matches!(request, LogRequest::Records(_)));
         let key = self.fleet.create_signer(KeyOwner::Validator(LOG, source.number)).get_ed25519_key();
         let response = match source.center == LOG.center {
             true => self.sources.get(&source.number.0).map(|replica| self.answer_request(replica, request)),

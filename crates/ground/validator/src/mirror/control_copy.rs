@@ -139,8 +139,8 @@ impl ControlCopy {
     async fn follow_log(self: &Arc<Self>, node: &Arc<Node>) -> anyhow::Result<()> {
         let (mut snapshots, links) = (node.snapshot.subscribe(), Arc::new(SourceLinks::new(self.log)));
         let (head, stored_size) = (snapshots.borrow_and_update().clone(), self.store.lock().1.final_size);
-        let mut follower =
-            ControlFollower::new(node.verifier.clone(), head, self.log, stored_size, node.config.number.get_index());
+        let own_id = orbital_transfer::SourceId { center: node.config.center, number: node.config.number };
+        let mut follower = ControlFollower::new(node.verifier.clone(), head, self.log, stored_size, own_id);
         let (started_at, mut exchanges) = (Instant::now(), JoinSet::new());
         loop {
             let (deadline, mut reply) = (follower.get_deadline(), None);
