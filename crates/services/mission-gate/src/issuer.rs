@@ -68,9 +68,12 @@ impl CommandIssuer<'_> {
     ) -> Result<IssueResult, OutboxError> {
         loop {
             // A hazardous command has one attempt, so it waits for a center that answers now.
-            command.log = route.select_log(self.classify_command(&command) == CommandClass::Hazardous).await;
-            let change = self.queue.update_state(|update| update.set_command(number, command.clone()));
-            self.queue.outbox.wait_until_durable(change).await?;
+            let log = route.select_log(self.classify_command(&command) == CommandClass::Hazardous).await;
+            if command.log != log {
+                command.log = log;
+                self.queue.update_state(|update| update.set_command(number, command.clone()));
+            }
+            self.queue.wait_until_commands_durable().await?;
             let submitter = route.get_submitter();
             let result = match route.run_with_failover(submitter.issue_command(command.order.clone())).await {
                 Some(Ok(receipt)) => Some(Ok(receipt.get_location(0))),

@@ -43,6 +43,8 @@ pub(crate) struct QueueState {
     pub status: QueueStatus,
     /// Set when no further packet will arrive.
     pub is_closed: bool,
+    /// The change that stored the newest command. `None` during that change.
+    command_change: Option<ChangeNumber>,
 }
 
 impl QueueState {
@@ -75,6 +77,7 @@ impl QueueUpdate<'_> {
     pub fn set_command(&mut self, number: u64, command: QueuedCommand) {
         self.outbox.set_metadata(number, Some(codec::encode_versioned(FORMAT_VERSION, &command)));
         self.state.commands.insert(number, command);
+        self.state.command_change = None;
     }
 
     pub fn remove_command(&mut self, number: u64) {
@@ -178,6 +181,7 @@ impl Queue {
                 }
             };
             change = self.outbox.update_contents(update_outbox).1;
+            state.command_change.get_or_insert(change);
         });
         change
     }
@@ -188,6 +192,10 @@ impl Queue {
             (Ok(_), change) => change,
             (Err(_), _) => self.update_state(|update| update.state.status.dropped_telemetry_count += 1),
         }
+    }
+
+    pub async fn wait_until_commands_durable(&self) -> Result<(), OutboxError> {
+        self.outbox.wait_until_durable(self.read_state(|state| state.command_change.unwrap_or_default())).await
     }
 
     pub async fn wait_until(&self, is_ready: impl Fn(&QueueState) -> bool) {
