@@ -45,3 +45,26 @@ The readmission is not stored: an old disk would otherwise bring it back. A rest
 | Real processes, 15 of 31 rolled back by 20 h, one run | 7 h (21 s) |
 
 The model check does not cover readmission.
+
+## A final block without a certificate
+
+Three of 10,000 random seeds (4606, 5724 and 9580 of 10e8ad4) wiped all four satellites at once and ended with conflicting final
+blocks. The checker excused them, since the satellites had commit-voted above the base. In 5724 that was wrong: block 10 was final on
+board, a gateway reported the block, and only its certificates were lost. The base was block 9, the highest certified one.
+
+| Option | Why not, or result |
+|---|---|
+| Store the highest reported block as each satellite's lock | Two readmissions with conflicting uncertified locks split the fleet for good, since only a certificate releases a lock |
+| Let the readmitted satellites certify the block again in its old view | They may have voted for a rival in that view, and with fewer than a quorum wiped no certificate forms |
+| Put the block in the existing `base` field | A satellite on 10e8ad4 waits for a certificate at `base`, and never resumes |
+| A second `ReadmitSatellites` action, without requests, in the same operation | Chosen. It needs no new encoding, old satellites resume on the first action, and a newer operation replaces the constraint |
+
+Reported blocks had been trusted because an endorsement covered their hashes. Now a block alone moves the base, so the draft verifies
+its proposer's signature and its anchors. A block that holds the current nonces of more than `f` satellites was built after the loss, and
+cannot be final; without that test, a branch built after the loss could outrank the final one.
+
+Under `reports` a view starts from a certified block. I first allowed any descendant of that block. That is safe, but
+`accept_only_a_justified_base` pins the stricter rule, and any proposer could then have split old from new satellites. So the block must carry the
+readmission itself, and its validity still depends only on its content and ancestry.
+
+In 4606 and 9580 no gateway had the final block. Nothing on the ground can keep it, so the draft warns whenever a quorum was wiped.

@@ -7,6 +7,7 @@ use crate::{Branch, DiskState, SimulationOptions};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 use orbital_relay::Relay;
+use orbital_root::ReadmissionPlan;
 use orbital_scenario::{EntryKey, Observer, Operators, Report, Scenario, Subject};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -136,7 +137,7 @@ impl Simulation {
     }
 
     /// Returns the readmission that the gateways' reports call for, if too many satellites wait for a quorum to remain.
-    pub fn plan_readmission(&self) -> Option<Readmission> {
+    pub fn plan_readmission(&self) -> Option<ReadmissionPlan> {
         let relays = self.context.scenario.fleet.get_centers().filter_map(|center| self.get_relay(center));
         let replicas: Vec<_> = relays.map(|relay| relay.get_replica()).collect();
         let head =
@@ -149,7 +150,10 @@ impl Simulation {
 
     /// Fails if a running gateway knows a higher certified block or view than `readmission` names. A defect in the plan
     /// must not make the lost votes look like a fault outside the model.
-    pub fn check_readmission(&self, Readmission { base, view, .. }: &Readmission) -> anyhow::Result<()> {
+    pub fn check_readmission(
+        &self,
+        ReadmissionPlan { certified: base, view, .. }: &ReadmissionPlan,
+    ) -> anyhow::Result<()> {
         for center in self.context.scenario.fleet.get_centers() {
             let Some(replica) = self.get_relay(center).map(Relay::get_replica) else { continue };
             let certificate = replica.create_recovery_report().prepare_certificate;
@@ -166,7 +170,7 @@ impl Simulation {
     }
 
     /// Counts the satellites that `readmission` makes faulty, because they had voted above what the gateways reported.
-    pub fn count_faulty_readmitted_satellites(&self, readmission: &Readmission) -> usize {
+    pub fn count_faulty_readmitted_satellites(&self, readmission: &ReadmissionPlan) -> usize {
         self.space.lost_votes.count_faulty_satellites(readmission)
     }
 

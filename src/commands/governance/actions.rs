@@ -72,6 +72,9 @@ pub enum ActionArguments {
         /// Go without the report of this center's gateway. May be repeated.
         #[arg(long = "skip-center", value_name = "CENTER")]
         skipped_centers: Vec<NodeId>,
+        /// Resume from the highest certified block. This can revert a final block.
+        #[arg(long)]
+        discard_uncertified: bool,
     },
     /// Start a committee epoch in which root blocks can become final in one sweep. It cannot be undone.
     EnableFastPath {
@@ -142,9 +145,9 @@ impl ActionArguments {
             Self::SetParameters { ref file } => {
                 GovernanceAction::SetParameters { parameters: orbital_config::read_toml(file)? }
             }
-            Self::ReadmitSatellites { ref skipped_centers } => GovernanceAction::ReadmitSatellites(
-                super::readmission::draft_readmission(session, skipped_centers).await?,
-            ),
+            Self::ReadmitSatellites { ref skipped_centers, discard_uncertified } => {
+                return super::readmission::draft_readmission(session, skipped_centers, discard_uncertified).await;
+            }
             Self::EnableFastPath { ref quorum } => GovernanceAction::EnableFastPath {
                 quorum: FastQuorum::parse_setting(quorum, registry.committee.members.len())?,
             },

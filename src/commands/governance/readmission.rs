@@ -3,7 +3,7 @@
 use crate::commands::client_session::ClientSession;
 use anyhow::{Context, ensure};
 use orbital_protocol::*;
-use orbital_root::RecoveryReport;
+use orbital_root::{ReadmissionPlan, RecoveryReport};
 
 async fn fetch_reports(session: &ClientSession, skipped_centers: &[NodeId]) -> anyhow::Result<Vec<RecoveryReport>> {
     let client = &session.client;
@@ -32,32 +32,60 @@ pub async fn draft_emergency_release(session: &ClientSession, skipped_centers: &
     Ok(block)
 }
 
-pub async fn draft_readmission(session: &ClientSession, skipped_centers: &[NodeId]) -> anyhow::Result<Readmission> {
+pub async fn draft_readmission(
+    session: &ClientSession,
+    skipped_centers: &[NodeId],
+    discards_uncertified_blocks: bool,
+) -> anyhow::Result<Vec<GovernanceAction>> {
     let client = &session.client;
     let registry = client.get_session().get_head().state.registry.clone();
     let reports = fetch_reports(session, skipped_centers).await?;
     let head = client.get_session().get_head();
-    let readmission = orbital_root::plan_readmission(client.get_session().get_context(), &head, &reports)?;
-    ensure!(
-        readmission.base.committee_epoch == registry.committee.epoch,
-        "the committee has just changed; draft again"
-    );
-    let mut satellites: Vec<_> = readmission.requests.iter().map(|request| request.satellite.to_string()).collect();
+    let mut plan = orbital_root::plan_readmission(client.get_session().get_context(), &head, &reports)?;
+    ensure!(plan.base.committee_epoch == registry.committee.epoch, "the committee has just changed; draft again");
+    if discards_uncertified_blocks && plan.base != plan.certified {
+        eprintln!(
+            "warning: blocks {} to {} can be final, and may be reverted",
+            plan.certified.height + 1,
+            plan.base.height
+        );
+        plan.base = plan.certified;
+    }
+    eprintln!("The final head is at height {}.", head.head.header.height);
+    describe_plan(&plan, &registry).iter().for_each(|line| eprintln!("{line}"));
+    Ok(plan.create_actions())
+}
+
+fn describe_plan(plan: &ReadmissionPlan, registry: &Registry) -> Vec<String> {
+    let mut satellites: Vec<_> = plan.requests.iter().map(|request| request.satellite.to_string()).collect();
     satellites.dedup();
-    eprintln!(
-        "Readmits {} satellites ({}) from certified block {} after view {}. The final head is at height {}.",
+    let mut lines = vec![format!(
+        "Readmits {} satellites ({}) from block {} after view {}. The highest certified block is {}.",
         satellites.len(),
         satellites.join(", "),
-        readmission.base.height,
-        readmission.view,
-        head.head.header.height
-    );
-    let (other_count, quorum_size) =
-        (registry.committee.members.len() - satellites.len(), registry.committee.get_quorum_size());
+        plan.base.height,
+        plan.view,
+        plan.certified.height
+    )];
+    let quorum_size = registry.committee.get_quorum_size();
+    let other_count = registry.committee.members.len() - satellites.len();
+    if plan.is_quorum_wiped {
+        lines.push(format!(
+            "warning: a quorum ({quorum_size}) was wiped; blocks that it finalized without reaching a gateway are lost, and commands under them may have run"
+        ));
+    }
     if other_count >= quorum_size {
-        eprintln!(
+        lines.push(format!(
             "warning: if {quorum_size} of the other {other_count} satellites vote, these rejoin without a readmission; if more have lost their disks, wait until their requests arrive"
+        ));
+    }
+    lines.extend(plan.conflicting_blocks.iter().map(|block| {
+        format!("warning: block {} of view {} can be final too, but conflicts with the base", block.height, block.view)
+    }));
+    if registry.parameters.lock_rule == LockRule::Reports && plan.base != plan.certified {
+        lines.push(
+            "warning: under lock_rule = reports, satellites on release 10e8ad4 accept only a certified base; if a quorum needs them, add --discard-uncertified".into(),
         );
     }
-    Ok(readmission)
+    lines
 }

@@ -8,7 +8,8 @@ const NONCE_COUNTER_SIZE: usize = 4;
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Readmission {
-    /// The highest certified block that any node reported. It replaces the lost locks.
+    /// The highest certified block that any node reported. It replaces the lost locks. A second readmission of the same
+    /// operation, without requests, names a descendant that can be final, and that the root must extend.
     pub base: BlockId,
     /// The highest view that any node reported. The satellites may have voted in it, so they vote only in later ones.
     pub view: View,

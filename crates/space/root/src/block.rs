@@ -1,6 +1,6 @@
 //! Root blocks and their validity, which depends only on ancestry.
 
-use crate::{Authorization, Item, Justification, Proposer, get_first_view};
+use crate::{Authorization, Item, Justification, Proposer, get_first_view, tree::BlockTree};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{
     codec::{self, Statement},
@@ -49,6 +49,19 @@ pub struct Block {
 pub struct SignedBlock {
     pub block: Block,
     pub authorization: Authorization,
+}
+
+impl SignedBlock {
+    /// Checks the signature of the proposer that the registry of `parent` selects for the block's view.
+    pub(crate) fn verify_authorization(
+        &self,
+        context: &CryptoContext,
+        parent: Parent<'_>,
+    ) -> Result<(), CertificateError> {
+        let registry = &parent.state.registry;
+        let proposer = Proposer::select(registry, self.block.view);
+        self.authorization.verify(context, registry, proposer, self.block.compute_message(context))
+    }
 }
 
 /// What a proposer signs for a block.
@@ -250,7 +263,7 @@ impl Block {
     pub(crate) fn verify_base(
         &self,
         context: &CryptoContext,
-        committee: &Committee,
+        tree: &BlockTree,
         parent: Parent<'_>,
         lock_rule: LockRule,
     ) -> Result<(), BlockError> {
@@ -259,8 +272,18 @@ impl Block {
             (None, false) => Ok(()),
             (None, true) => Err(BlockError::UnjustifiedBase(self.view)),
             (Some(_), false) => Err(BlockError::UnexpectedJustification),
-            (Some(justification), true) => justification.verify(context, committee, parent, self.view),
+            (Some(justification), true) => {
+                let base = justification.verify(context, tree, self.view)?;
+                let is_justified =
+                    base == parent.id || (tree.is_ancestor(&base, &parent.id) && self.is_readmitted_parent(parent));
+                is_justified.then_some(()).ok_or(BlockError::UnjustifiedBase(self.view))
+            }
         }
+    }
+
+    /// Returns whether the block holds a readmission from `parent`, or follows a committee change and so can hold none.
+    fn is_readmitted_parent(&self, parent: Parent<'_>) -> bool {
+        parent.changes_committee() || self.items.iter().any(|item| item.is_readmission_from(&parent.id))
     }
 }
 

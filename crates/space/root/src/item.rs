@@ -21,6 +21,11 @@ pub(crate) enum ItemKey {
 }
 
 impl Item {
+    pub(crate) fn is_readmission_from(&self, base: &BlockId) -> bool {
+        let Self::Governance(signed) = self else { return false };
+        signed.operation.list_readmissions().any(|readmission| readmission.base == *base)
+    }
+
     pub fn as_anchor(&self) -> Option<&Anchor> {
         if let Self::Anchor(anchor) = self { Some(anchor) } else { None }
     }

@@ -48,7 +48,9 @@ pub use heartbeat::{Heartbeat, SignedHeartbeat};
 pub use item::Item;
 pub use message::Message;
 pub use proposer::{Authorization, Proposer, compute_sequencer_quorum, get_first_view, order_proposers};
-pub use readmission::{NoContestError, NoRejoinError, RecoveryReport, plan_emergency_release, plan_readmission};
+pub use readmission::{
+    NoContestError, NoRejoinError, ReadmissionPlan, RecoveryReport, plan_emergency_release, plan_readmission,
+};
 pub use replica::{Proposal, ProposalError, Replica, Standing, Status};
 pub use session::SessionKind;
 pub use summary::Summary;

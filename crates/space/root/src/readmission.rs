@@ -23,7 +23,7 @@ pub struct RecoveryReport {
     pub denials: Vec<Denials>,
     /// The highest endorsement of each branch.
     pub endorsements: Vec<Endorsement>,
-    /// The blocks from the final head to the tip and to each of `endorsements`, parents first.
+    /// Every block above the final head, parents first.
     pub blocks: Vec<Arc<SignedBlock>>,
 }
 
@@ -33,15 +33,44 @@ pub struct NoRejoinError {
     pub report_count: usize,
 }
 
-/// Readmits every satellite with a pending rejoin request, from the highest certified block and view in `reports`.
+/// What governance must decide so that the root resumes without reverting a reported block.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ReadmissionPlan {
+    /// The block that the root extends: the highest one that can be final. It is `certified` or descends from it, since
+    /// the only copies of its certificates may have been on the lost disks.
+    pub base: BlockId,
+    /// The highest block with a reported certificate.
+    pub certified: BlockId,
+    pub view: View,
+    pub requests: Vec<ReadmittedRequest>,
+    pub endorsement: Option<Box<Endorsement>>,
+    /// The reported blocks that can be final too, but conflict with `base`.
+    pub conflicting_blocks: Vec<BlockId>,
+    /// The readmitted satellites are a quorum, so they can have finalized blocks that no other node has seen.
+    pub is_quorum_wiped: bool,
+}
+
+impl ReadmissionPlan {
+    /// Returns the readmission at `certified` and, if `base` is higher, a second one that names only `base`.
+    pub fn create_actions(&self) -> Vec<GovernanceAction> {
+        let Self { base, certified, view, requests, endorsement, .. } = self.clone();
+        let mut readmissions = vec![Readmission { base: certified, view, requests, endorsement }];
+        if base != certified {
+            readmissions.push(Readmission { base, view, requests: Vec::new(), endorsement: None });
+        }
+        readmissions.into_iter().map(GovernanceAction::ReadmitSatellites).collect()
+    }
+}
+
+/// Readmits every satellite with a pending rejoin request, from the highest block and view in `reports`.
 /// `head` must be the newest final head of any reporter. Parts that are obsolete or do not verify are left out.
 pub fn plan_readmission(
     context: &CryptoContext,
     head: &RootSnapshot,
     reports: &[RecoveryReport],
-) -> Result<Readmission, NoRejoinError> {
+) -> Result<ReadmissionPlan, NoRejoinError> {
     let committee = &head.state.registry.committee;
-    let base = (reports.iter().filter_map(|report| report.prepare_certificate.as_ref()))
+    let certified = (reports.iter().filter_map(|report| report.prepare_certificate.as_ref()))
         .filter(|certificate| certificate.committee_epoch == committee.epoch)
         .filter(|certificate| certificate.verify(context, committee).is_ok())
         .map(QuorumCertificate::compute_block_id)
@@ -50,7 +79,7 @@ pub fn plan_readmission(
         .filter(|certificate| certificate.complaint.committee_epoch == committee.epoch)
         .filter(|certificate| certificate.verify(context, committee).is_ok())
         .map(|certificate| certificate.complaint.target)
-        .fold(base.view.max(get_first_view(&head.state.registry)), View::max);
+        .fold(certified.view.max(get_first_view(&head.state.registry)), View::max);
     // A report can hold the request of an earlier start, with any counter, so each report adds one per satellite.
     let mut nonces = BTreeSet::new();
     for report in reports {
@@ -68,33 +97,78 @@ pub fn plan_readmission(
     if nonces.is_empty() {
         return Err(NoRejoinError { report_count: reports.len() });
     }
-    let requests = nonces.into_iter().map(|(satellite, nonce)| ReadmittedRequest { satellite, nonce }).collect();
-    let endorsements = reports.iter().filter_map(|report| find_highest_endorsement(context, head, &base, report));
-    let endorsement = endorsements.max_by_key(|endorsement| endorsement.block).map(Box::new);
-    Ok(Readmission { base, view, requests, endorsement })
+    let requests: Vec<_> =
+        nonces.into_iter().map(|(satellite, nonce)| ReadmittedRequest { satellite, nonce }).collect();
+    let tree = merge_reported_blocks(context, head, view, reports);
+    let endorsement = (reports.iter().flat_map(|report| report.endorsements.iter().copied()))
+        .filter(|Endorsement { block, .. }| {
+            block.height > certified.height && is_fast_votable(&tree, &certified, block)
+        })
+        .filter(|endorsement| verify_endorsement(context, &tree, endorsement).is_ok())
+        .max_by_key(|endorsement| endorsement.block);
+    let candidates: Vec<_> = (tree.list_nodes())
+        .filter(|node| tree.is_ancestor(&certified, &node.id))
+        .filter(|node| {
+            count_earlier_losses(&node.state, &requests) <= committee.members.len() - committee.get_quorum_size()
+        })
+        .map(|node| node.id)
+        .collect();
+    // Intact satellites may be fast-locked on the endorsed block, and would vote for no other branch.
+    let lock = endorsement.map_or(certified, |endorsement| endorsement.block);
+    let base = candidates.iter().copied().filter(|block| tree.is_ancestor(&lock, block)).fold(lock, BlockId::max);
+    Ok(ReadmissionPlan {
+        base,
+        certified,
+        view,
+        endorsement: endorsement.map(Box::new),
+        conflicting_blocks: candidates.into_iter().filter(|block| tree.is_conflict(block, &base)).collect(),
+        is_quorum_wiped: group_by_satellite(&requests).count() >= committee.get_quorum_size(),
+        requests,
+    })
 }
 
-/// Returns the highest valid endorsement in `report` for which the certified block `base` allows a fast vote.
-fn find_highest_endorsement(
+/// Returns the tree of the reported blocks up to `view` that execute and that their proposers have signed.
+fn merge_reported_blocks(
     context: &CryptoContext,
     head: &RootSnapshot,
-    base: &BlockId,
-    report: &RecoveryReport,
-) -> Option<Endorsement> {
+    view: View,
+    reports: &[RecoveryReport],
+) -> BlockTree {
     let mut tree = BlockTree::new(Arc::new(head.clone()));
-    for signed in &report.blocks {
-        // An endorsement covers the hashes of these blocks, so their own signatures need no verification.
-        if let Some(parent) = tree.get_parent(&signed.block.parent_hash)
-            && let Ok((header, state)) = signed.block.execute(context, parent, |_| true)
+    for signed in reports.iter().flat_map(|report| &report.blocks) {
+        if signed.block.view <= view
+            && !tree.contains_block(&signed.block.compute_id())
+            && let Some(parent) = tree.get_parent(&signed.block.parent_hash)
+            && signed.verify_authorization(context, parent).is_ok()
+            && let Ok((header, state)) = signed.block.execute(context, parent, |_| false)
         {
-            let (id, signed) = (header.compute_id(), Arc::clone(signed));
-            tree.insert_node(Arc::new(Node { id, header, state, signed, arrival: MissionTime::ZERO }));
+            let signed = Arc::clone(signed);
+            tree.insert_node(Arc::new(Node {
+                id: header.compute_id(),
+                header,
+                state,
+                signed,
+                arrival: MissionTime::ZERO,
+            }));
         }
     }
-    (report.endorsements.iter().copied())
-        .filter(|Endorsement { block, .. }| block.height > base.height && is_fast_votable(&tree, base, block))
-        .filter(|endorsement| verify_endorsement(context, &tree, endorsement).is_ok())
-        .max_by_key(|endorsement| endorsement.block)
+    tree
+}
+
+/// Counts the satellites that lost their disks before the block with `state` was built, and so never voted for it.
+fn count_earlier_losses(state: &RootState, requests: &[ReadmittedRequest]) -> usize {
+    let is_applied = |request: &ReadmittedRequest| {
+        state
+            .chain
+            .rejoins
+            .get(&request.satellite)
+            .is_some_and(|applied| is_same_rejoin(&applied.nonce, &request.nonce))
+    };
+    group_by_satellite(requests).filter(|requests| requests.iter().all(is_applied)).count()
+}
+
+fn group_by_satellite(requests: &[ReadmittedRequest]) -> impl Iterator<Item = &[ReadmittedRequest]> {
+    requests.chunk_by(|left, right| left.satellite == right.satellite)
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

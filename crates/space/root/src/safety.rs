@@ -45,11 +45,21 @@ impl VoteState {
         }
     }
 
+    /// Records a vote that is about to be signed. It may repeat the last one.
     pub fn record_vote(&mut self, VoteStatement { phase, block }: VoteStatement) {
+        let last_vote = self.get_last_vote(phase);
+        assert!(!self.is_suspended(), "a satellite with lost marks must not sign a {phase:?} vote for {block:?}");
+        assert!(
+            last_vote == Some(block) || is_beyond_mark(last_vote, block),
+            "a {phase:?} vote for {block:?} must follow the last one, for {last_vote:?}"
+        );
         match phase {
             Phase::Prepare => self.last_prepare = Some(block),
             Phase::Commit => self.last_commit = Some(block),
-            Phase::Fast => (self.fast.last_vote, self.fast.lock) = (Some(block), Some(block)),
+            Phase::Fast => {
+                self.fast.last_vote = Some(block);
+                self.fast.lock = Some(block);
+            }
         }
     }
 
@@ -125,14 +135,17 @@ impl VoteState {
 
     /// Starts a new incarnation at a final `head` that holds its rejoin request.
     pub fn resume_at(&mut self, head: BlockId) {
+        assert!(self.is_rejoining, "only a rejoining satellite resumes at head {head:?}");
         self.last_prepare = self.last_prepare.max(Some(head));
         self.last_commit = self.last_commit.max(Some(head));
         self.fast.last_vote = self.fast.last_vote.max(Some(head));
-        (self.is_rejoining, self.is_readmitted) = (false, false);
+        self.is_rejoining = false;
+        self.is_readmitted = false;
     }
 
     /// Sets the marks as if the satellite had commit-voted for `lock`, and prepare- and fast-voted at every height of `view`.
     pub fn readmit_at(&mut self, lock: BlockId, view: View) {
+        assert!(self.is_suspended(), "a readmission at {lock:?} must not change the marks of a voting satellite");
         let view_end = BlockId { view, height: u64::MAX, hash: Hash::default(), ..lock };
         self.last_prepare = self.last_prepare.max(Some(view_end));
         self.fast.last_vote = self.fast.last_vote.max(Some(view_end));
@@ -153,4 +166,28 @@ pub(crate) fn extends_mark(tree: &BlockTree, mark: Option<BlockId>, block: &Bloc
     is_beyond_mark(mark, *block)
         && mark
             .is_none_or(|last| last.view != block.view || !tree.contains_block(&last) || tree.is_ancestor(&last, block))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_vote(hash_byte: u8) -> VoteStatement {
+        let block = BlockId { committee_epoch: 0, view: View::default(), height: 1, hash: Hash([hash_byte; 32]) };
+        VoteStatement { phase: Phase::Commit, block }
+    }
+
+    #[test]
+    #[should_panic(expected = "must follow the last one")]
+    fn panic_before_second_vote_at_one_position() {
+        let mut state = VoteState::default();
+        state.record_vote(create_vote(1));
+        state.record_vote(create_vote(2));
+    }
+
+    #[test]
+    #[should_panic(expected = "lost marks")]
+    fn panic_before_vote_with_lost_marks() {
+        VoteState { is_rejoining: true, ..VoteState::default() }.record_vote(create_vote(1));
+    }
 }

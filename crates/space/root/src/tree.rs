@@ -139,6 +139,12 @@ impl BlockTree {
 
     /// Adds a block whose parent is in the tree. Returns whether it extends the tip, which it then becomes.
     pub fn insert_node(&mut self, node: Arc<Node>) -> bool {
+        let parent = self.get_parent(&node.header.parent_hash).expect("the tree holds the parent of a new block").id;
+        assert!(
+            node.id.height == parent.height + 1 && node.id.view >= parent.view,
+            "block {:?} must follow its parent {parent:?}",
+            node.id
+        );
         let extends_tip = node.header.parent_hash == self.get_tip().id.hash;
         if extends_tip {
             self.tip_chain.push(Arc::clone(&node));
@@ -172,6 +178,11 @@ impl BlockTree {
     /// Returns the blocks of the tip's chain that are dropped and not known to be final.
     pub fn advance_root(&mut self, snapshot: Arc<RootSnapshot>) -> Vec<Arc<Node>> {
         let head = snapshot.head.header.compute_id();
+        assert!(
+            (head.committee_epoch, head.height) > (self.root.committee_epoch, self.root.height),
+            "final head {head:?} must be later than {:?}",
+            self.root
+        );
         let root = Parent::from_snapshot(&snapshot).id;
         let descendants = if root == head { self.list_descendants(&root.hash) } else { Vec::new() };
         let nodes = descendants.into_iter().map(|node| (node.get_key(), Arc::clone(node))).collect();

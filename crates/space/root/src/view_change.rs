@@ -3,6 +3,7 @@
 use crate::{
     BlockError, HOUR_MS, Parent, Position,
     proposer::{MAX_RANK_STEP, verify_groups},
+    tree::BlockTree,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{codec::Statement, *};
@@ -142,18 +143,19 @@ impl Justification {
         })
     }
 
-    pub(crate) fn verify(
-        &self,
-        context: &CryptoContext,
-        committee: &Committee,
-        base: Parent<'_>,
-        view: View,
-    ) -> Result<(), BlockError> {
-        let is_base_certified = match &self.base_certificate {
-            Some(certificate) => certificate.compute_block_id() == base.id,
-            None => base.is_epoch_base(),
+    fn find_base<'a>(&self, tree: &'a BlockTree) -> Option<Parent<'a>> {
+        let Some(certificate) = &self.base_certificate else {
+            return Some(tree.get_root()).filter(Parent::is_epoch_base);
         };
-        if !is_base_certified || self.locks.iter().any(|&(_, lock)| lock > base.id.into()) {
+        let block = certificate.compute_block_id();
+        tree.get_parent(&block.hash).filter(|base| base.id == block)
+    }
+
+    /// Returns the base, which must be in `tree`.
+    pub(crate) fn verify(&self, context: &CryptoContext, tree: &BlockTree, view: View) -> Result<BlockId, BlockError> {
+        let committee = &tree.get_root().state.registry.committee;
+        let base = self.find_base(tree).ok_or(BlockError::UnjustifiedBase(view))?;
+        if self.locks.iter().any(|&(_, lock)| lock > base.id.into()) {
             return Err(BlockError::UnjustifiedBase(view));
         }
         if !self.locks.is_sorted_by(|left, right| left.0 < right.0) {
@@ -171,6 +173,6 @@ impl Justification {
             reporters.into_iter().map(|(report, keys)| BlsGroup { keys, message: context.compute_message(&report) });
         verify_groups(context, &groups.collect::<Vec<_>>(), &self.signature)?;
         self.base_certificate.iter().try_for_each(|certificate| certificate.verify(context, committee))?;
-        Ok(())
+        Ok(base.id)
     }
 }

@@ -55,6 +55,7 @@ impl VoteTable {
         if self.list_votes_above(certified).count() < quorum_size {
             return None;
         }
+        assert!(self.0.is_sorted_by(|left, right| left.voter < right.voter), "a voter must count once in {phase:?}");
         let mut votes: Vec<_> =
             self.list_votes_above(certified).filter(|vote| tree.contains_block(&vote.statement.block)).collect();
         votes.sort_by_key(|vote| Reverse(get_vote_position(vote)));

@@ -1,7 +1,7 @@
 //! What satellites had voted for when they lost their disks. No node knows this, but the fault model counts by it.
 
-use orbital_protocol::{BlockId, NodeId, Phase, Readmission, View};
-use orbital_root::Replica;
+use orbital_protocol::{BlockId, NodeId, Phase, View};
+use orbital_root::{ReadmissionPlan, Replica};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy)]
@@ -36,7 +36,7 @@ impl LostVotes {
     }
 
     /// Counts the satellites that `readmission` lets vote from below their lost votes. They are faulty under P2.
-    pub fn count_faulty_satellites(&self, readmission: &Readmission) -> usize {
+    pub fn count_faulty_satellites(&self, readmission: &ReadmissionPlan) -> usize {
         let reported_view = (readmission.base.committee_epoch, readmission.view);
         let lost_marks =
             readmission.requests.iter().filter_map(|request| self.at_disk_loss.get_key_value(&request.satellite));

@@ -87,8 +87,8 @@ fn readmit_satellites_while_uncertified_block_changes_proposers() {
     proposers.rotate_left(1);
     simulation.submit_governance(CENTERS[0], vec![GovernanceAction::SetContactPlan { plan, proposers }]).unwrap();
     simulation.run_to_hour(6.0);
-    let readmission = GovernanceAction::ReadmitSatellites(simulation.plan_readmission().unwrap());
-    simulation.submit_governance(CENTERS[0], vec![readmission]).unwrap();
+    let readmission = simulation.plan_readmission().unwrap();
+    simulation.submit_governance(CENTERS[0], readmission.create_actions()).unwrap();
     assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed]);
     assert!(simulation.is_governance_final());
 }
@@ -103,7 +103,7 @@ fn count_readmitted_satellites_as_faulty_only_below_their_lost_votes() {
     let readmission = simulation.plan_readmission().unwrap();
     assert_eq!(simulation.count_faulty_readmitted_satellites(&readmission), 0);
     simulation.check_readmission(&readmission).unwrap();
-    let obsolete = Readmission { base: genesis_block, ..readmission };
+    let obsolete = orbital_root::ReadmissionPlan { base: genesis_block, certified: genesis_block, ..readmission };
     assert_eq!(simulation.count_faulty_readmitted_satellites(&obsolete), 4);
     assert!(simulation.check_readmission(&obsolete).is_err());
 }

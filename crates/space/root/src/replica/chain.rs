@@ -47,7 +47,7 @@ impl Replica {
     pub(super) fn list_essential_blocks(&self) -> impl Iterator<Item = Hash> + use<> {
         let votes = Phase::ALL.map(|phase| self.vote_state.get_last_vote(phase));
         let FastMarks { lock, last_endorsed, .. } = self.vote_state.fast;
-        let blocks = [Some(self.get_certified(Phase::Prepare)), lock, last_endorsed];
+        let blocks = [Some(self.get_certified(Phase::Prepare)), lock, last_endorsed, self.find_readmitted_base()];
         let branches = self.list_rival_branches().into_iter().map(|branch| branch.endorsed);
         votes.into_iter().chain(blocks).flatten().chain(branches).map(|block| block.hash)
     }
@@ -70,6 +70,11 @@ impl Replica {
     pub(super) fn apply_certificate(&mut self, certificate: Arc<QuorumCertificate>) {
         let block = certificate.compute_block_id();
         let Some(node) = self.tree.get_node(&block.hash) else { return };
+        let known = self.get_certified(certificate.phase);
+        assert!(
+            Position::from(node.id) > known.into(),
+            "a certificate for {block:?} must not replace that for {known:?}"
+        );
         if certificate.phase == Phase::Prepare {
             self.prepare_certificate = Some((block, certificate));
             if !self.tree.is_on_tip_chain(&block) {
@@ -119,6 +124,7 @@ impl Replica {
     }
 
     pub(super) fn enter_view(&mut self, view: View, certificate: Option<Arc<ViewCertificate>>) {
+        assert!(view > self.view, "view {view} must be later than the current view {}", self.view);
         tracing::info!(node = %self.config.node, %view, "entered a root view");
         if let Some(monitor) = &mut self.monitor {
             monitor.record_view_change(self.now, self.view);

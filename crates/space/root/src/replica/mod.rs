@@ -419,9 +419,9 @@ impl Replica {
     }
 
     /// Governance can change the proposers in any block, so the parent of the next block decides who proposes it. That
-    /// is the tip, unless the view must start from the certified block.
+    /// is the tip, unless the view must start from its base.
     fn get_proposer_registry(&self) -> &Registry {
-        let parent = if self.needs_reports() { self.get_justified_base() } else { self.tree.get_tip() };
+        let parent = if self.needs_reports() { self.get_view_parent() } else { self.tree.get_tip() };
         &parent.state.registry
     }
 

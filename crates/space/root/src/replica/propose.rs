@@ -2,7 +2,7 @@
 
 use super::{Replica, Verdict, pacing::TOLERANCE_DIVISOR};
 use crate::{
-    Authorization, Block, BlockError, HOUR_MS, Heartbeat, Justification, Parent, Proposer, SignedBlock,
+    Authorization, Block, BlockError, HOUR_MS, Heartbeat, Item, Justification, Parent, Proposer, SignedBlock,
     SignedHeartbeat, SignedReport, heartbeat::HEARTBEAT_INTERVAL_MS, proposer::has_sequencer,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -215,8 +215,9 @@ impl Replica {
 
     fn is_block_needed(&self) -> bool {
         if self.is_view_empty() {
-            return !self.needs_reports()
-                || self.list_usable_reports().count() >= self.get_committee().get_quorum_size();
+            let has_reports =
+                !self.needs_reports() || self.list_usable_reports().count() >= self.get_committee().get_quorum_size();
+            return has_reports && self.respects_readmitted_base();
         }
         self.pool.find_oldest_arrival().is_some()
             && !self.tree.get_tip().changes_committee()
@@ -230,6 +231,10 @@ impl Replica {
     /// Returns the highest certified block, which is at least as high as every reported lock.
     pub(super) fn get_justified_base(&self) -> Parent<'_> {
         self.tree.get_parent(&self.get_certified(Phase::Prepare).hash).expect("the tree keeps the certified block")
+    }
+
+    pub(super) fn get_view_parent(&self) -> Parent<'_> {
+        self.tree.get_parent(&self.get_view_base().hash).expect("the tree keeps the base of the view")
     }
 
     fn list_usable_reports(&self) -> impl Iterator<Item = &SignedReport> {
@@ -251,8 +256,12 @@ impl Replica {
         let reports: Vec<_> =
             self.list_usable_reports().take(self.get_committee().get_quorum_size()).copied().collect();
         let justification = Justification::aggregate(&self.context, base_certificate, &reports)?;
+        let parent = self.get_view_parent();
+        let operations = self.pool.list_operations().map(|(_, signed)| Item::Governance(Arc::clone(signed)));
+        let readmission = operations.filter(|item| parent.id != base.id && item.is_readmission_from(&parent.id)).last();
         // The items of the abandoned blocks return to the pool once this block is the tip, and fill the next one.
-        Some(Block { justification: Some(Box::new(justification)), ..Block::build(&self.context, base, self.view, []) })
+        let block = Block::build(&self.context, parent, self.view, readmission);
+        Some(Block { justification: Some(Box::new(justification)), ..block })
     }
 
     fn create_heartbeat(&self, now: MissionTime, source: Proposer, silent_proposers: Vec<Proposer>) -> Heartbeat {

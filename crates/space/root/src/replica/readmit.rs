@@ -14,7 +14,7 @@ impl Replica {
         let endorsements: Vec<_> = (self.list_relayed_endorsements())
             .map(|block| Endorsement { block, signature: self.fast_evidence.endorsements[&block] })
             .collect();
-        let nodes = self.tree.list_chains(endorsements.iter().map(|endorsement| endorsement.block.hash));
+        let nodes = self.tree.list_chains(self.tree.list_nodes().map(|node| node.id.hash));
         RecoveryReport {
             blocks: nodes.into_iter().map(|node| Arc::clone(&node.signed)).collect(),
             endorsements,
@@ -37,6 +37,7 @@ impl Replica {
     /// Resumes voting once the readmission's view has ended and its base and endorsed block have arrived.
     pub(super) fn advance_readmission(&mut self) {
         self.adopt_readmitted_endorsements();
+        self.move_tip_to_readmitted_base();
         if !self.vote_state.is_suspended() {
             return;
         }
@@ -55,9 +56,41 @@ impl Replica {
         tracing::warn!(node = %self.config.node, lock_height = lock.height, %view, "readmitted by governance");
         self.vote_state.readmit_at(lock, view);
         // The satellite may have fast-voted for any endorsed block.
-        self.vote_state.fast.lock = Some(self.get_view_base()).filter(|base| *base != certified);
+        self.vote_state.fast.lock = Some(self.get_highest_lock()).filter(|base| *base != certified);
         self.needs_sync = true;
         self.revision += 1;
+    }
+
+    /// Returns the block that a new view extends: the highest lock, or the base of a readmission that descends from it.
+    pub(super) fn get_view_base(&self) -> BlockId {
+        let lock = self.get_highest_lock();
+        let is_usable = |base: &BlockId| self.tree.contains_block(base) && self.tree.is_ancestor(&lock, base);
+        self.find_readmitted_base().filter(is_usable).unwrap_or(lock)
+    }
+
+    /// Returns the base of the newest readmission, until a certificate covers or overrules it. It is no stored lock, so
+    /// governance can replace a base that its reporter withholds.
+    pub(super) fn find_readmitted_base(&self) -> Option<BlockId> {
+        let &Readmission { base, view, .. } = self.list_readmissions().last()?;
+        let certified = self.get_certified(Phase::Prepare);
+        (certified.view <= base.view && base.view <= view && certified.height < base.height).then_some(base)
+    }
+
+    /// Returns whether the tip keeps the base of a readmission. A lock that conflicts with the base takes precedence.
+    pub(super) fn respects_readmitted_base(&self) -> bool {
+        self.find_readmitted_base().is_none_or(|base| {
+            self.tree.is_on_tip_chain(&base)
+                || (self.tree.contains_block(&base) && self.tree.is_conflict(&base, &self.get_highest_lock()))
+        })
+    }
+
+    /// A readmission can arrive after the view change that it has caused.
+    fn move_tip_to_readmitted_base(&mut self) {
+        if self.is_view_empty() && !self.respects_readmitted_base() {
+            let previous_tip = self.tree.get_tip().id;
+            self.select_tip(Vec::new());
+            self.revision += u64::from(self.tree.get_tip().id != previous_tip);
+        }
     }
 
     /// Returns whether readmitted satellites wait for the end of the current view.

@@ -2,7 +2,7 @@
 
 use super::{Replica, Verdict};
 use crate::{
-    Block, BlockError, Complaints, Equivocation, Item, Message, Parent, Position, Proposer, SessionKind, SignedBlock,
+    Block, BlockError, Complaints, Equivocation, Item, Message, Parent, Position, SessionKind, SignedBlock,
     SignedHeartbeat, SignedReport, Summary, ViewCertificate,
     heartbeat::is_relevant_source,
     message::MAX_BATCH_SIZE,
@@ -85,13 +85,7 @@ impl Replica {
             Ok(parent) => parent,
             Err(verdict) => return Ok(verdict),
         };
-        let proposer = Proposer::select(&parent.state.registry, block.view);
-        signed.authorization.verify(
-            &self.context,
-            &parent.state.registry,
-            proposer,
-            block.compute_message(&self.context),
-        )?;
+        signed.verify_authorization(&self.context, parent)?;
         let (header, state) = self.validate_block(block, parent)?;
         self.insert_block(Arc::clone(signed), header, state);
         self.evict_blocks(block.compute_id().hash);
@@ -122,7 +116,7 @@ impl Replica {
         parent: Parent<'_>,
     ) -> Result<(BlockHeader, RootState), BlockError> {
         block.check_items(parent)?;
-        block.verify_base(&self.context, self.get_committee(), parent, self.get_lock_rule())?;
+        block.verify_base(&self.context, &self.tree, parent, self.get_lock_rule())?;
         block.execute(&self.context, parent, |certificate| self.pool.is_verified(certificate))
     }
 

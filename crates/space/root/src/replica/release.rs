@@ -33,8 +33,8 @@ pub(super) struct EndorsedBranch {
 }
 
 impl Replica {
-    /// Returns the block that a new view extends: the highest possible fast lock, or else the certified block.
-    pub(super) fn get_view_base(&self) -> BlockId {
+    /// Returns the highest possible fast lock, or else the certified block.
+    pub(super) fn get_highest_lock(&self) -> BlockId {
         self.list_endorsed_branches().first().map_or(self.get_certified(Phase::Prepare), |branch| branch.lock)
     }
 

@@ -29,6 +29,8 @@ impl Replica {
             return;
         }
         for statement in statements.into_iter().flatten() {
+            assert_eq!(statement.block.view, self.view, "{statement:?} must be of the current view");
+            assert!(self.tree.contains_block(&statement.block), "{statement:?} must be for a validated block");
             self.vote_state.record_vote(statement);
             self.needs_sync = true;
             let signature = self.context.sign_bls(&*signer, &statement);
@@ -44,6 +46,7 @@ impl Replica {
             self.vote_state.allows_vote(vote, &self.tree, self.view, certified, self.get_lock_rule()).then_some(vote)
         };
         match phase {
+            Phase::Prepare if self.vote_state.is_readmitted && !self.respects_readmitted_base() => None,
             Phase::Prepare => check_vote(self.tree.get_tip().id),
             Phase::Commit => check_vote(certified),
             Phase::Fast => {

@@ -21,7 +21,7 @@ fn transfer_messages(sender: &Replica, receiver: &mut Replica) {
 
 fn create_readmission_message(forge: &Forge, reports: &[RecoveryReport]) -> Message {
     let readmission = plan_readmission(&forge.fleet.context, &forge.genesis.create_snapshot(), reports).unwrap();
-    let signed = forge.fleet.sign_queued_governance(0, 0, vec![GovernanceAction::ReadmitSatellites(readmission)]);
+    let signed = forge.fleet.sign_queued_governance(0, 0, readmission.create_actions());
     Message::Item(Item::Governance(signed.into()))
 }
 

@@ -8,16 +8,14 @@ use std::sync::Arc;
 const QUORUM: &[u16] = &[2, 3, 4];
 const LOCK_RULES: [LockRule; 2] = [LockRule::Reports, LockRule::Unlock];
 
-fn draft_readmission<'a>(forge: &Forge, reporters: impl Iterator<Item = &'a Replica> + Clone) -> Readmission {
+fn draft_readmission<'a>(forge: &Forge, reporters: impl Iterator<Item = &'a Replica> + Clone) -> ReadmissionPlan {
     let head = reporters.clone().map(Replica::get_snapshot).max_by_key(|head| head.head.header.get_position());
     let reports: Vec<_> = reporters.map(Replica::create_recovery_report).collect();
     plan_readmission(&forge.fleet.context, head.unwrap(), &reports).unwrap()
 }
 
-fn sign_readmission(forge: &Forge, readmission: Readmission) -> Item {
-    Item::Governance(
-        forge.fleet.sign_queued_governance(0, 0, vec![GovernanceAction::ReadmitSatellites(readmission)]).into(),
-    )
+fn sign_readmission(forge: &Forge, readmission: ReadmissionPlan) -> Item {
+    Item::Governance(forge.fleet.sign_queued_governance(0, 0, readmission.create_actions()).into())
 }
 
 /// Checks that the root has stopped, readmits `satellite_count` satellites, and waits until they have rejoined.
@@ -69,11 +67,15 @@ fn resume_after_repeated_wipes_or_rollbacks() {
 }
 
 /// Returns satellite 1 after a wipe, with a block of view 1, and a readmission from that block.
-fn start_wiped(forge: &Forge) -> (Replica, TestBlock, Readmission) {
+fn start_wiped(forge: &Forge) -> (Replica, TestBlock, ReadmissionPlan) {
     let mut replica = forge.start_voter(StoredState::Lost);
     let base = forge.build_child(&forge.get_genesis_block(), 1, 0);
     deliver(&mut replica, forge.sign_block(&base, None));
-    let readmission = Readmission { base: base.get_id(), ..draft_readmission(forge, [&replica].into_iter()) };
+    let readmission = ReadmissionPlan {
+        base: base.get_id(),
+        certified: base.get_id(),
+        ..draft_readmission(forge, [&replica].into_iter())
+    };
     (replica, base, readmission)
 }
 
@@ -141,7 +143,11 @@ fn keep_the_lock_of_an_intact_satellite() {
     let (_, lock, readmission) = start_wiped(&forge);
     let mut replica = forge.start_voter(StoredState::Provisioned);
     deliver(&mut replica, forge.sign_block(&lock, None));
-    let readmission = Readmission { base: forge.get_genesis_block().get_id(), ..readmission };
+    let readmission = ReadmissionPlan {
+        base: forge.get_genesis_block().get_id(),
+        certified: forge.get_genesis_block().get_id(),
+        ..readmission
+    };
     deliver_all(&mut replica, &forge, &lock, sign_readmission(&forge, readmission));
     deliver(&mut replica, forge.sign_block(&forge.build_child(&forge.get_genesis_block(), 2, 1), None));
     assert_eq!((replica.is_voting(), replica.get_tip().id.view), (true, create_view(2)));
@@ -155,7 +161,11 @@ fn report_the_incarnation_of_a_certified_rejoin() {
     let rejoin = Item::Rejoin(replica.create_recovery_report().rejoins.remove(0).into());
     let base = forge.build_block(&forge.get_genesis_block(), 1, vec![rejoin]);
     deliver(&mut replica, forge.sign_block(&base, None));
-    let readmission = Readmission { base: base.get_id(), ..draft_readmission(&forge, [&replica].into_iter()) };
+    let readmission = ReadmissionPlan {
+        base: base.get_id(),
+        certified: base.get_id(),
+        ..draft_readmission(&forge, [&replica].into_iter())
+    };
     deliver_all(&mut replica, &forge, &base, sign_readmission(&forge, readmission));
     let report = find_own_report(&replica).unwrap();
     assert_eq!((report.incarnation, report.lock), (1, base.get_id().into()));
@@ -195,7 +205,68 @@ fn readmit_despite_a_report_with_the_request_of_an_earlier_start() {
         let config = ReplicaConfig { entropy: [seed; 32], ..forge.create_config(NodeId(1)) };
         Replica::new(config, StoredState::Lost, MissionTime::ZERO).create_recovery_report()
     });
-    let readmission = plan_readmission(&forge.fleet.context, &forge.genesis.create_snapshot(), &reports).unwrap();
+    let plan = plan_readmission(&forge.fleet.context, &forge.genesis.create_snapshot(), &reports).unwrap();
+    let GovernanceAction::ReadmitSatellites(readmission) = plan.create_actions().remove(0) else { unreachable!() };
     // A satellite outbids only the requests that it is shown, so either nonce can be the current one.
     assert_eq!(reports.map(|report| readmission.has_request(NodeId(1), &report.rejoins[0].request.nonce)), [true; 2]);
+}
+
+/// Returns the report of a wiped satellite that holds `blocks`.
+fn report_blocks(forge: &Forge, satellite: u16, blocks: &[&TestBlock]) -> RecoveryReport {
+    let mut replica = forge.start_node(NodeId(satellite), StoredState::Lost);
+    blocks.iter().for_each(|block| deliver(&mut replica, forge.sign_block(block, None)));
+    replica.create_recovery_report()
+}
+
+#[test]
+fn plan_from_the_highest_block_that_can_be_final() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let plan =
+        |reports: &[_]| plan_readmission(&forge.fleet.context, &forge.genesis.create_snapshot(), reports).unwrap();
+    let chain = forge.build_chain(&forge.get_genesis_block(), 1, 2);
+    let rival = forge.build_child(&forge.get_genesis_block(), 1, 1);
+    let rejoins = [1, 2].map(|satellite| Item::Rejoin(report_blocks(&forge, satellite, &[]).rejoins.remove(0).into()));
+    let block_after_loss = forge.build_block(&chain[1], 1, rejoins.into());
+    let mut reports = [
+        report_blocks(&forge, 1, &[&chain[0], &chain[1], &block_after_loss]),
+        report_blocks(&forge, 2, &[&chain[0]]),
+        report_blocks(&forge, 3, &[&chain[0], &rival]),
+    ];
+    assert_eq!(reports[0].blocks.len(), 3);
+    let summarize = |plan: ReadmissionPlan| (plan.base, plan.conflicting_blocks, plan.is_quorum_wiped);
+    assert_eq!(summarize(plan(&reports[..2])), (chain[1].get_id(), vec![], false));
+    assert_eq!(summarize(plan(&reports)), (chain[1].get_id(), vec![rival.get_id()], true));
+
+    Arc::make_mut(&mut reports[0].blocks[1]).authorization = reports[0].blocks[0].authorization.clone();
+    assert_eq!(plan(&reports[..2]).base, chain[0].get_id());
+}
+
+#[test]
+fn vote_only_for_a_descendant_of_an_uncertified_base() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let (mut replica, certified, plan) = start_wiped(&forge);
+    let base = forge.build_child(&certified, 1, 1);
+    let plan = ReadmissionPlan { base: base.get_id(), ..plan };
+    deliver_all(&mut replica, &forge, &certified, sign_readmission(&forge, plan));
+    let mut misled = replica.clone();
+    for block in [&forge.build_block(&certified, 2, Vec::new()), &base] {
+        deliver(&mut misled, forge.sign_block(block, None));
+        assert_eq!((misled.get_tip().id.view, find_own_vote(&misled, Phase::Prepare)), (create_view(2), None));
+    }
+    let child = forge.build_block(&base, 2, Vec::new());
+    [&base, &child].into_iter().for_each(|block| deliver(&mut replica, forge.sign_block(block, None)));
+    assert_eq!(find_own_vote(&replica, Phase::Prepare), Some(child.get_id()));
+}
+
+#[test]
+fn keep_every_block_of_the_gateways_after_all_satellites_are_wiped() {
+    for lock_rule in LOCK_RULES {
+        let mut network = Network::start(&create_spec(4, 2, lock_rule), 300, 1);
+        network.run_for_hours(24);
+        let tip = network.get_replica(1001).get_tip().id;
+        assert!(tip.height > network.get_replica(1001).get_status().certified_height);
+        (1..=4).for_each(|number| network.start_node(NodeId(number), StoredState::Lost));
+        readmit_satellites(&mut network, 4);
+        assert_eq!(network.final_hashes[&tip.height], tip.hash, "{lock_rule:?}");
+    }
 }
