@@ -50,14 +50,6 @@ impl SubmissionRun {
         matches!(self, Self::Reference { .. })
     }
 
-    /// Returns the client and the sequence number of the first submission.
-    pub(crate) fn get_start(&self) -> Option<(PrincipalId, u64)> {
-        match self {
-            Self::Inline(submissions) => submissions.first().map(|first| (first.get_client(), first.get_sequence())),
-            Self::Reference { client, first_sequence, .. } => Some((*client, *first_sequence)),
-        }
-    }
-
     pub(crate) fn resolve_from_mempool(&mut self, mempool: &Mempool) -> Result<(), ResolveError> {
         let Self::Reference { client, first_sequence, count, .. } = *self else { return Ok(()) };
         let submissions = mempool.get_run(client, first_sequence, count).ok_or(ResolveError::Missing)?;

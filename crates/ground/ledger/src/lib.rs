@@ -26,9 +26,10 @@ mod log;
 mod mempool;
 mod message;
 mod pacing;
+mod processing;
+mod progress;
 mod receipts;
 mod tip;
-mod turnaround;
 mod verification;
 mod window;
 

@@ -2,7 +2,7 @@
 
 use crate::{
     SharedSubmission,
-    batch::{LOADED_BATCH_WEIGHT, MAX_BATCH_WEIGHT, TURN_WEIGHT, estimate_transmission_time},
+    batch::{LOADED_BATCH_WEIGHT, MAX_BATCH_WEIGHT, TURN_WEIGHT},
 };
 use orbital_protocol::{MAX_VALIDATOR_COUNT, PrincipalId, ValidatorId};
 use std::{
@@ -58,15 +58,21 @@ struct Item {
     /// This validator has sent the submission to the leader, and so may expect its commit. A peer may have disseminated
     /// it to the followers alone. In each queue, the watched items precede the others and lack no predecessor.
     is_watched: bool,
+    arrived_at: Duration,
     /// When the submission arrived or, if later, when all of its predecessors had, or when it became watched.
     ready_at: Duration,
+    /// When it was last sent to every validator as overdue.
+    retransmitted_at: Option<Duration>,
 }
 
 impl Item {
-    /// Returns when the leader should have had the submission.
-    fn get_due_time(&self) -> Duration {
-        let weight = if self.origin.is_disseminated { self.submission.get_weight() } else { 0 };
-        self.ready_at + estimate_transmission_time(weight)
+    /// Returns from when the leader's time limit runs. A disseminated submission may first wait for `queue_delay`.
+    fn get_due_time(&self, queue_delay: Duration) -> Duration {
+        match self.origin {
+            Origin { is_disseminated: false, .. } => self.ready_at,
+            Origin { peer: None, .. } => self.ready_at + queue_delay,
+            Origin { peer: Some(_), .. } => self.ready_at.max(self.arrived_at + queue_delay),
+        }
     }
 }
 
@@ -78,8 +84,6 @@ struct ClientQueue {
     requested_end: u64,
     /// The items below this sequence number are watched.
     watched_end: u64,
-    /// When a well-filled block last served the client. Waiting for one's turn in such blocks is not censorship.
-    served_at: Duration,
 }
 
 impl ClientQueue {
@@ -113,9 +117,8 @@ impl ClientQueue {
         }
     }
 
-    /// Returns since when the leader could have committed the client's next submission.
-    fn get_waiting_since(&self) -> Option<Duration> {
-        Some(self.list_ready(0).next().filter(|item| item.is_watched)?.get_due_time().max(self.served_at))
+    fn list_watched(&self) -> impl Iterator<Item = &Item> {
+        self.list_ready(0).take_while(|item| item.is_watched)
     }
 }
 
@@ -186,19 +189,6 @@ impl Mempool {
             || self.inline_until.get(&client).is_some_and(|until| now < *until)
     }
 
-    /// Returns how long a watched submission has waited. A disseminated one is allowed `queue_delay`.
-    pub fn measure_turnaround(
-        &self,
-        now: Duration,
-        client: PrincipalId,
-        sequence: u64,
-        queue_delay: Duration,
-    ) -> Option<Duration> {
-        let item = self.queues.get(&client)?.items.get(&sequence).filter(|item| item.is_watched)?;
-        let allowance = if item.origin.is_disseminated { queue_delay } else { Duration::ZERO };
-        Some(now.saturating_sub(item.get_due_time() + allowance))
-    }
-
     pub fn get_missing_sequence(&self, client: PrincipalId) -> Option<u64> {
         Some(self.queues.get(&client)?.missing_sequence)
     }
@@ -220,11 +210,13 @@ impl Mempool {
             missing_sequence: next_sequence,
             requested_end: 0,
             watched_end: 0,
-            served_at: now,
         };
         let queue = self.queues.entry(client).or_insert_with(create_queue);
         self.peer_weights.add_submission(origin, &submission);
-        queue.items.insert(sequence, Item { submission, origin, is_watched: false, ready_at: now });
+        queue.items.insert(
+            sequence,
+            Item { submission, origin, is_watched: false, arrived_at: now, ready_at: now, retransmitted_at: None },
+        );
         queue.close_gap(now);
         self.changed_clients.insert(client);
     }
@@ -250,16 +242,13 @@ impl Mempool {
     }
 
     /// Removes the submissions of `client` below `next_sequence`.
-    pub fn remove_committed(&mut self, now: Duration, client: PrincipalId, next_sequence: u64, is_loaded: bool) {
+    pub fn remove_committed(&mut self, now: Duration, client: PrincipalId, next_sequence: u64) {
         let Some(queue) = self.queues.get_mut(&client) else { return };
         let uncommitted = queue.items.split_off(&next_sequence);
         self.peer_weights.remove_items(std::mem::replace(&mut queue.items, uncommitted));
         queue.missing_sequence = queue.missing_sequence.max(next_sequence);
         queue.close_gap(now);
         self.changed_clients.insert(client);
-        if is_loaded {
-            queue.served_at = now;
-        }
         if queue.items.is_empty() {
             self.queues.remove(&client);
         }
@@ -298,23 +287,47 @@ impl Mempool {
     }
 
     /// Returns since when the longest-waiting client has waited for the leader.
-    pub fn get_waiting_since(&self) -> Option<Duration> {
-        self.queues.values().filter_map(ClientQueue::get_waiting_since).min()
+    pub fn find_due_time(&self, queue_delay: Duration) -> Option<Duration> {
+        let heads = self.queues.values().filter_map(|queue| queue.list_watched().next());
+        heads.map(|item| item.get_due_time(queue_delay)).min()
     }
 
-    /// Lists the next submission of each client that has waited since `cutoff` or longer, the longest wait first.
-    pub fn list_overdue(&self, cutoff: Duration) -> Vec<SharedSubmission> {
-        let is_overdue = move |queue: &&ClientQueue| queue.get_waiting_since().is_some_and(|since| since <= cutoff);
-        let mut queues: Vec<_> = self.queues.values().filter(is_overdue).collect();
-        queues.sort_by_key(|queue| queue.get_waiting_since());
-        queues.into_iter().filter_map(|queue| Some(queue.list_ready(0).next()?.submission.clone())).collect()
+    /// Returns about [`MAX_RELAYED_WEIGHT`] of the submissions that have waited since `cutoff`, the longest wait first.
+    /// Each is returned once per `interval`. One that a peer has sent waits for that interval first, because an honest
+    /// peer sends it to all validators itself.
+    pub fn take_overdue(
+        &mut self,
+        now: Duration,
+        cutoff: Duration,
+        queue_delay: Duration,
+        interval: Duration,
+    ) -> Vec<SharedSubmission> {
+        let is_overdue = |item: &&mut Item| item.is_watched && item.get_due_time(queue_delay) <= cutoff;
+        let is_sendable = |item: &&mut Item| {
+            let sent_at = item.retransmitted_at.or(item.origin.peer.and(Some(item.ready_at)));
+            sent_at.is_none_or(|sent_at| sent_at + interval <= now)
+        };
+        let overdue = self.queues.values_mut().flat_map(|queue| queue.items.values_mut().take_while(is_overdue));
+        let mut items: Vec<_> = overdue.filter(is_sendable).collect();
+        items.sort_by_key(|item| item.retransmitted_at.unwrap_or(item.ready_at));
+        let mut submissions = Vec::new();
+        let mut weight = 0;
+        for item in items {
+            if weight >= MAX_RELAYED_WEIGHT {
+                break;
+            }
+            weight += item.submission.get_weight();
+            item.retransmitted_at = Some(now);
+            submissions.push(item.submission.clone());
+        }
+        submissions
     }
 
     /// Lists the watched submissions of `client` that came from the client, and the next one.
     pub fn list_forwardable(&self, client: PrincipalId) -> impl Iterator<Item = (&SharedSubmission, Origin)> {
-        let items = self.queues.get(&client).into_iter().flat_map(|queue| queue.list_ready(0));
-        let items = items.take_while(|item| item.is_watched).enumerate();
+        let items = self.queues.get(&client).into_iter().flat_map(ClientQueue::list_watched);
         items
+            .enumerate()
             .filter(|(index, item)| *index == 0 || item.origin.peer.is_none())
             .map(|(_, item)| (&item.submission, item.origin))
     }

@@ -28,6 +28,15 @@ pub enum Message {
         size: u64,
     },
     Receipt(Receipt),
+    /// Requests an [`Self::Echo`]. `sent_at_ns` is the sender's monotonic time.
+    Probe {
+        sent_at_ns: u64,
+    },
+    /// `processing_time_us` is what a sync and a verification currently take at the sender.
+    Echo {
+        sent_at_ns: u64,
+        processing_time_us: u32,
+    },
 }
 
 /// The sender's signature on a checkpoint of its committed, durable log.

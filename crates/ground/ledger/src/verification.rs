@@ -3,7 +3,10 @@
 use crate::{Preparation, Rejection, SharedSubmission, batch::TURN_WEIGHT, mempool::Origin};
 use orbital_bft::BlockId;
 use orbital_protocol::{CryptoContext, Hashed, LogId, PrincipalId, Registry};
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 /// The weight of one job: about 120 single-entry submissions, beyond which a larger batch saves little per signature.
 pub(crate) const JOB_WEIGHT: usize = 128 << 10;
@@ -80,6 +83,7 @@ pub struct VerificationJob {
     pub(crate) context: CryptoContext,
     pub(crate) registry: Hashed<Registry>,
     pub(crate) purpose: Purpose,
+    pub(crate) created_at: Duration,
     pub(crate) submissions: Vec<SharedSubmission>,
 }
 

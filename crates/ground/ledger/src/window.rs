@@ -4,7 +4,11 @@
 //! disk of a quorum. Holding it at a target keeps the excess at its origin, where it delays no vote and no command, and
 //! where it can still be refused. `journal/ground-dissemination.md` has the measurements.
 
-use crate::{ValidatorMask, batch::estimate_transmission_time};
+use crate::{
+    ValidatorMask,
+    batch::{MAX_BATCH_WEIGHT, estimate_transmission_time},
+    progress::ALLOWED_ROUND_COUNT,
+};
 use std::time::Duration;
 
 const MIN_WEIGHT: usize = 32 << 10;
@@ -40,6 +44,8 @@ struct Round {
 
 pub(crate) struct SendWindow {
     pub is_leader: bool,
+    /// As [`crate::progress`] measures it.
+    pub round_time: Duration,
     min_target: Duration,
     max_weight: usize,
     /// The weight that was released since `counted_since`, and is neither committed nor rejected.
@@ -60,6 +66,7 @@ impl SendWindow {
     pub fn new(target_latency: Duration) -> Self {
         Self {
             is_leader: false,
+            round_time: Duration::ZERO,
             min_target: target_latency,
             max_weight: INITIAL_WEIGHT,
             weight: 0,
@@ -131,7 +138,12 @@ impl SendWindow {
         if is_used && self.max_weight == MIN_WEIGHT || self.latency < self.base_latency {
             self.base_latency = self.latency;
         }
-        let factor = self.get_target().div_duration_f64(self.latency).sqrt().clamp(0.5, 2.0);
+        let mut factor = self.get_target().div_duration_f64(self.latency).sqrt().clamp(0.5, 2.0);
+        // A latency that the round time does not explain is the leader's delay, and no queue. If it closed the window,
+        // a leader could throttle the center within its time limit.
+        if self.latency > self.get_target().max(self.round_time * ALLOWED_ROUND_COUNT) {
+            factor = factor.max((MAX_BATCH_WEIGHT as f64 / self.max_weight as f64).min(PACING_GAIN));
+        }
         // The latency says nothing about a window that was not used.
         if is_used {
             let round_count = self.latency.div_duration_f64(self.latency.max(now - round.started_at));

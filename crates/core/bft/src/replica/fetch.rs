@@ -8,10 +8,17 @@ use super::reports::Peer;
 use crate::block_store::{LinkError, estimate_byte_count};
 use crate::{Block, BlockId, Certificate, Effect, MemberIndex, Message, Payload, ReportKind};
 
+#[derive(Clone, Copy, Debug, Hash)]
+struct FetchRequest {
+    source: MemberIndex,
+    sent_at: Duration,
+    /// A useful block has arrived since.
+    has_progress: bool,
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Fetcher {
-    /// The peer that was asked, and whether a useful block has arrived since.
-    request: Option<(MemberIndex, bool)>,
+    request: Option<FetchRequest>,
     /// A fetch has failed since the last commit.
     has_failed: bool,
     /// [`Effect::CatchUp`] was emitted since the last commit or retry.
@@ -87,8 +94,8 @@ impl<P: Payload> Replica<P> {
             .any(|certificate| self.find_missing_block(certificate) == Some(id));
         if is_needed {
             self.store.insert_block(id, block);
-            if let Some((_, has_progress)) = &mut self.fetcher.request {
-                *has_progress = true;
+            if let Some(request) = &mut self.fetcher.request {
+                request.has_progress = true;
             }
         }
     }
@@ -120,7 +127,7 @@ impl<P: Payload> Replica<P> {
                 // The lock's blocks are useless until the committed ones have arrived.
                 let include_lock = include_lock && peer.get_committed_height() <= committed_height;
                 self.get_peer(member).fetch_history.cost += 1;
-                self.fetcher.request = Some((member, false));
+                self.fetcher.request = Some(FetchRequest { source: member, sent_at: self.now, has_progress: false });
                 self.send_message(member, Message::Fetch { committed_height, include_lock });
             }
         }
@@ -151,7 +158,9 @@ impl<P: Payload> Replica<P> {
 
     /// Ends the fetch from `member`. Without a useful block it counts as failed.
     pub(super) fn finish_fetch(&mut self, member: MemberIndex) {
-        if let Some((_, false)) = self.fetcher.request.take_if(|(source, _)| *source == member) {
+        if let Some(FetchRequest { has_progress: false, .. }) =
+            self.fetcher.request.take_if(|request| request.source == member)
+        {
             self.fetcher.has_failed = true;
             let history = &mut self.get_peer(member).fetch_history;
             history.cost += FAILED_FETCH_COST;
@@ -160,15 +169,26 @@ impl<P: Payload> Replica<P> {
     }
 
     pub(super) fn cancel_fetch(&mut self, member: MemberIndex) {
-        self.fetcher.request.take_if(|(source, _)| *source == member);
+        self.fetcher.request.take_if(|request| request.source == member);
+    }
+
+    pub(super) fn abandon_slow_fetch(&mut self, cutoff: Duration) {
+        if let Some(request) = self.fetcher.request.take_if(|request| request.sent_at <= cutoff) {
+            self.get_peer(request.source).fetch_history.cost += FAILED_FETCH_COST;
+        }
+        self.reset_exhausted_sources();
     }
 
     /// Ends an unanswered fetch, and allows every peer to be asked again.
     pub(super) fn retry_fetch(&mut self) {
-        if let Some((member, _)) = self.fetcher.request {
-            self.finish_fetch(member);
+        if let Some(request) = self.fetcher.request {
+            self.finish_fetch(request.source);
         }
         self.fetcher.has_requested_catch_up = false;
+        self.reset_exhausted_sources();
+    }
+
+    fn reset_exhausted_sources(&mut self) {
         for peer in &mut self.peers {
             peer.fetch_history.is_exhausted = false;
         }

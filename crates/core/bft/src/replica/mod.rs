@@ -210,7 +210,7 @@ impl<P: Payload> Replica<P> {
         self.handle_input(now, |replica| replica.pacemaker.set_pending_since(pending_since));
     }
 
-    /// Keeps the timeout at or above `min_timeout`, which the application derives from the measured time of a vote.
+    /// Keeps the timeout at or above `min_timeout`, which the application derives from measured round trips.
     pub fn set_min_timeout(&mut self, min_timeout: Duration) {
         self.pacemaker.set_min_timeout(min_timeout);
     }
@@ -220,6 +220,15 @@ impl<P: Payload> Replica<P> {
         if self.view_state.is_leader_slow != is_slow {
             self.handle_input(now, |replica| replica.view_state.is_leader_slow = is_slow);
         }
+    }
+
+    /// Asks every peer for its state and its votes before the next retry is due. A fetch that started before `cutoff`
+    /// moves to another peer.
+    pub fn request_retransmission(&mut self, now: Duration, cutoff: Duration) {
+        self.handle_input(now, |replica| {
+            replica.abandon_slow_fetch(cutoff);
+            replica.broadcast_report(ReportKind::Request);
+        });
     }
 
     /// Returns a slot if this replica leads and the pipeline has room. The application decides when to use it.

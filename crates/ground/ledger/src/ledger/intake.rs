@@ -1,9 +1,9 @@
-//! From a client or a peer to the leader's mempool, and the watch on a leader that ignores it.
+//! From a client or a peer to the leader's mempool.
 
 use super::Ledger;
 use crate::{
     Effect, LedgerLog, Message, Outcome, Rejection, Reply, SharedSubmission, VerificationJob,
-    batch::{MAX_BATCH_WEIGHT, estimate_transmission_time},
+    batch::MAX_BATCH_WEIGHT,
     mempool::Origin,
     verification::{JOB_WEIGHT, Purpose, split_by_weight},
 };
@@ -16,14 +16,8 @@ const MAX_ADMISSION_JOB_COUNT: usize = 6;
 /// Once the peers' submissions weigh this much, each peer gets only its reserve. It bounds a lagging validator's memory.
 const SHARED_PEER_WEIGHT: usize = 24 << 20;
 const RESERVED_PEER_WEIGHT: usize = 2 << 20;
-/// How long a submission may wait in the mempool for a missing predecessor.
+/// How long a submission may wait in the mempool for a missing predecessor, or for a proposal that nobody expects.
 const UNWATCHED_TIMEOUT: Duration = Duration::from_secs(10);
-/// The weight of the overdue submissions that are shown to all validators at a time. More would congest a slow link.
-const MAX_OVERDUE_WEIGHT: usize = 32 << 10;
-/// Retransmissions are this many of their transmission times apart, so that they cannot sustain a congestion.
-const RETRANSMISSION_SPACING: u32 = 16;
-/// A validator that finds the leader slow shows the others this many submissions per timeout.
-const PROBE_COUNT_PER_TIMEOUT: u32 = 4;
 
 impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     /// Starts work on a client's submission. Exactly one [`Effect::Reply`] with `address` follows, once a quorum is
@@ -123,7 +117,14 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
 
     pub(super) fn start_job(&mut self, purpose: Purpose, submissions: Vec<SharedSubmission>) {
         let (log, context, registry) = (self.log_id, self.context.clone(), self.registry.clone());
-        self.effects.push_back(Effect::Verify(VerificationJob { log, context, registry, purpose, submissions }));
+        self.effects.push_back(Effect::Verify(VerificationJob {
+            log,
+            context,
+            registry,
+            purpose,
+            created_at: self.now,
+            submissions,
+        }));
     }
 
     /// `registry` is the one that the job used.
@@ -171,12 +172,16 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         for (submission, origin) in self.mempool.take_unsent(self.now) {
             match origin {
                 Origin { peer: None, is_disseminated: true } => undisseminated.push(submission),
+                // The peers join a complaint only if they can time the leader themselves.
+                Origin { peer: None, .. } if self.progress.is_leader_slow(self.now) => {
+                    self.effects.push_back(Effect::Broadcast(Message::Forward(vec![submission])));
+                }
                 _ => self.unforwarded.push(submission),
             }
         }
         let messages = split_by_weight(undisseminated, JOB_WEIGHT).map(Message::Disseminate);
         self.effects.extend(messages.map(Effect::Broadcast));
-        let (status, timeout) = (self.get_status(), self.replica.get_status().timeout);
+        let status = self.get_status();
         if std::mem::replace(&mut self.forwarded_view, status.view) != status.view {
             let pending = self.mempool.list_clients().flat_map(|client| self.mempool.list_forwardable(client));
             let unknown = pending.filter(|(_, origin)| origin.peer.is_some() || !origin.is_disseminated);
@@ -184,53 +189,18 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         }
         let submissions = std::mem::take(&mut self.unforwarded);
         let Some(leader) = status.leader.filter(|leader| *leader != self.own_id) else { return };
-        if let Some(submission) = submissions.first()
-            && self.turnaround.is_leader_suspect(timeout)
-            && self.probe_allowed_at <= self.now
-        {
-            self.probe_allowed_at = self.now + timeout / PROBE_COUNT_PER_TIMEOUT;
-            self.effects.push_back(Effect::Broadcast(Message::Forward(vec![submission.clone()])));
-        }
         split_by_weight(submissions, JOB_WEIGHT).for_each(|part| self.send_message(leader, Message::Forward(part)));
     }
 
-    /// Arms the consensus timeout, and shows overdue submissions to every validator, because one complaint is not
-    /// enough to replace a censoring leader.
-    pub(super) fn watch_leader(&mut self) {
-        self.replica.set_min_timeout(self.turnaround.get_min_timeout());
-        let timeout = self.replica.get_status().timeout;
-        let interval = timeout / 2;
-        if self.is_due(self.inspect_mempool_at) {
+    pub(super) fn prune_mempool(&mut self) {
+        if self.is_due(self.prune_mempool_at) {
             self.mempool.remove_unwatched(self.now.saturating_sub(UNWATCHED_TIMEOUT));
-            let overdue = self.mempool.list_overdue(self.now.saturating_sub(interval));
-            let oldest = split_by_weight(overdue.iter().cloned(), MAX_OVERDUE_WEIGHT).next();
-            // The first message to the leader may have been lost.
-            let pending = overdue.iter().flat_map(|head| self.mempool.list_forwardable(head.get_client()));
-            let is_broadcast = |submission| oldest.iter().flatten().any(|other| other == submission);
-            self.unforwarded
-                .extend(pending.map(|(submission, _)| submission).filter(|item| !is_broadcast(*item)).cloned());
-            let broadcast_weight: usize = oldest.iter().flatten().map(SharedSubmission::get_weight).sum();
-            let forwarded_weight: usize = self.unforwarded.iter().map(SharedSubmission::get_weight).sum();
-            let transmission_time =
-                estimate_transmission_time(broadcast_weight + forwarded_weight / self.validator_count);
-            self.inspect_mempool_at = Some(self.now + interval.max(transmission_time * RETRANSMISSION_SPACING));
-            self.effects.extend(oldest.map(Message::Forward).map(Effect::Broadcast));
-            self.forward_submissions();
+            self.prune_mempool_at = None;
         }
-        if self.is_due(self.turnaround.get_deadline(timeout)) {
-            self.turnaround.discard_evidence();
+        if self.mempool.is_empty() {
+            self.prune_mempool_at = None;
+        } else {
+            self.prune_mempool_at.get_or_insert(self.now + UNWATCHED_TIMEOUT / 10);
         }
-        self.replica.set_leader_slow(self.now, self.turnaround.is_leader_slow(timeout));
-        self.inspect_mempool_at =
-            (!self.mempool.is_empty()).then(|| self.inspect_mempool_at.unwrap_or(self.now + interval));
-        let closing_since = self.closing_since.filter(|_| !self.is_closed());
-        let partial_since = self.partial_proposals.values().map(|partial| partial.arrived_at);
-        let pending_since = partial_since.chain(closing_since).chain(self.mempool.get_waiting_since()).min();
-        self.replica.set_pending_since(self.now, pending_since);
-        if self.is_due(self.replica.get_deadline()) {
-            self.replica.handle_timeout(self.now);
-            self.has_new_input = true;
-        }
-        self.drain_replica();
     }
 }

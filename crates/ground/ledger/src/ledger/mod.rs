@@ -4,6 +4,7 @@ mod certification;
 mod intake;
 mod ordering;
 mod proposals;
+mod supervision;
 mod transfer;
 
 use crate::{
@@ -11,9 +12,10 @@ use crate::{
     VerificationResult, WalRecord,
     admission::Admission,
     mempool::{Mempool, PeerWeights},
+    processing::ProcessingTimer,
+    progress::ProgressMonitor,
     receipts::ShareCollector,
     tip::Tip,
-    turnaround::TurnaroundMonitor,
     verification::{FairQueue, Purpose},
 };
 use orbital_bft::{BlockId, CommitteeKeys, Replica};
@@ -97,15 +99,17 @@ pub struct Ledger<Log, ReplyAddress> {
     unforwarded: Vec<SharedSubmission>,
     /// The view whose leader has been sent the mempool.
     forwarded_view: u64,
-    inspect_mempool_at: Option<Duration>,
+    prune_mempool_at: Option<Duration>,
 
     /// The view that the next three fields belong to.
     observed_view: u64,
     sent_proposals: VecDeque<proposals::SentProposal>,
     /// The key is the height.
     partial_proposals: BTreeMap<u64, proposals::PartialProposal>,
-    turnaround: TurnaroundMonitor,
-    probe_allowed_at: Duration,
+    /// When the first proposal for each uncommitted height arrived.
+    proposal_times: BTreeMap<u64, Duration>,
+    progress: ProgressMonitor,
+    processing: ProcessingTimer,
 
     /// The state after the block that was last proposed or validated.
     tip: Option<Tip>,
@@ -173,12 +177,13 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             mempool: Mempool::default(),
             unforwarded: Vec::new(),
             forwarded_view: 0,
-            inspect_mempool_at: None,
+            prune_mempool_at: None,
             sent_proposals: VecDeque::new(),
             observed_view: 0,
             partial_proposals: BTreeMap::new(),
-            turnaround: TurnaroundMonitor::default(),
-            probe_allowed_at: Duration::ZERO,
+            proposal_times: BTreeMap::new(),
+            progress: ProgressMonitor::new(validator_count, limits.base_timeout),
+            processing: ProcessingTimer::default(),
             tip: None,
             block_jobs: BTreeMap::new(),
             pacer: Default::default(),
@@ -247,12 +252,17 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             Message::Share(share) => self.handle_share(sender, share),
             Message::ShareRequest { size } => self.handle_share_request(sender, size),
             Message::Receipt(receipt) => self.handle_receipt(receipt),
+            Message::Probe { sent_at_ns } => self.handle_probe(sender, sent_at_ns),
+            Message::Echo { sent_at_ns, processing_time_us } => {
+                self.handle_echo(sender, sent_at_ns, processing_time_us)
+            }
         }
         self.drain_replica();
     }
 
     pub fn handle_verified(&mut self, VerificationResult { job, verdicts }: VerificationResult) {
         self.has_new_input = true;
+        self.processing.record_job(self.now - job.created_at);
         match job.purpose {
             Purpose::Admission(origins) => self.admit_verified(&job.registry, origins, job.submissions, verdicts),
             Purpose::Append(_) => {}
@@ -263,6 +273,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
 
     pub fn handle_wal_synced(&mut self, sync_id: SyncId) {
         self.has_new_input = true;
+        self.processing.finish_sync(self.now, sync_id);
         self.replica.handle_synced(self.now, sync_id);
         self.drain_replica();
     }
@@ -275,7 +286,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             self.start_admission_jobs();
             self.forward_submissions();
             self.propose_blocks();
-            self.watch_leader();
+            self.prune_mempool();
+            self.supervise_leader();
             self.advance_transfer();
             self.certify_log();
         }
@@ -289,12 +301,12 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     pub fn get_deadline(&self) -> Option<Duration> {
         let transfer_deadline = self.transfer.as_ref().and_then(transfer::Transfer::get_deadline);
         let own_deadlines =
-            [self.inspect_mempool_at, self.send_shares_at, self.certify_at, self.request_shares_at, transfer_deadline];
+            [self.prune_mempool_at, self.send_shares_at, self.certify_at, self.request_shares_at, transfer_deadline];
         let timeout = self.replica.get_status().timeout;
         let part_deadlines = [
             self.replica.get_deadline(),
             self.admission.get_release_time(timeout),
-            self.turnaround.get_deadline(timeout),
+            self.progress.get_deadline(self.now),
         ];
         let request_times = self.partial_proposals.values().map(|partial| partial.request_at);
         own_deadlines.into_iter().chain(part_deadlines).chain(request_times).flatten().min()
@@ -332,6 +344,10 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
 
     fn get_size(&self) -> u64 {
         self.log.get_view().get_size()
+    }
+
+    fn is_leader(&self) -> bool {
+        self.replica.get_status().leader == Some(self.own_id.0 - 1)
     }
 
     fn is_closed(&self) -> bool {

@@ -19,12 +19,14 @@ const MIN_PREPARED_WEIGHT: usize = 32 << 10;
 
 impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     pub(super) fn drain_replica(&mut self) {
-        let view = self.replica.get_status().view;
-        if self.observed_view != view {
-            (self.observed_view, self.partial_proposals, self.turnaround) =
-                (view, Default::default(), Default::default());
+        let status = self.replica.get_status();
+        if self.observed_view != status.view {
+            self.observed_view = status.view;
             self.sent_proposals.clear();
-            self.admission.window.is_leader = self.get_status().leader == Some(self.own_id);
+            self.partial_proposals.clear();
+            self.proposal_times.clear();
+            self.progress.enter_view(self.now, status.timeout);
+            self.admission.window.is_leader = self.is_leader();
         }
         while self.failure.is_none()
             && let Some(effect) = self.replica.poll_effect()
@@ -46,15 +48,12 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
                     }
                     self.effects.push_back(Effect::AppendWal(record));
                 }
-                ConsensusEffect::Sync(sync_id) => self.effects.push_back(Effect::SyncWal(sync_id)),
+                ConsensusEffect::Sync(sync_id) => {
+                    self.processing.start_sync(self.now, sync_id);
+                    self.effects.push_back(Effect::SyncWal(sync_id));
+                }
                 ConsensusEffect::Validate { id, block, ancestors } => self.validate_block(id, &block, &ancestors),
                 ConsensusEffect::Commit { id, block } => {
-                    self.turnaround.record_commit(
-                        self.now,
-                        id.height,
-                        block.payload.get_weight(),
-                        self.replica.get_status().timeout,
-                    );
                     let result = self.apply_block(id, &block);
                     self.record_failure(result);
                 }
@@ -95,7 +94,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             let position = tip.compute_position(&self.log, &batch);
             let Ok(id) = self.replica.propose(self.now, batch.clone(), position) else { return };
             tip.apply_batch(id, &batch);
-            self.turnaround.record_proposal(self.now, id.height, None);
+            self.proposal_times.insert(id.height, self.now);
             self.pacer.record_proposal(self.now, id.height, batch.get_weight());
             self.prepare_append(slot.parent, &batch);
             self.drain_replica();
@@ -195,10 +194,9 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             );
             first_index += submission.get_entry_count();
         }
-        let is_loaded = batch.get_weight() >= LOADED_BATCH_WEIGHT;
         for run in list_runs(submissions) {
             let client = run[0].get_client();
-            self.mempool.remove_committed(self.now, client, self.log.get_next_sequence(client), is_loaded);
+            self.mempool.remove_committed(self.now, client, self.log.get_next_sequence(client));
         }
         // Consensus commits only blocks that are durable, and only on top of a durable position.
         self.durable_size = appended.size;

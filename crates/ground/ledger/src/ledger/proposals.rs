@@ -2,15 +2,13 @@
 
 use super::Ledger;
 use crate::{
-    Batch, CompactProposal, LedgerLog, Message, SharedSubmission, SubmissionRun, ValidatorMask,
-    compact::{ResolveError, list_runs},
+    Batch, CompactProposal, LedgerLog, Message, SharedSubmission, SubmissionRun, ValidatorMask, compact::ResolveError,
+    progress::CHECK_INTERVAL,
 };
 use orbital_bft::{BUFFERED_HEIGHT_COUNT, BlockId, Message as ConsensusMessage, Phase, Vote};
-use orbital_protocol::{PrincipalId, ValidatorId, compute_quorum_size};
+use orbital_protocol::{ValidatorId, compute_quorum_size};
 use std::time::Duration;
 
-/// A follower waits for a run from its origin for the timeout over this, and then asks the leader.
-const REQUEST_DELAY_DIVISOR: u32 = 3;
 /// How long a client's submissions stay inline after more followers than can be faulty have lacked one, and a peer's
 /// after a quorum has waited for one.
 const INLINE_PERIOD: Duration = Duration::from_secs(2);
@@ -27,7 +25,6 @@ pub(super) struct SentProposal {
 /// A compact proposal of the current leader that has unresolved references.
 pub(super) struct PartialProposal {
     proposal: CompactProposal,
-    pub arrived_at: Duration,
     /// When to request the runs that are still missing.
     pub request_at: Option<Duration>,
     is_run_requested: Vec<bool>,
@@ -74,8 +71,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             && let height = block.parent.height.saturating_add(1)
             && self.is_expected_proposal(sender, *view, height)
         {
-            let starts = list_runs(&block.payload.submissions).map(|run| (run[0].get_client(), run[0].get_sequence()));
-            self.measure_turnaround(height, starts);
+            self.proposal_times.entry(height).or_insert(self.now);
         }
         self.replica.handle_message(self.now, sender.0 - 1, message);
     }
@@ -90,25 +86,17 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         if proposal.is_oversized() {
             return tracing::debug!(%sender, height = id.height, "ignored a compact proposal above the limits of a block");
         }
-        self.measure_turnaround(id.height, proposal.runs.iter().filter_map(SubmissionRun::get_start));
-        let arrived_at = self.partial_proposals.get(&id.height).map_or(self.now, |partial| partial.arrived_at);
-        let request_at = Some(arrived_at + self.replica.get_status().timeout / REQUEST_DELAY_DIVISOR);
+        let arrived_at = *self.proposal_times.entry(id.height).or_insert(self.now);
+        // Until then, the runs may still be on their way from their origins.
+        let request_at = Some(arrived_at + self.progress.get_time_limit(self.now));
         let is_run_requested = vec![false; proposal.runs.len()];
-        self.partial_proposals
-            .insert(id.height, PartialProposal { proposal, arrived_at, request_at, is_run_requested });
+        self.partial_proposals.insert(id.height, PartialProposal { proposal, request_at, is_run_requested });
     }
 
     fn is_expected_proposal(&self, sender: ValidatorId, view: u64, height: u64) -> bool {
         let status = self.replica.get_status();
         (status.view, status.leader) == (view, Some(sender.0 - 1))
             && (1..=BUFFERED_HEIGHT_COUNT).contains(&height.saturating_sub(status.committed.height))
-    }
-
-    fn measure_turnaround(&mut self, height: u64, run_starts: impl Iterator<Item = (PrincipalId, u64)>) {
-        let measure_wait = |(client, sequence)| {
-            self.mempool.measure_turnaround(self.now, client, sequence, self.limits.target_latency)
-        };
-        self.turnaround.record_proposal(self.now, height, run_starts.filter_map(measure_wait).max());
     }
 
     /// Passes each proposal whose runs have all arrived to consensus, and requests the overdue runs of the others.
@@ -136,7 +124,9 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             if partial.proposal.is_oversized() {
                 tracing::debug!(%leader, height, "ignored a compact proposal above the limits of a block");
             } else if partial.proposal.runs.iter().any(SubmissionRun::is_reference) {
-                partial.request_at = partial.request_at.filter(|_| !is_overdue);
+                if is_overdue {
+                    partial.request_at = None;
+                }
                 self.partial_proposals.insert(height, partial);
             } else {
                 self.replica.handle_message(self.now, leader_index, partial.proposal.into_proposal());
@@ -155,8 +145,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         let fault_count = self.validator_count - compute_quorum_size(self.validator_count);
         let Some(sent) = self.sent_proposals.iter_mut().rfind(|sent| sent.proposal.id == block) else { return };
         // If faulty validators abstain, a single follower without a run stalls the block until its request is due.
-        let min_stall = self.replica.get_status().timeout / (REQUEST_DELAY_DIVISOR + 1);
-        let is_stalled = sent.unlocked_since.is_some_and(|since| self.now >= since + min_stall);
+        let is_stalled = sent.unlocked_since.is_some_and(|since| self.now >= since + CHECK_INTERVAL);
         let mut runs = Vec::new();
         for index in run_indexes {
             if let Some((submissions, recipients)) = sent.runs.get_mut(usize::from(index))
@@ -166,8 +155,10 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
                 if recipients.count_validators() > fault_count {
                     self.mempool.force_inline(submissions[0].get_client(), self.now + INLINE_PERIOD);
                 }
-                for submission in submissions.iter().filter(|_| is_stalled) {
-                    self.mempool.force_origin_inline(submission, self.now + INLINE_PERIOD);
+                if is_stalled {
+                    for submission in &*submissions {
+                        self.mempool.force_origin_inline(submission, self.now + INLINE_PERIOD);
+                    }
                 }
                 runs.push((index, submissions.clone()));
             }

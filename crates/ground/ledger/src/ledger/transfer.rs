@@ -71,7 +71,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         transfer.unsynced_bytes += codec::get_encoded_size(&records);
         for client in self.mempool.list_clients().chain(self.admission.list_clients()).collect::<Vec<_>>() {
             let next_sequence = self.log.get_next_sequence(client);
-            self.mempool.remove_committed(self.now, client, next_sequence, true);
+            self.mempool.remove_committed(self.now, client, next_sequence);
             self.admission.mark_sequences_used(client, next_sequence, appended.size);
         }
         self.announce_append(appended);

@@ -115,9 +115,7 @@ fn replace_leader_that_censors_one_client_while_serving_others() {
     network.submit_at(ValidatorId(5), network.create_submission(CLIENTS[0], 0, 8));
     for sequence in 0..300 {
         network.submit_at(ValidatorId(3), network.create_submission(CLIENTS[1], sequence, 8));
-        let end = network.now + Duration::from_millis(10);
-        network.run_for(Duration::from_millis(10));
-        network.now = end;
+        network.advance_time(10);
     }
     assert!(network.replies.iter().any(|reply| reply.address == ValidatorId(5) && is_committed(&reply.outcome)));
     assert_eq!(network.get_status(ValidatorId(5)).view, 2);

@@ -45,13 +45,11 @@ impl Load {
                 let command = SignedCommand::create_unsigned(TestFleet::create_order(NodeId(1), BURN_APID, 1));
                 self.submit_entries(origins[0], OPERATOR, vec![Entry::Command(Box::new(command))]);
             }
-            let end = self.network.now + Duration::from_millis(1);
-            self.network.run_for(Duration::from_millis(1));
-            self.network.now = end;
+            self.network.advance_time(1);
             for Reply { submission, outcome, .. } in self.network.replies.drain(..) {
                 assert!(is_committed(&outcome), "outcome is {outcome:?}");
                 let submit_time = self.submit_times[&submission.get_client()][submission.get_sequence() as usize];
-                self.latencies.entry(submission.get_client()).or_default().push(end - submit_time);
+                self.latencies.entry(submission.get_client()).or_default().push(self.network.now - submit_time);
             }
         }
     }
@@ -133,6 +131,31 @@ fn replace_slow_leader_within_two_seconds() {
         load.run_load(1_900, origins, byte_count, 10);
         assert_eq!(load.get_view(), 2, "delay_ms is {delay_ms}, origins are {origins:?}");
     }
+}
+
+#[test]
+fn keep_leader_while_all_disks_cores_and_links_are_slow() {
+    for max_delay_us in [10_000, 40_000] {
+        let mut load = Load::new(0);
+        load.network.max_delay_us = max_delay_us;
+        load.run_load(4_000, &VALIDATORS, 1_000, 10);
+        assert_eq!(load.get_view(), 1, "max_delay_us is {max_delay_us}");
+    }
+}
+
+/// The abstainers answer probes at once, so the round time hides the slow follower that every block needs.
+#[test]
+fn bound_view_changes_while_every_leader_is_late() {
+    let mut load = Load::new(0);
+    load.network.links[4].extra_delay = Duration::from_millis(40);
+    load.network.filter = Box::new(|sender, _, message| match message {
+        Message::Consensus(orbital_bft::Message::Vote { .. }) if sender.0 >= 6 => None,
+        message => Some(message),
+    });
+    load.run_load(10_000, &VALIDATORS[..3], 1_000, 20);
+    let first_view = load.get_view();
+    load.run_load(10_000, &VALIDATORS[..3], 1_000, 20);
+    assert!(load.get_view() - first_view <= 4, "the view rose from {first_view} to {}", load.get_view());
 }
 
 #[test]

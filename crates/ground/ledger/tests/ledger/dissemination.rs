@@ -52,7 +52,7 @@ fn propose_inline_after_origin_has_withheld_submission_from_followers() {
     });
     for sequence in 0..3 {
         network.submit_at(ValidatorId(2), create_large_submission(&network, sequence));
-        network.run_for(Duration::from_millis(70));
+        network.run_for(Duration::from_millis(50));
         assert_eq!(network.get_status(ValidatorId(7)).size, sequence + 1);
         assert_eq!(*request_count.borrow(), 5);
     }
@@ -104,7 +104,9 @@ fn cast_no_vote_and_replace_leader_that_withholds_or_falsifies_runs() {
             Message::Consensus(ConsensusMessage::Vote { .. }) if sender != LEADER => {
                 panic!("validator {sender} voted without the payload")
             }
-            Message::Consensus(ConsensusMessage::Report(_)) => Some(message),
+            Message::Consensus(ConsensusMessage::Report(_)) | Message::Probe { .. } | Message::Echo { .. } => {
+                Some(message)
+            }
             _ => None,
         });
         network.submit_at(LEADER, create_large_submission(&network, 0));

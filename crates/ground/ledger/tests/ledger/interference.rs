@@ -25,19 +25,12 @@ fn deliver_message(network: &mut Network, sender: ValidatorId, recipient: Valida
     network.update_ledger(recipient, |ledger| ledger.handle_message(sender, message));
 }
 
-/// Runs for `duration_ms`, even if the center becomes idle earlier.
-fn advance_time(network: &mut Network, duration_ms: u64) {
-    let end = network.now + Duration::from_millis(duration_ms);
-    network.run_for(Duration::from_millis(duration_ms));
-    network.now = end;
-}
-
 fn assert_commit_without_timeout(network: &mut Network) {
     network.replies.clear();
     network.submit_at(ValidatorId(2), network.create_submission(HONEST_CLIENT, 0, LARGE_BYTES));
-    advance_time(network, 40);
+    network.advance_time(40);
     let commit_count = network.replies.iter().filter(|reply| is_committed(&reply.outcome)).count();
-    advance_time(network, 1_000);
+    network.advance_time(1_000);
     assert_eq!((commit_count, network.get_status(LEADER).view), (1, 1));
 }
 
@@ -50,7 +43,7 @@ fn serve_honest_client_while_faulty_peer_forwards_submissions_without_predecesso
     }
     network.filter =
         Box::new(|sender, _, message| (sender.0 != 7 || !matches!(message, Message::Forward(_))).then_some(message));
-    advance_time(&mut network, 100);
+    network.advance_time(100);
     assert!(network.links.iter().all(|link| link.sent_bytes < LARGE_BYTES), "a validator has relayed a submission");
     assert_commit_without_timeout(&mut network);
 }
@@ -67,7 +60,7 @@ fn serve_honest_client_after_another_has_sent_successors_of_an_invalid_submissio
             let entries = vec![Entry::OperatorAction { bytes: vec![1; entry_bytes] }; entry_count];
             network.submit_at(ValidatorId(2), network.sign_submission(CLIENTS[0], sequence, entries));
         }
-        advance_time(&mut network, 5);
+        network.advance_time(5);
     }
     assert_commit_without_timeout(&mut network);
 }
@@ -81,7 +74,7 @@ fn discard_rejected_successors_of_an_invalid_submission() {
         for submission in create_large_submissions(&network, CLIENTS[0], 1..6) {
             network.submit_at(ValidatorId(2), submission);
         }
-        advance_time(&mut network, 10);
+        network.advance_time(10);
         network.submit_and_run(ValidatorId(2), network.create_submission(CLIENTS[0], 0, 8));
         assert_eq!(network.get_status(LEADER).size, 1, "seed {seed}");
     }
@@ -94,7 +87,7 @@ fn accept_next_submission_of_a_client_from_peer_whose_reserve_is_full() {
         let submissions = create_large_submissions(&network, client, 1..200);
         deliver_message(&mut network, peer, LEADER, Message::Disseminate(submissions));
     }
-    advance_time(&mut network, 100);
+    network.advance_time(100);
     assert_commit_without_timeout(&mut network);
 }
 
@@ -117,7 +110,7 @@ fn keep_leader_while_faulty_peer_forwards_long_queues() {
                     deliver_message(&mut network, ValidatorId(7), *follower, Message::Forward(submissions.clone()));
                 }
             }
-            advance_time(&mut network, 10);
+            network.advance_time(10);
         }
         assert_eq!(network.get_status(LEADER).view, 1, "client_count is {client_count}, byte_count is {byte_count}");
         network.run_until_idle();
@@ -143,11 +136,11 @@ fn keep_latency_while_two_validators_abstain_and_withhold_from_one_follower() {
             let sender = FAULTY_VALIDATORS[usize::from(recipient.0 != 7)];
             deliver_message(&mut network, sender, recipient, message.clone());
         }
-        advance_time(&mut network, 2);
+        network.advance_time(2);
         network.submit_at(ValidatorId(2), network.create_submission(HONEST_CLIENT, sequence, 8));
         while network.replies.pop().is_none_or(|reply| !is_committed(&reply.outcome)) {
             assert!(network.now < start_time + Duration::from_secs(60), "sequence {sequence} did not commit");
-            advance_time(&mut network, 1);
+            network.advance_time(1);
         }
     }
     let mean_latency = (network.now - start_time) / 30;
@@ -167,7 +160,7 @@ fn keep_leader_while_one_client_sends_another_version_to_each_validator() {
             }
         }
         network.replies.clear();
-        advance_time(&mut network, 10);
+        network.advance_time(10);
     }
     let status = network.get_status(LEADER);
     assert!(status.view == 1 && status.size > 300, "status is {status:?}");

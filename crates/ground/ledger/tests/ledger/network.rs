@@ -149,6 +149,13 @@ impl Network {
         assert!(self.run_for(MAX_RUN_TIME), "the center is still busy after {MAX_RUN_TIME:?}");
     }
 
+    /// Runs for `duration_ms`, even if the center becomes idle earlier.
+    pub fn advance_time(&mut self, duration_ms: u64) {
+        let end = self.now + Duration::from_millis(duration_ms);
+        self.run_for(Duration::from_millis(duration_ms));
+        self.now = end;
+    }
+
     /// Returns true, possibly early, once nothing is left to do.
     pub fn run_for(&mut self, duration: Duration) -> bool {
         let end = self.now + duration;
