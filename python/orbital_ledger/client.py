@@ -7,7 +7,7 @@ import secrets
 import ssl
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any, Self, TypedDict, Unpack
 
@@ -46,6 +46,10 @@ class CommandStatus:
     # The server's unproven name of the author, and its count of the image's bytes that were sent.
     author: str | None = None
     image_sent_bytes: int | None = None
+    # For "approve", "cancel" and "confirm": "is_allowed", the "effect" of a signature or the "reason", and a "text".
+    actions: Json = field(default_factory=dict)
+    # The cancellation that may still stop the command, also if it lacks its second signature.
+    cancellation_request: Json | None = None
 
     @property
     def order(self) -> Json:
@@ -180,19 +184,25 @@ class Client:
 
     def get_campaign(self, campaign_id: str) -> Campaign:
         """Read a campaign, and verify that its orders are exactly those that the identifier covers."""
-        reports = self._transport.send_request("GET", f"v1/campaigns/{campaign_id}")["commands"]
+        body = self._transport.send_request("GET", f"v1/campaigns/{campaign_id}")
+        reports = body["commands"]
         orders = [report["command"]["order"] for report in reports]
         orders = json.loads(_native.verify_campaign(campaign_id, json.dumps(orders)))
-        return Campaign(campaign_id, orders[0]["campaign"]["name"], self._review_orders(orders, reports))
+        name = orders[0]["campaign"]["name"]
+        return Campaign(campaign_id, name, self._review_orders(orders, reports), body["actions"])
 
     def approve_campaign(self, campaign_id: str) -> int:
         """Sign each command that awaits approval, and return their number. Read them with get_campaign first."""
-        commands = [
-            {"order": review.order, "signatures": review.report["command"]["signatures"]}
-            for review in self.get_campaign(campaign_id).commands
-            if not review.report["is_authorized"]
-        ]
+        reviews = self._select_campaign_commands(campaign_id, "approve", empty_reason="already-approved")
+        commands = [{"order": review.order, "signatures": review.report["command"]["signatures"]} for review in reviews]
         self._submit_commands(f"campaigns/{campaign_id}/approvals", commands)
+        return len(commands)
+
+    def cancel_campaign(self, campaign_id: str) -> int:
+        """Log a cancellation of each command that has not ended and has none yet, and return their number."""
+        reviews = self._select_campaign_commands(campaign_id, "cancel", empty_reason="nothing-to-cancel")
+        commands = [{"order": _create_cancellation(review.order), "signatures": []} for review in reviews]
+        self._submit_commands(f"campaigns/{campaign_id}/cancellations", commands)
         return len(commands)
 
     def approve_command(self, command_id: str) -> VerifiedEntry:
@@ -201,36 +211,69 @@ class Client:
         return self._submit_command(f"commands/{command_id}/approvals", command["order"], command["signatures"])
 
     def cancel_command(self, command_id: str) -> str:
-        """Log a cancellation and return its identifier. It holds only once the outcome is "cancelled"."""
-        target = _extract_command(self.get_command(command_id).command)["order"]
-        order = json.loads(_native.create_cancellation(json.dumps(target), secrets.token_bytes(16)))
-        self._submit_command(f"commands/{command_id}/cancellations", order, [])
-        return compute_command_id(order)
+        """Log a cancellation and return its identifier. It holds only once the outcome is "cancelled".
+
+        If this principal may not cancel the command alone, the cancellation awaits the same call by an approver.
+        """
+        action, _, target = self._prepare_request(command_id, "cancel")
+        return self._submit_request(f"commands/{command_id}/cancellations", action, _create_cancellation(target))
 
     def confirm_command(self, command_id: str) -> str:
         """Let a held command run, although it may have run before the satellite restarted.
 
-        Return the confirmation's identifier. That of a hazardous command then needs approve_command.
+        Return the confirmation's identifier. That of a hazardous command awaits the same call by an approver.
         """
-        report = self._fetch_report(command_id)
-        if report["held_boot"] is None:
-            raise ApiError("invalid-request", f"command {command_id} has stage {report['stage']}, expected held")
-        target_json = json.dumps(_extract_command(self._verify_report(command_id, report).command)["order"])
-        nonce, boot = secrets.token_bytes(16), bytes.fromhex(report["held_boot"])
-        order = json.loads(_native.create_confirmation(target_json, nonce, boot, json.dumps(report["class"])))
-        return self._issue_order(order)
+        action, report, target = self._prepare_request(command_id, "confirm")
+        boot = bytes.fromhex(report["held_boot"])
+        class_json = json.dumps(report["class"])
+        order = json.loads(_native.create_confirmation(json.dumps(target), secrets.token_bytes(16), boot, class_json))
+        return self._submit_request("commands", action, order)
 
     def get_command(self, command_id: str) -> CommandStatus:
         return self._verify_report(command_id, self._fetch_report(command_id))
 
+    def _select_campaign_commands(self, campaign_id: str, action_name: str, empty_reason: str) -> list[OrderReview]:
+        campaign = self.get_campaign(campaign_id)
+        action = campaign.actions[action_name]
+        if action["reason"] == empty_reason:
+            return []
+        command_ids = set(_require_permission(action)["command_ids"])
+        return [review for review in campaign.commands if review.report["id"] in command_ids]
+
+    def _prepare_request(self, command_id: str, action_name: str) -> tuple[Json, Json, Json]:
+        """Return the server's permission, its report, and the verified order."""
+        report = self._fetch_report(command_id)
+        action = _require_permission(report["actions"][action_name])
+        return action, report, _extract_command(self._fetch_command(command_id, report))["order"]
+
+    def _submit_request(self, path: str, action: Json, order: Json) -> str:
+        """Approve the request that `action` names, or else issue `order`."""
+        request_id: str | None = action["request"]
+        if request_id is None:
+            order = order | {"needs_approver": action["effect"].startswith("request-")}
+            self._submit_command(path, order, [])
+            return compute_command_id(order)
+        request = _extract_command(self._fetch_command(request_id, self._fetch_report(request_id)))
+        # The server chose the request, so it must be the order that this call would have signed.
+        free_fields = {name: request["order"].get(name) for name in ("nonce", "issued_at")}
+        expected_id = compute_command_id(order | free_fields | {"needs_approver": True})
+        require(expected_id == request_id, f"request {request_id} is another order")
+        self._submit_command(f"commands/{request_id}/approvals", request["order"], request["signatures"])
+        return request_id
+
     def _fetch_report(self, command_id: str) -> Json:
         return self._transport.send_request("GET", f"{self._reader.path}/commands/{command_id}")
 
-    def _verify_report(self, command_id: str, report: Json) -> CommandStatus:
+    def _fetch_command(self, command_id: str, report: Json) -> VerifiedEntry:
         log, index = report["location"]["log"], report["location"]["index"]
         command = self._get_reader(log["center"]).get_entry(Position(log["epoch"], index))
         order = _extract_command(command)["order"]
         require(compute_command_id(order) == command_id, f"entry is not command {command_id}")
+        return command
+
+    def _verify_report(self, command_id: str, report: Json) -> CommandStatus:
+        command = self._fetch_command(command_id, report)
+        order = _extract_command(command)["order"]
         kind = report["outcomes"][-1]["kind"] if report["outcomes"] else None
         replaced_key_kind = None
         if kind is not None:
@@ -248,6 +291,8 @@ class Client:
             self._orders.decode_orders([order])[0],
             report.get("author"),
             report.get("image_sent_bytes"),
+            report["actions"],
+            report["cancellation_request"],
         )
 
     def _get_reader(self, center: int) -> LogReader:
@@ -355,6 +400,16 @@ class Client:
 
     def _sign_submission(self, epoch: int, sequence: int, entries_json: str) -> bytes:
         return self._key.sign_submission(self._genesis, self.center, epoch, self.principal, sequence, entries_json)
+
+
+def _require_permission(action: Json) -> Json:
+    if not action["is_allowed"]:
+        raise ApiError(action["code"], action["text"])
+    return action
+
+
+def _create_cancellation(target: Json) -> Json:
+    return dict(json.loads(_native.create_cancellation(json.dumps(target), secrets.token_bytes(16))))
 
 
 def _extract_command(entry: VerifiedEntry) -> Json:

@@ -27,6 +27,8 @@ class Campaign:
     id: str
     name: str
     commands: list[OrderReview] = field(repr=False)
+    # As in CommandStatus, for "approve" and "cancel".
+    actions: Json = field(default_factory=dict, repr=False)
 
 
 class OrderCodec:

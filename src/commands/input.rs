@@ -1,6 +1,7 @@
 //! Argument values and input files that several subcommands accept.
 
 use anyhow::{Context, anyhow};
+use orbital_contact_plan::NodeNames;
 use orbital_protocol::{BlobId, Hash, MAX_BLOB_BYTES, NodeId, Role};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -17,6 +18,13 @@ pub fn parse_satellite(text: &str) -> Result<NodeId, String> {
         .ok()
         .filter(|id: &NodeId| id.is_satellite())
         .ok_or_else(|| "expected a satellite number from 1 to 1000".to_owned())
+}
+
+/// Parses a satellite's number, or one of its `names`.
+pub fn resolve_satellite(text: &str, names: &NodeNames) -> anyhow::Result<NodeId> {
+    let node = names.parse_node(text).map_err(anyhow::Error::msg)?;
+    anyhow::ensure!(node.is_satellite(), "`{text:.40}` is node {node}, expected a satellite number from 1 to 1000");
+    Ok(node)
 }
 
 pub fn parse_role(text: &str) -> Result<Role, serde_json::Error> {

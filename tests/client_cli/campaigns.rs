@@ -79,7 +79,7 @@ fn execute_campaign_after_one_approval_unless_a_part_is_cancelled() {
     let member = campaigns[1]["commands"][5]["id"].as_str().unwrap();
     let run_approver = |arguments: String| cluster.run_client(&format!("{arguments} --as operator-2"));
     assert_contains_all(&get_stdout(run_approver(format!("campaign status {id}"))), &expected);
-    assert!(get_error(cluster.run_client(&format!("campaign approve {id}"))).contains("other than its operator"));
+    assert!(get_error(cluster.run_client(&format!("campaign approve {id}"))).contains("a different operator"));
     assert!(get_error(run_approver(format!("command approve {member}"))).contains("as a whole"));
     assert!(get_error(run_approver(format!("campaign approve {member}"))).contains("not the identifier of a campaign"));
     assert!(get_error(run_approver(format!("campaign cancel {id}"))).contains("only an operator who signed"));
@@ -87,7 +87,7 @@ fn execute_campaign_after_one_approval_unless_a_part_is_cancelled() {
     get_stdout(cluster.run_client(&format!("command cancel {member}")));
     assert!(
         get_error(run_approver(format!("campaign approve {cancelled_id}")))
-            .contains(&format!("because command {member} is"))
+            .contains(&format!("command {member} cannot be approved"))
     );
     assert_eq!(cluster.run_json(&format!("campaign cancel {cancelled_id}"))["requested_count"], 12);
     let executed = cluster.run_json(&format!("campaign approve {id} --as operator-2 --wait"));

@@ -107,3 +107,15 @@ fn require_second_person_to_cancel_burn_of_other_operator() {
     let output = cluster.run_client(&format!("command cancel {} --as operator-2", report["id"].as_str().unwrap()));
     assert!(!output.status.success() && output.stdout.starts_with(b"awaiting-approval"), "{output:?}");
 }
+
+#[test]
+fn issue_command_to_named_satellite() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    cluster.write_file("names.csv", "node,name\n3,FLOCK 3P-1\n1001,Svalbard\n");
+    let format_arguments = |name| format!("command issue --satellite {name} --names names.csv --apid 16 --data 01");
+    assert_eq!(cluster.run_json(&format_arguments("flock-3p-1"))["command"]["order"]["satellite"], 3);
+    for (name, expected) in [("Svalbard", "expected a satellite"), ("dove", "nor a known name")] {
+        let error = get_error(cluster.run_client(&format_arguments(name)));
+        assert!(error.contains(expected), "{error}");
+    }
+}

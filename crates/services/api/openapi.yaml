@@ -403,7 +403,7 @@ paths:
       summary: The newest 1,000 campaigns of all centers.
       responses:
         "200":
-          description: Each with its id, name, command_count, stage_counts, center, signers and issued_at_ms.
+          description: Each with its id, name, command_count, stage_counts, cancellation_request_count, center, signers and issued_at_ms.
           content:
             application/json:
               schema: { type: object, required: [items, total_count, is_complete, unread_logs] }
@@ -418,14 +418,22 @@ paths:
           description: The campaign.
           content:
             application/json:
-              schema: { type: object, required: [id, name, stage_counts, commands],
-                        properties: { commands: { type: array, items: { $ref: "#/components/schemas/Command", required: [order_hex] } } } }
+              schema: { type: object, required: [id, name, stage_counts, cancellation_request_count, actions, commands],
+                        properties: { actions: { $ref: "#/components/schemas/Actions" },
+                                      commands: { type: array, items: { $ref: "#/components/schemas/Command", required: [order_hex] } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/centers/{center}/campaigns/{id}/approvals:
     parameters: [{ $ref: "#/components/parameters/Center" }, { $ref: "#/components/parameters/Command" }]
     post:
       operationId: approveCampaign
       summary: Log a submission of the campaign's commands with both signatures, unless one of its commands can no longer be approved.
+      requestBody: { $ref: "#/components/requestBodies/Submission" }
+      responses: *submitted
+  /v1/centers/{center}/campaigns/{id}/cancellations:
+    parameters: [{ $ref: "#/components/parameters/Center" }, { $ref: "#/components/parameters/Command" }]
+    post:
+      operationId: cancelCampaign
+      summary: Log a submission of cancellations of the campaign's commands. The caller must be able to cancel each alone.
       requestBody: { $ref: "#/components/requestBodies/Submission" }
       responses: *submitted
   /v1/centers/{center}/commands/{id}/cancellations:
@@ -469,8 +477,30 @@ components:
         code:
           description: After `retry`, repeat the identical request; a submission may or may not have been logged.
           enum: [invalid-request, unauthorized, forbidden, not-found, method-not-allowed, retry, sequence-gap, sequence-conflict, epoch-closed,
-                 forked, orphaned, unavailable, too-late, cancellation-requested, conflicting-heads]
+                 forked, orphaned, unavailable, too-late, cancellation-requested, already-approved, conflicting-heads]
         message: { type: string }
+        reason: { $ref: "#/components/schemas/RefusalReason" }
+    RefusalReason:
+      description: Why the caller may not approve, cancel or confirm.
+      enum: [null, missing-role, already-signed, already-approved, part-of-campaign, author-revoked, orphaned, expired, wrong-incarnation,
+             invalid, cancellation-requested, too-late, not-held, wrong-boot, not-cancellable, not-a-signer, unknown-target, nothing-to-cancel]
+    Actions:
+      description: Whether the token's principal may `approve`, `cancel` and, except for a campaign, `confirm` now.
+      type: object
+      required: [approve, cancel]
+      additionalProperties:
+        type: object
+        required: [is_allowed, effect, request, reason, code, text]
+        properties:
+          is_allowed: { type: boolean }
+          effect:
+            description: What the signature does. The order of a request must have `needs_approver`.
+            enum: [null, release, cancel, confirm, request-cancellation, request-confirmation]
+          request: { type: [string, "null"], description: Another person's request. Approve it instead of issuing a new order. }
+          reason: { $ref: "#/components/schemas/RefusalReason" }
+          code: { type: [string, "null"], description: The error code with which the server would refuse the submission. }
+          text: { type: string, description: The effect or the reason in words. }
+          command_ids: { type: array, description: The commands of a campaign that the action covers. }
     Page:
       type: object
       required: [items, next_cursor, indexed_until, is_complete]
@@ -594,6 +624,8 @@ components:
           type: array
           description: Signed only with a key that had been replaced when they were logged. They set no stage.
           items: { type: object, required: [command, center, satellite, kind, time] }
+        actions: { $ref: "#/components/schemas/Actions" }
+        cancellation_request: { type: [object, "null"], description: The item of `cancellations` that may still stop the command. }
         author: { type: [string, "null"], description: The name of the order's owner. Null if the owner has not signed. }
         decoded: { $ref: "#/components/schemas/Decoding" }
         image_sent_bytes: { type: [integer, "null"], description: What gateways have sent of the image of a load that is under way. }

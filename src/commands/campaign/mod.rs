@@ -3,7 +3,7 @@
 mod review;
 
 use super::client_session::{ClientArguments, ClientSession};
-use super::command::{CommandView, POLL_INTERVAL, is_finished, upload_image};
+use super::command::{CommandView, POLL_INTERVAL, TrackArguments, is_finished, upload_image};
 use super::history_file::format_signers;
 use super::input::{parse_hash, read_image};
 use super::progress::start_spinner;
@@ -47,22 +47,11 @@ enum Action {
     List,
 }
 
-#[derive(clap::Args)]
-struct TrackArguments {
-    /// The campaign's identifier, as `issue` prints it.
-    #[arg(value_parser = parse_hash)]
-    id: CommandId,
-    /// Wait for every outcome, and exit nonzero unless all commands were executed.
-    #[arg(long)]
-    wait: bool,
-}
-
 pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()> {
     client.run_session(async |session| match action {
         Action::Issue { file, dry_run } => issue_campaign(session, &file, dry_run).await,
         Action::Status(arguments) => report_campaign(session, arguments).await,
         Action::Approve(arguments) => {
-            session.require_role(Role::Approver)?;
             let reports = session.client.get_campaign_reports(session.center, arguments.id).await?;
             let submitter = session.client.open_submitter(session.center);
             let count =

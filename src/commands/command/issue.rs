@@ -2,20 +2,24 @@
 
 use super::{CommandView, OrderFormat, TrackArguments, status::report_command};
 use crate::commands::client_session::ClientSession;
-use crate::commands::input::{parse_hash, parse_hex_bytes, parse_satellite, read_image, read_input_file};
+use crate::commands::input::{parse_hash, parse_hex_bytes, read_image, read_input_file, resolve_satellite};
+use crate::commands::plan::loader::NameOptions;
 use crate::commands::progress::start_spinner;
 use anyhow::{Context, bail, ensure};
-use orbital_client::{ClientError, CommandStage};
+use orbital_client::{ClientError, CommandRefusal};
 use orbital_orders::{Schedule, TimeArgument, parse_time};
-use orbital_protocol::{CommandAction, CommandId, NodeId, Role, create_telecommand_packet};
+use orbital_protocol::{CommandAction, CommandId, Role, create_telecommand_packet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("content").required(true))]
 pub struct IssueArguments {
-    #[arg(long, value_parser = parse_satellite)]
-    satellite: NodeId,
+    /// The satellite's number, or its name in --names.
+    #[arg(long)]
+    satellite: String,
+    #[command(flatten)]
+    name_options: NameOptions,
     /// A command of the fleet's dictionary; `orbital command dictionary` lists them.
     #[arg(group = "content")]
     name: Option<String>,
@@ -104,7 +108,8 @@ pub async fn upload_image(session: &ClientSession, bytes: Vec<u8>) -> anyhow::Re
 }
 
 pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -> anyhow::Result<()> {
-    let IssueArguments { satellite, not_before, valid_for, not_after, execute_at, tolerance, wait, .. } = arguments;
+    let satellite = resolve_satellite(&arguments.satellite, &arguments.name_options.read_names()?)?;
+    let IssueArguments { not_before, valid_for, not_after, execute_at, tolerance, wait, .. } = arguments;
     let (image, image_bytes) = arguments.image.as_deref().map(read_image).transpose()?.unzip();
     let action = match image {
         Some(image) => CommandAction::SoftwareLoad { image },
@@ -130,32 +135,18 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
 }
 
 pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::Result<()> {
-    session.require_role(Role::Approver)?;
     let report = session.client.get_command_report(session.center, id).await?;
-    if let Some(request) = report.find_authorized_cancellation() {
-        bail!(ClientError::CancellationRequested { command: id, cancellation: request.id });
-    }
-    match report.stage {
-        CommandStage::AwaitingApproval => {}
-        CommandStage::Orphaned | CommandStage::Contested => {
-            bail!("command {id} is {} and is never replayed; issue a new one", report.stage)
-        }
-        stage => {
-            eprintln!("command {id} needs no further signature: it is {stage}");
-            return Ok(());
-        }
-    }
-    ensure!(session.get_time()? <= report.command.order.get_start_deadline(), ClientError::CommandExpired(id));
-    ensure!(
-        !report.list_signers().contains(&session.client.get_principal()?),
-        "you have already signed command {id}; a different operator must approve it (--as or --profile)"
-    );
-    ensure!(
-        report.command.order.extensions.campaign.is_none(),
-        "command {id} belongs to a campaign, which is approved as a whole; use `orbital campaign approve`"
-    );
     let submitter = session.client.open_submitter(session.center);
-    session.await_receipt(&submitter, submitter.approve_command(report.command)).await.map(drop)
+    let approval = async {
+        match submitter.approve_command(report.command).await {
+            Err(ClientError::CommandRefused(refusal @ CommandRefusal::AlreadyApproved { .. })) => {
+                eprintln!("{refusal}");
+                Ok(())
+            }
+            result => result.map(drop),
+        }
+    };
+    session.await_receipt(&submitter, approval).await
 }
 
 fn read_packet_file(path: &Path) -> anyhow::Result<Vec<u8>> {

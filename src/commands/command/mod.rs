@@ -58,13 +58,13 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct TrackArguments {
-    /// The command's identifier, as `issue` prints it.
+pub struct TrackArguments {
+    /// The identifier, as `issue` prints it.
     #[arg(value_parser = parse_hash)]
-    id: CommandId,
-    /// Wait for the satellite's signed outcome, and exit nonzero unless it is the intended one.
+    pub id: CommandId,
+    /// Wait for the signed outcome of each command, and exit nonzero unless it is the intended one.
     #[arg(long)]
-    wait: bool,
+    pub wait: bool,
 }
 
 pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()> {

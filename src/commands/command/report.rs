@@ -140,7 +140,7 @@ impl OrderFormat {
             )?;
         }
         for (label, requests) in [("cancel", &report.cancellations), ("confirm", &report.confirmations)] {
-            for CommandRequest { id, stage, is_authorized, signers, issued_at } in requests {
+            for CommandRequest { id, stage, is_authorized, signers, issued_at, .. } in requests {
                 let authority = if *is_authorized { "" } else { ", without the signatures that it needs" };
                 let (signers, issued_at) =
                     (format_signers(signers, *issued_at, self.utc), self.format_time(*issued_at));

@@ -1,7 +1,7 @@
 //! The client's error type.
 
 use orbital_protocol::ledger::{EntryLocation, Refusal};
-use orbital_protocol::{CommandError, CommandId, Ed25519PublicKey, Hash, LogId, NodeId, OutcomeKind, SubmissionError};
+use orbital_protocol::{CommandError, CommandId, Ed25519PublicKey, Hash, LogId, NodeId, SubmissionError};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -41,16 +41,9 @@ pub enum ClientError {
     SubscriptionRewound(EntryLocation),
     #[error("center {center} has not logged command {command}")]
     CommandNotFound { center: NodeId, command: CommandId },
-    #[error("too late: the satellite has already reported command {command} as {kind:?}")]
-    CommandFinished { command: CommandId, kind: OutcomeKind },
-    #[error(
-        "command {command} cannot be approved, because cancellation {cancellation} has been logged; issue a new command"
-    )]
-    CancellationRequested { command: CommandId, cancellation: CommandId },
-    #[error("the validity window of command {0} has ended, or its execution time and tolerance have passed")]
-    CommandExpired(CommandId),
-    #[error("command {command} is {stage}; only a held command can be confirmed")]
-    CommandNotHeld { command: CommandId, stage: crate::CommandStage },
+    /// Nothing was signed or sent.
+    #[error(transparent)]
+    CommandRefused(#[from] orbital_history::CommandRefusal),
     #[error("center {center} gave no verifiable answer within {timeout_ms} ms ({failures})")]
     Timeout { center: NodeId, timeout_ms: u128, failures: String },
     /// The log's own validators may hold more.

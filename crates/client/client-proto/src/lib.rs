@@ -52,10 +52,11 @@ pub use orbital_forecast::{
     Awaited, Estimate, FleetHealth, Forecast, LinkReports, NodeHealth, NodeState, QuorumHealth, QuorumState,
     WindowWarning,
 };
+pub use orbital_history::{CommandRefusal, Permission, SignatureEffect, SignerContext};
 pub use orbital_protocol::ledger::{EntryLocation, MirrorStatus, Refusal, ValidatorStatus};
 pub use proof::ProvenEntry;
 pub use read::VerifiedBatch;
-pub use session::{Session, SessionOptions, SessionStatistics, Timeouts};
+pub use session::{MissionTimeSource, Session, SessionOptions, SessionStatistics, Timeouts};
 pub use submit::{Acknowledgement, ClientKeys, SubmissionLookup, SubmitLimits, Submitter};
 pub use subscription::Subscription;
 pub use trust::SavedState;

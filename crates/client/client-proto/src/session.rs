@@ -18,6 +18,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub type MissionTimeSource = Arc<dyn Fn() -> orbital_protocol::MissionTime + Send + Sync>;
+
 #[derive(Clone)]
 pub struct SessionOptions {
     /// The validators of every center that the process may dial.
@@ -25,11 +27,19 @@ pub struct SessionOptions {
     pub gateways: Vec<GatewayAddress>,
     pub scheme: Arc<dyn SignatureScheme>,
     pub timeouts: Timeouts,
+    /// Tells whether it is too late for an approval. Without it, the time of the center's newest entry does.
+    pub mission_clock: Option<MissionTimeSource>,
 }
 
 impl SessionOptions {
     pub fn new(validators: Vec<ValidatorAddress>, gateways: Vec<GatewayAddress>) -> Self {
-        Self { validators, gateways, scheme: Arc::new(StandardScheme::default()), timeouts: Timeouts::default() }
+        Self {
+            validators,
+            gateways,
+            scheme: Arc::new(StandardScheme::default()),
+            timeouts: Timeouts::default(),
+            mission_clock: None,
+        }
     }
 }
 
@@ -81,6 +91,7 @@ pub(crate) struct SessionState {
     pub statistics: Mutex<SessionStatistics>,
     pub next_monitor_time: Mutex<Duration>,
     pub clock: Clock,
+    pub mission_clock: Option<MissionTimeSource>,
     pub random: Mutex<ChaCha20Rng>,
 }
 
@@ -114,6 +125,7 @@ impl Session {
             statistics: Mutex::default(),
             next_monitor_time: Mutex::default(),
             clock,
+            mission_clock: options.mission_clock,
             random: Mutex::new(ChaCha20Rng::from_seed(seed)),
         }))
     }

@@ -46,8 +46,13 @@ impl Client {
 
     pub fn from_profile_with_timeouts(profile: &ClientProfile, timeouts: Timeouts) -> Result<Self, ClientError> {
         let convert_error = |error| ClientError::Config(Arc::new(error));
-        let options =
-            SessionOptions { timeouts, ..SessionOptions::new(profile.validators.clone(), profile.gateways.clone()) };
+        // Only an approval needs the clock, and it can do without.
+        let mission_clock = profile.read_clock().ok().map(|clock| Arc::new(move || clock.get_time()) as _);
+        let options = SessionOptions {
+            timeouts,
+            mission_clock,
+            ..SessionOptions::new(profile.validators.clone(), profile.gateways.clone())
+        };
         let verified_hash =
             crate::state_file::read_saved_state(&profile.data_directory).map(|state| state.genesis_hash);
         let genesis = orbital_config::read_known_genesis(&profile.genesis, verified_hash).map_err(convert_error)?;

@@ -12,6 +12,7 @@ pub struct CampaignSummary {
     pub name: String,
     pub command_count: usize,
     pub stage_counts: StageCounts,
+    pub cancellation_request_count: usize,
     // The remaining fields are those of the last command.
     pub center: NodeId,
     pub signers: Vec<CommandSigner>,
@@ -59,6 +60,9 @@ impl CommandCatalog {
                 name,
                 command_count: reports.len(),
                 stage_counts: reports.iter().map(|report| report.get_stage_at(now).0).collect(),
+                cancellation_request_count: CommandReport::count_cancellation_requests(
+                    reports.iter().copied().filter(|report| !report.get_stage_at(now).1),
+                ),
                 center: last.location.log.center,
                 signers: last.signers.clone(),
                 issued_at: last.issued_at,
@@ -71,17 +75,8 @@ impl CommandCatalog {
 }
 
 impl CommandReport {
-    /// Fails if the command lacks its approval and can no longer get it or start, so that its campaign would run in part.
-    pub fn check_campaign_approval(&self, now: MissionTime) -> Result<(), CampaignError> {
-        let state = match self.stage {
-            CommandStage::AwaitingApproval if now > self.command.order.get_start_deadline() => {
-                "past its last start time".into()
-            }
-            CommandStage::AwaitingApproval => return Ok(()),
-            CommandStage::Orphaned | CommandStage::Contested => self.stage.to_string(),
-            _ if self.is_authorized => return Ok(()),
-            stage => stage.to_string(),
-        };
-        Err(CampaignError::NotApprovable { command: self.id, state })
+    /// Counts the commands that have an open cancellation.
+    pub fn count_cancellation_requests<'a>(reports: impl IntoIterator<Item = &'a Self>) -> usize {
+        reports.into_iter().filter_map(Self::find_open_cancellation).count()
     }
 }

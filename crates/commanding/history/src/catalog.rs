@@ -115,9 +115,9 @@ impl CommandCatalog {
 
     /// Derives the report of one command. Returns `None` if no entry holds its order.
     pub fn create_report(&self, keys: FleetKeys<'_>, command: CommandId) -> Option<CommandReport> {
-        let derive_report = |id| CommandReport::from_entries(keys, id, self.list_entries(&id).collect());
-        let mut report = derive_report(command)?;
-        let mut requests: Vec<_> = self.list_requests(&command).filter_map(derive_report).collect();
+        let mut report = CommandReport::from_entries(keys, command, self.list_entries(&command).collect())?;
+        let derive_request = |id| report.derive_request(keys, id, self.list_entries(&id).collect());
+        let mut requests: Vec<_> = self.list_requests(&command).filter_map(derive_request).collect();
         requests.sort_by_key(|request| (request.issued_at, request.location));
         for request in requests {
             report.add_request(keys, request);
@@ -160,8 +160,7 @@ impl CommandCatalog {
 
     /// Returns the command that the order in `entry` cancels or confirms.
     pub fn get_target_id(entry: &Entry) -> Option<CommandId> {
-        let order = get_order(entry)?;
-        order.compute_cancelled_id().or(order.compute_confirmed_id())
+        get_order(entry)?.compute_target_id()
     }
 
     fn get_author(&self, command: Option<CommandId>) -> Option<PrincipalId> {

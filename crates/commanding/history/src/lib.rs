@@ -2,13 +2,14 @@
 //!
 //! A [`CommandCatalog`] takes verified entries of any center and yields one [`CommandReport`] per command. A
 //! [`HistoryProof`] shows offline what one satellite ran in a period, and that nothing is left out.
-//! `docs/command-history.md` specifies both.
+//! `docs/command-history.md` specifies both. A [`SignerContext`] decides who may approve, cancel or confirm a command.
 
 mod authorization;
 mod campaigns;
 mod catalog;
 mod proof;
 mod report;
+mod rules;
 mod shares;
 mod stage;
 mod statement;
@@ -18,6 +19,7 @@ pub use campaigns::{CampaignSummary, StageCounts};
 pub use catalog::CommandCatalog;
 pub use proof::*;
 pub use report::{CommandReport, CommandRequest};
+pub use rules::{CommandRefusal, Permission, SignatureEffect, SignerContext};
 pub use stage::CommandStage;
 
 use orbital_protocol::{EntryLocation, EntryStatus, Leaf, RegistryHistory, RootVerifier, VerifiedEntry};

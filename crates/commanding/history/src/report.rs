@@ -68,6 +68,15 @@ pub struct CommandRequest {
     pub signers: Vec<CommandSigner>,
     #[serde(rename = "issued_at_ms")]
     pub issued_at: MissionTime,
+    #[serde(skip)]
+    pub command: SignedCommand,
+}
+
+impl CommandRequest {
+    /// Returns the names of the signers, with control characters escaped.
+    pub fn format_signer_names(&self) -> String {
+        Vec::from_iter(self.signers.iter().map(|signer| escape_text(&signer.name))).join(" and ")
+    }
 }
 
 impl CommandReport {
@@ -133,6 +142,19 @@ impl CommandReport {
     /// Returns the first cancellation that has authority over the command. Such a command must not be approved.
     pub fn find_authorized_cancellation(&self) -> Option<&CommandRequest> {
         self.cancellations.iter().find(|cancellation| cancellation.is_authorized)
+    }
+
+    /// Returns the cancellation that may still stop the command: one with authority, or else one that awaits approval.
+    pub fn find_open_cancellation(&self) -> Option<&CommandRequest> {
+        if self.is_terminal {
+            return None;
+        }
+        let is_effective = |request: &&CommandRequest| {
+            let is_applied = request.stage == CommandStage::Reported(OutcomeKind::Executed);
+            request.is_authorized && (request.stage.is_under_way() || is_applied)
+        };
+        let awaits_approval = |request: &&CommandRequest| request.stage == CommandStage::AwaitingApproval;
+        self.cancellations.iter().find(is_effective).or_else(|| self.cancellations.iter().find(awaits_approval))
     }
 
     /// After the window no gate judges the command any more, so the newest registry has no bearing on it.
@@ -203,21 +225,44 @@ impl CommandReport {
         })
     }
 
+    /// Derives the report of a cancellation or confirmation of this command. Anyone can log a copy of a cancellation
+    /// under their own signature, so copies without authority count only if there is no other.
+    pub(crate) fn derive_request(
+        &self,
+        keys: FleetKeys<'_>,
+        id: CommandId,
+        mut entries: Vec<&LoggedEntry>,
+    ) -> Option<Self> {
+        let judge_copy = |entry: &LoggedEntry| {
+            let copy = LoggedCopy::from_entry(entry)?;
+            Some(entry.status != EntryStatus::Orphaned && self.is_cancellable_by(keys, copy.command, copy.logged_at))
+        };
+        if entries.iter().any(|entry| judge_copy(entry) == Some(true)) {
+            entries.retain(|entry| judge_copy(entry) != Some(false) || entry.leaf.entry.get_outcome().is_some());
+        }
+        Self::from_entries(keys, id, entries)
+    }
+
+    fn is_cancellable_by(&self, keys: FleetKeys<'_>, request: &SignedCommand, logged_at: MissionTime) -> bool {
+        let registry = keys.registries.get_registry_at(logged_at);
+        request.order.compute_cancelled_id().is_some()
+            && request.may_cancel(&self.command, keys.verifier.get_context(), registry)
+    }
+
     /// Adds a cancellation or confirmation of this command. One that nobody has validly signed is ignored.
     pub(crate) fn add_request(&mut self, keys: FleetKeys<'_>, report: Self) {
         let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, status, .. } = report;
         if signers.is_empty() {
             return;
         }
-        let mut request = CommandRequest { id, stage, is_authorized, signers, issued_at };
-        if command.order.compute_cancelled_id().is_none() {
+        let mut request = CommandRequest { id, stage, is_authorized, signers, issued_at, command };
+        if request.command.order.compute_cancelled_id().is_none() {
             return self.confirmations.push(request);
         }
         let is_executed = stage == CommandStage::Reported(OutcomeKind::Executed);
-        let registry = keys.registries.get_registry_at(logged_at);
-        request.is_authorized &= is_executed
-            || (status != EntryStatus::Orphaned
-                && command.may_cancel(&self.command, keys.verifier.get_context(), registry));
+        // Once its command has ended, a cancellation ends as executed whoever has signed it.
+        request.is_authorized &= (is_executed || status != EntryStatus::Orphaned)
+            && self.is_cancellable_by(keys, &request.command, logged_at);
         if request.is_authorized && self.stage == CommandStage::AwaitingApproval {
             self.stage = CommandStage::Withdrawn;
         }

@@ -10,10 +10,6 @@ pub enum CampaignError {
     NotACampaign(CommandId),
     #[error("the orders do not form the campaign at index {0}")]
     BrokenLink(u16),
-    #[error("the campaign cannot be approved as a whole, because command {command} is {state}; issue a new one")]
-    NotApprovable { command: CommandId, state: String },
-    #[error("only an operator who signed command {0} may cancel it alone; two others can use `orbital command cancel`")]
-    NotASigner(CommandId),
 }
 
 /// Checks that `orders` are exactly those of campaign `id`, in order.

@@ -243,6 +243,11 @@ impl CommandOrder {
         }
     }
 
+    /// Returns the command that this order cancels or confirms.
+    pub fn compute_target_id(&self) -> Option<CommandId> {
+        self.compute_cancelled_id().or_else(|| self.compute_confirmed_id())
+    }
+
     /// Returns whether the order needs an operator and a different approver under `registry`.
     pub fn needs_two_signers(&self, registry: &Registry) -> bool {
         self.extensions.needs_approver || registry.hazard_table.classify_action(&self.action) == CommandClass::Hazardous

@@ -6,7 +6,7 @@ use axum::{
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
-use orbital_client::{ClientError, Refusal};
+use orbital_client::{ClientError, CommandRefusal, Refusal};
 use orbital_search::SearchError;
 use serde::Serialize;
 
@@ -19,11 +19,18 @@ pub(crate) struct ApiError {
     /// Stable, for programs.
     code: &'static str,
     message: String,
+    /// Why the caller may not sign.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'static str>,
 }
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
-        Self { status, code, message: message.to_string() }
+        Self { status, code, message: message.to_string(), reason: None }
+    }
+
+    pub fn get_code(&self) -> &'static str {
+        self.code
     }
 
     pub fn from_invalid_request(message: impl ToString) -> Self {
@@ -74,13 +81,33 @@ impl From<ClientError> for ApiError {
             ClientError::Refused(Refusal::EpochClosed { .. }) => create_conflict("epoch-closed"),
             ClientError::Refused(Refusal::Forked) | ClientError::Forked(_) => create_conflict("forked"),
             ClientError::Refused(Refusal::Unavailable) => create_conflict("unavailable"),
-            ClientError::CancellationRequested { .. } => create_conflict("cancellation-requested"),
+            ClientError::CommandRefused(refusal) => refusal.clone().into(),
             ClientError::Orphaned(_) => create_conflict("orphaned"),
             ClientError::ConflictingHeads { .. } => {
                 Self::new(StatusCode::INTERNAL_SERVER_ERROR, "conflicting-heads", error)
             }
             _ => Self::from_temporary_failure(error),
         }
+    }
+}
+
+impl From<CommandRefusal> for ApiError {
+    fn from(refusal: CommandRefusal) -> Self {
+        let create_conflict = |code| Self::new(StatusCode::CONFLICT, code, &refusal);
+        let error = match refusal {
+            CommandRefusal::MissingRole { .. }
+            | CommandRefusal::AlreadySigned(_)
+            | CommandRefusal::AuthorRevoked(_)
+            | CommandRefusal::NotASigner(_) => Self::from_forbidden(&refusal),
+            CommandRefusal::Finished { .. } | CommandRefusal::Expired(_) | CommandRefusal::NothingToCancel(_) => {
+                create_conflict("too-late")
+            }
+            CommandRefusal::AlreadyApproved { .. }
+            | CommandRefusal::CancellationRequested { .. }
+            | CommandRefusal::Orphaned { .. } => create_conflict(refusal.get_reason()),
+            _ => Self::from_invalid_request(&refusal),
+        };
+        Self { reason: Some(refusal.get_reason()), ..error }
     }
 }
 

@@ -83,8 +83,13 @@ impl ClientProcess {
             }
         }
         let timeouts = Timeouts { monitor_interval: MONITOR_INTERVAL, ..Timeouts::default() };
-        let options =
-            SessionOptions { validators, gateways: Vec::new(), scheme: context.keys.context.scheme.clone(), timeouts };
+        let options = SessionOptions {
+            validators,
+            gateways: Vec::new(),
+            scheme: context.keys.context.scheme.clone(),
+            timeouts,
+            mission_clock: None,
+        };
         let signals = Arc::new(ClientSignals { now_ms: context.now.0.into(), ..Default::default() });
         let (key, clock) = (signer.get_ed25519_key(), signals.clone());
         let clock = Arc::new(move || Duration::from_millis(clock.now_ms.load(Relaxed)));

@@ -1,7 +1,7 @@
-//! Issues, approves, cancels and confirms commands.
+//! Issues, approves, cancels and confirms commands. [`SignerContext`] decides what is allowed.
 
-use crate::{Acknowledgement, Client, ClientError, CommandReport, CommandStage, Submitter};
-use orbital_history::CommandRequest;
+use crate::{Acknowledgement, Client, ClientError, CommandReport, Submitter};
+use orbital_history::{CommandRefusal, Permission, SignerContext};
 use orbital_protocol::*;
 
 /// The parts of an order that the operator chooses besides its action. All times are mission time.
@@ -43,18 +43,18 @@ impl Submitter {
     }
 
     /// Adds this client's signature to a command that another operator has signed, and logs it again with both.
-    /// Fails if a cancellation of the command has been logged.
+    /// Fails unless [`SignerContext::check_approval`] passes.
     pub async fn approve_command(&self, command: SignedCommand) -> Result<Acknowledgement, ClientError> {
-        let command = self.sign_command(command)?;
-        self.authorize_command(&command)?;
-        self.get_client().check_not_cancelled(self.get_center(), command.order.compute_id()).await?;
-        self.submit_entries(vec![Entry::Command(Box::new(command))]).await
+        let now = self.get_client().read_mission_time(self.get_center()).await?;
+        let signer = self.fetch_signer_context(now).await?;
+        self.get_client().check_approval(self.get_center(), &signer, &command).await?;
+        self.submit_entries(vec![Entry::Command(Box::new(self.sign_approval(command)?))]).await
     }
 
     /// Logs a cancellation of the command in `report` and returns the cancellation's own identifier.
     ///
     /// Success does not mean that the command is cancelled: that holds only once the target has signed
-    /// [`OutcomeKind::Cancelled`]. Fails if the target has already reported a terminal outcome, or the window has ended.
+    /// [`OutcomeKind::Cancelled`]. Fails unless [`SignerContext::check_cancellation`] passes.
     ///
     /// If this client may not cancel the command alone, the cancellation awaits the same call by an approver.
     pub async fn cancel_command(
@@ -62,23 +62,8 @@ impl Submitter {
         report: &CommandReport,
         now: MissionTime,
     ) -> Result<(CommandId, Acknowledgement), ClientError> {
-        self.sign_request(self.draft_cancellation(report, now)?, &report.cancellations).await
-    }
-
-    fn draft_cancellation(&self, report: &CommandReport, now: MissionTime) -> Result<CommandOrder, ClientError> {
-        let target = &report.command.order;
-        if let Some(kind) = report.get_terminal_outcome() {
-            return Err(ClientError::CommandFinished { command: report.id, kind });
-        }
-        if now > target.not_after {
-            return Err(ClientError::CommandExpired(report.id));
-        }
-        let mut order = target.create_cancellation(self.get_client().get_session().draw_random());
-        let (session, signed) =
-            (self.get_client().get_session(), self.sign_command(SignedCommand::create_unsigned(order.clone()))?);
-        order.extensions.needs_approver = self.authorize_command(&signed).is_err()
-            || !signed.may_cancel(&report.command, session.get_context(), &session.get_head().state.registry);
-        Ok(order)
+        let permission = self.fetch_signer_context(now).await?.check_cancellation(report)?;
+        self.submit_request(permission, self.create_cancellation(report)).await
     }
 
     /// Logs a confirmation of the held command in `report` and returns the confirmation's own identifier. That of a
@@ -90,18 +75,10 @@ impl Submitter {
         report: &CommandReport,
         now: MissionTime,
     ) -> Result<(CommandId, Acknowledgement), ClientError> {
-        let boot = report.held_boot.ok_or(ClientError::CommandNotHeld { command: report.id, stage: report.stage })?;
-        let target = &report.command.order;
-        if now > target.get_start_deadline() {
-            return Err(ClientError::CommandExpired(report.id));
-        }
-        let class =
-            self.get_client().get_session().get_head().state.registry.hazard_table.classify_action(&target.action);
-        self.sign_request(
-            target.create_confirmation(self.get_client().get_session().draw_random(), boot, class),
-            &report.confirmations,
-        )
-        .await
+        let permission = self.fetch_signer_context(now).await?.check_confirmation(report)?;
+        let boot = report.held_boot.expect("only a held command passes the check");
+        let nonce = self.get_client().get_session().draw_random();
+        self.submit_request(permission, report.command.order.create_confirmation(nonce, boot, report.class)).await
     }
 
     /// Signs and logs the orders of a campaign. If one is invalid, none is logged.
@@ -113,30 +90,31 @@ impl Submitter {
     /// Signs each command of [`Client::get_campaign_reports`] that awaits approval, and returns their number. If one of
     /// them can no longer be approved, it signs none. Repeating the call completes an interrupted approval.
     pub async fn approve_campaign(&self, reports: &[CommandReport], now: MissionTime) -> Result<usize, ClientError> {
-        let mut commands = Vec::new();
-        for report in reports {
-            report.check_campaign_approval(now)?;
-            if report.stage == CommandStage::AwaitingApproval {
-                let command = self.sign_command(report.command.clone())?;
-                self.authorize_command(&command)?;
-                commands.push(command);
-            }
-        }
-        self.submit_commands(commands).await
+        let unapproved = match self.fetch_signer_context(now).await?.check_campaign_approval(reports) {
+            Err(CommandRefusal::AlreadyApproved { .. }) => return Ok(0),
+            result => result?,
+        };
+        let commands = unapproved.into_iter().map(|report| self.sign_approval(report.command.clone()));
+        self.submit_commands(commands.collect::<Result<_, _>>()?).await
     }
 
     /// Logs a cancellation of each command that has not ended and has none yet, and returns their number. Unless this
     /// client may cancel all of them alone, it logs none.
     pub async fn cancel_campaign(&self, reports: &[CommandReport], now: MissionTime) -> Result<usize, ClientError> {
-        let mut commands = Vec::new();
-        for report in reports.iter().filter(|report| report.find_authorized_cancellation().is_none()) {
-            match self.draft_cancellation(report, now) {
-                Err(ClientError::CommandFinished { .. } | ClientError::CommandExpired(_)) => {}
-                Ok(order) if order.extensions.needs_approver => return Err(CampaignError::NotASigner(report.id).into()),
-                result => commands.push(self.sign_new_order(result?)?),
-            }
-        }
-        self.submit_commands(commands).await
+        let cancellable = match self.fetch_signer_context(now).await?.check_campaign_cancellation(reports) {
+            Err(CommandRefusal::NothingToCancel(_)) => return Ok(0),
+            result => result?,
+        };
+        let commands = cancellable.into_iter().map(|report| self.sign_new_order(self.create_cancellation(report)));
+        self.submit_commands(commands.collect::<Result<_, _>>()?).await
+    }
+
+    async fn fetch_signer_context(&self, now: MissionTime) -> Result<SignerContext, ClientError> {
+        self.get_client().fetch_signer_context(self.get_center(), now).await
+    }
+
+    fn create_cancellation(&self, report: &CommandReport) -> CommandOrder {
+        report.command.order.create_cancellation(self.get_client().get_session().draw_random())
     }
 
     async fn submit_commands(&self, commands: Vec<SignedCommand>) -> Result<usize, ClientError> {
@@ -155,26 +133,30 @@ impl Submitter {
         }
     }
 
-    /// Approves another person's request among `earlier_requests` that equals `order` but for its nonce, or else issues `order`.
-    async fn sign_request(
+    /// Approves the request that `permission` names, or else issues `order`.
+    async fn submit_request(
         &self,
-        order: CommandOrder,
-        earlier_requests: &[CommandRequest],
+        permission: Permission<'_>,
+        mut order: CommandOrder,
     ) -> Result<(CommandId, Acknowledgement), ClientError> {
-        let is_open = |request: &&CommandRequest| {
-            order.extensions.needs_approver && request.stage == CommandStage::AwaitingApproval
+        order.extensions.needs_approver = permission.effect.needs_approver();
+        let command = match permission.request {
+            Some(request) => self.sign_approval(request.command.clone())?,
+            None => self.sign_new_order(order)?,
         };
-        for request in earlier_requests.iter().filter(is_open) {
-            let earlier = self.get_client().get_command_report(self.get_center(), request.id).await?.command;
-            if earlier.order != (CommandOrder { nonce: earlier.order.nonce, ..order.clone() }) {
-                continue;
-            }
-            let approved = self.sign_command(earlier)?;
-            if self.authorize_command(&approved).is_ok() {
-                return Ok((request.id, self.submit_entries(vec![Entry::Command(Box::new(approved))]).await?));
-            }
-        }
-        Ok((order.compute_id(), self.issue_command(order).await?))
+        Ok((command.order.compute_id(), self.submit_entries(vec![Entry::Command(Box::new(command))]).await?))
+    }
+
+    /// Drops the invalid signatures first, which could otherwise leave no room for this client's.
+    fn sign_approval(&self, mut command: SignedCommand) -> Result<SignedCommand, ClientError> {
+        let session = self.get_client().get_session();
+        let head = session.get_head();
+        let signers =
+            Vec::from_iter(command.list_valid_signers(session.get_context(), &head.state.registry).map(|(id, _)| id));
+        command.signatures.retain(|(id, _)| signers.contains(id));
+        let command = self.sign_command(command)?;
+        self.authorize_command(&command)?;
+        Ok(command)
     }
 
     fn sign_command(&self, mut command: SignedCommand) -> Result<SignedCommand, ClientError> {

@@ -1,5 +1,6 @@
 //! Issues commands, and reports what became of them.
 
+mod checks;
 mod follower;
 mod history;
 mod issue;

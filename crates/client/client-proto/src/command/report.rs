@@ -65,16 +65,24 @@ impl Client {
         std::iter::successors(link.previous, |id| *previous_ids.get(id)?).take(MAX_CAMPAIGN_COMMAND_COUNT).collect()
     }
 
-    /// Fails if a cancellation with authority over the command has been logged at any center that answers.
-    pub async fn check_not_cancelled(&self, center: NodeId, command: CommandId) -> Result<(), ClientError> {
-        let report = match self.get_command_report(center, command).await {
-            Err(ClientError::CommandNotFound { .. }) => return Ok(()),
-            result => result?,
-        };
-        match report.find_authorized_cancellation() {
-            Some(request) => Err(ClientError::CancellationRequested { command, cancellation: request.id }),
-            None => Ok(()),
+    /// Does what [`Self::get_command_report`] does. If no center has `command`, it assumes that `center` logs it at `now`.
+    pub(super) async fn get_report_as_if_logged(
+        &self,
+        center: NodeId,
+        command: &SignedCommand,
+        now: MissionTime,
+    ) -> Result<CommandReport, ClientError> {
+        let id = command.order.compute_id();
+        let mut lookup = Lookup::new(self, center)?;
+        lookup.add_commands(&[id]).await?;
+        if matches!(lookup.find_order(id), Err(ClientError::CommandNotFound { .. })) {
+            let location = EntryLocation { log: self.get_session().get_current_log(center)?, index: u64::MAX };
+            let entry = Entry::Command(Box::new(command.clone()));
+            let leaf = Leaf { time: now, client: PrincipalId::LEDGER, sequence: 0, position: 0, entry };
+            lookup.catalog.add_entry(LoggedEntry { location, status: EntryStatus::GroundFinal, leaf });
         }
+        lookup.derive_reports(&[id]).await?;
+        lookup.get_report(id)
     }
 
     pub(crate) fn list_centers(&self) -> Vec<NodeId> {
@@ -135,7 +143,7 @@ impl Client {
     }
 
     /// Limits a read without which the caller can continue, so that one dead center does not slow down every lookup.
-    async fn limit_optional_read<T>(
+    pub(super) async fn limit_optional_read<T>(
         &self,
         center: NodeId,
         read: impl Future<Output = Result<T, ClientError>>,

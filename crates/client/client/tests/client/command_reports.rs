@@ -1,7 +1,7 @@
 //! Reports and lists of commands across centers.
 
 use crate::mock::*;
-use orbital_client::{ClientError, CommandStage, Refusal, Timeouts};
+use orbital_client::{ClientError, CommandRefusal, CommandStage, Refusal, Timeouts};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 use std::time::Duration;
@@ -58,7 +58,9 @@ async fn refuse_approval_after_cancellation_at_another_center() {
     let report = operator.get_command_report(CENTER, log_burn(&fleet, LOG, 0, &[OPERATOR])).await.unwrap();
     let (expected, _) = operator.open_submitter(OTHER_CENTER).cancel_command(&report, MissionTime(1)).await.unwrap();
     let result = approver.open_submitter(CENTER).approve_command(report.command).await;
-    assert!(matches!(result, Err(ClientError::CancellationRequested { cancellation, .. }) if cancellation == expected));
+    assert!(
+        matches!(result, Err(ClientError::CommandRefused(CommandRefusal::CancellationRequested { cancellation, .. })) if cancellation == expected)
+    );
     assert_eq!(fleet.list_entries(LOG).len(), 1);
 
     log_execution(&fleet, OTHER_LOG, expected);

@@ -280,7 +280,10 @@ impl World {
             leaves.map(move |(index, _)| EntryLocation { log, index })
         };
         Ok(match request {
-            Request::GetStatus => Response::Status(create_status(center)),
+            Request::GetStatus => {
+                let log = LogId { center, epoch: validator.epoch };
+                Response::Status(ValidatorStatus { log, ..create_status(center) })
+            }
             Request::GetHead { known_position, known_registry_hash } => {
                 let is_newer = validator.head.head.header.get_position() > *known_position;
                 Response::Head(is_newer.then(|| Box::new(validator.head.create_update(Some(*known_registry_hash)))))

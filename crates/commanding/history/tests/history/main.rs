@@ -4,4 +4,5 @@ mod ledger;
 mod mutations;
 mod proofs;
 mod reports;
+mod rules;
 mod shares;

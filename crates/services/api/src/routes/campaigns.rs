@@ -2,6 +2,7 @@
 
 use super::{
     Caller, JsonBody, Path, SharedState,
+    actions::CampaignActions,
     command_lists::READ_TIMEOUT,
     commands::{CommandBody, authorize_command, describe_commands},
     entries::ProvenEntryBody,
@@ -33,6 +34,8 @@ pub(super) struct CampaignBody {
     id: CommandId,
     name: Option<String>,
     stage_counts: StageCounts,
+    cancellation_request_count: usize,
+    actions: CampaignActions,
     commands: Vec<CampaignCommand>,
 }
 
@@ -57,15 +60,18 @@ pub(super) async fn list_campaigns(State(state): SharedState) -> Json<CampaignLi
 
 pub(super) async fn get_campaign(
     State(state): SharedState,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<CommandId>,
 ) -> ApiResult<Json<CampaignBody>> {
     let reports = read_reports(&state, id).await?;
     let name = reports[0].command.order.extensions.campaign.as_ref().map(|link| link.name.clone());
     let stage_counts = reports.iter().map(|report| report.stage).collect();
+    let cancellation_request_count = CommandReport::count_cancellation_requests(&reports);
+    let actions = CampaignActions::new(&caller.create_signer_context(&state), &reports);
     let encodings = Vec::from_iter(reports.iter().map(|report| hex::encode(codec::encode(&report.command.order))));
-    let bodies = describe_commands(&state, reports).await.into_iter().zip(encodings);
+    let bodies = describe_commands(&state, caller, reports).await.into_iter().zip(encodings);
     let commands = bodies.map(|(body, order_hex)| CampaignCommand { body, order_hex }).collect();
-    Ok(Json(CampaignBody { id, name, stage_counts, commands }))
+    Ok(Json(CampaignBody { id, name, stage_counts, cancellation_request_count, actions, commands }))
 }
 
 /// If the server's catalog may lack entries of the campaign, the validators are asked instead.
@@ -89,21 +95,49 @@ pub(super) async fn approve_campaign(
     Path((center, id)): Path<(NodeId, CommandId)>,
     JsonBody(body): JsonBody<SubmissionBody>,
 ) -> ApiResult<Json<ProvenEntryBody>> {
-    let (signed, reports) = (body.verify_submission(&state, caller, center)?, read_reports(&state, id).await?);
-    for report in &reports {
-        report.check_campaign_approval(state.clock.get_time()).map_err(ApiError::from_invalid_request)?;
-    }
+    let signed = body.verify_submission(&state, caller, center)?;
+    let reports = read_reports(&state, id).await?;
+    let check = || {
+        caller.create_signer_context(&state).check_campaign_approval(&reports)?;
+        check_members(&state, &signed, &reports, |order| Some(order.compute_id()))
+    };
+    relay_submission(&state, &signed, check()).await
+}
+
+pub(super) async fn cancel_campaign(
+    State(state): SharedState,
+    Extension(caller): Extension<Caller>,
+    Path((center, id)): Path<(NodeId, CommandId)>,
+    JsonBody(body): JsonBody<SubmissionBody>,
+) -> ApiResult<Json<ProvenEntryBody>> {
+    let signed = body.verify_submission(&state, caller, center)?;
+    let reports = read_reports(&state, id).await?;
+    let check = || {
+        caller.create_signer_context(&state).check_campaign_cancellation(&reports)?;
+        check_members(&state, &signed, &reports, CommandOrder::compute_cancelled_id)
+    };
+    relay_submission(&state, &signed, check()).await
+}
+
+/// Checks that each entry is an authorized order that `get_member` maps to one of `reports`.
+fn check_members(
+    state: &ServerState,
+    signed: &SignedSubmission,
+    reports: &[CommandReport],
+    get_member: impl Fn(&CommandOrder) -> Option<CommandId>,
+) -> ApiResult<()> {
+    let is_member = |id| reports.iter().any(|report| report.id == id);
     for (position, entry) in signed.submission.entries.iter().enumerate() {
         match entry {
-            Entry::Command(command) if reports.iter().any(|report| report.command.order == command.order) => {
-                authorize_command(&state, command).map_err(ApiError::from_forbidden)?
+            Entry::Command(command) if get_member(&command.order).is_some_and(is_member) => {
+                authorize_command(state, command).map_err(ApiError::from_forbidden)?
             }
             _ => {
                 return Err(ApiError::from_invalid_request(format!(
-                    "entry {position} is not a command of campaign {id}"
+                    "entry {position} does not name a command of the campaign"
                 )));
             }
         };
     }
-    relay_submission(&state, &signed).await
+    Ok(())
 }

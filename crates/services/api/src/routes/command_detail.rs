@@ -1,7 +1,7 @@
 //! One command of any center, with its signed bytes and the votes that it waits for.
 
 use super::{
-    Path, SharedState,
+    Caller, Path, SharedState,
     command_lists::READ_TIMEOUT,
     commands::{CommandBody, GATEWAY_TIMEOUT, describe_command},
 };
@@ -9,7 +9,7 @@ use crate::{
     error::{ApiError, ApiResult},
     state::ServerState,
 };
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use futures::future::select_ok;
 use orbital_client::{ClientError, CommandReport, CommandStage, UnreadLog};
 use orbital_contact_plan::ContactPlan;
@@ -67,10 +67,11 @@ struct Downlink {
 
 pub(super) async fn get_command_detail(
     State(state): SharedState,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<CommandId>,
 ) -> ApiResult<Json<CommandDetail>> {
     let report = read_report(&state, id).await?;
-    let (votes, body) = tokio::join!(fetch_votes(&state, &report), describe_command(&state, report.clone()));
+    let (votes, body) = tokio::join!(fetch_votes(&state, &report), describe_command(&state, caller, report.clone()));
     Ok(Json(CommandDetail { body, order_hex: codec::encode(&report.command.order), votes }))
 }
 

@@ -1,7 +1,7 @@
 //! Pages of commands, of one center or of all, and the history proof of a satellite.
 
 use super::{
-    Path, Query, SharedState,
+    Caller, Path, Query, SharedState,
     commands::{CommandBody, describe_commands},
 };
 use crate::{
@@ -9,7 +9,7 @@ use crate::{
     position::Position,
     state::ServerState,
 };
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use orbital_client::{CommandReport, CommandStage, UnreadLog};
 use orbital_history::{CommandCatalog, HistoryProof, HistoryQuery};
 use orbital_protocol::*;
@@ -153,13 +153,15 @@ impl PageRequest {
 }
 
 pub(super) async fn list_fleet_commands(
+    Extension(caller): Extension<Caller>,
     State(state): SharedState,
     Query(parameters): Query<ListParameters>,
 ) -> ApiResult<Json<CommandPage>> {
-    read_page(&state, parameters).await.map(Json)
+    read_page(&state, caller, parameters).await.map(Json)
 }
 
 pub(super) async fn list_center_commands(
+    Extension(caller): Extension<Caller>,
     State(state): SharedState,
     Path(center): Path<NodeId>,
     Query(parameters): Query<ListParameters>,
@@ -168,10 +170,10 @@ pub(super) async fn list_center_commands(
         return Err(ApiError::from_invalid_request(format!("center {other} contradicts center {center} of the path")));
     }
     state.get_current_log(center)?;
-    read_page(&state, ListParameters { center: Some(center), ..parameters }).await.map(Json)
+    read_page(&state, caller, ListParameters { center: Some(center), ..parameters }).await.map(Json)
 }
 
-async fn read_page(state: &ServerState, parameters: ListParameters) -> ApiResult<CommandPage> {
+async fn read_page(state: &ServerState, caller: Caller, parameters: ListParameters) -> ApiResult<CommandPage> {
     let request = PageRequest::from_parameters(parameters).map_err(ApiError::from_invalid_request)?;
     let current_log = request.center.map(|center| state.client.get_session().get_current_log(center)).transpose()?;
     let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
@@ -197,7 +199,7 @@ async fn read_page(state: &ServerState, parameters: ListParameters) -> ApiResult
         report.unread_centers = UnreadLog::list_centers(&unread_logs);
     }
     Ok(CommandPage {
-        items: describe_commands(state, reports).await,
+        items: describe_commands(state, caller, reports).await,
         next_cursor: next_key.map(|key| key.format_cursor(request.center)),
         total_count,
         is_complete: unread_logs.is_empty(),

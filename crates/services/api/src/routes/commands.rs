@@ -2,6 +2,7 @@
 
 use super::{
     Caller, JsonBody, Path, SharedState,
+    actions::{CommandActions, check_commands},
     entries::{CONCURRENT_READ_COUNT, ProvenEntryBody},
     submissions::{SubmissionBody, relay_submission},
 };
@@ -10,9 +11,10 @@ use crate::{
     forecasts::ForecastKey,
     state::ServerState,
 };
-use axum::{Extension, Json, extract::State, http::StatusCode};
+use axum::{Extension, Json, extract::State};
 use futures::{FutureExt, StreamExt, stream};
-use orbital_client::{ClientError, CommandProgress, CommandReport};
+use orbital_client::{CommandProgress, CommandReport, CommandStage};
+use orbital_history::CommandRequest;
 use orbital_orders::Decoding;
 use orbital_protocol::*;
 use serde::Serialize;
@@ -28,17 +30,23 @@ pub(super) struct CommandBody {
     report: CommandReport,
     author: Option<String>,
     decoded: Option<Decoding>,
+    actions: CommandActions,
+    cancellation_request: Option<CommandRequest>,
     /// Empty unless the command is under way, and its center's gateway answers.
     #[serde(flatten)]
     progress: CommandProgress,
 }
 
-pub(super) async fn describe_command(state: &ServerState, report: CommandReport) -> CommandBody {
-    describe_commands(state, vec![report]).await.swap_remove(0)
+pub(super) async fn describe_command(state: &ServerState, caller: Caller, report: CommandReport) -> CommandBody {
+    describe_commands(state, caller, vec![report]).await.swap_remove(0)
 }
 
-/// Adds the decoded packet and the forecast to each report.
-pub(super) async fn describe_commands(state: &ServerState, reports: Vec<CommandReport>) -> Vec<CommandBody> {
+/// Adds the decoded packet, the actions of `caller` and the forecast to each report.
+pub(super) async fn describe_commands(
+    state: &ServerState,
+    caller: Caller,
+    reports: Vec<CommandReport>,
+) -> Vec<CommandBody> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for report in reports.iter().filter(|report| report.expects_forecast()) {
         let extensions = &report.command.order.extensions;
@@ -46,17 +54,40 @@ pub(super) async fn describe_commands(state: &ServerState, reports: Vec<CommandR
     }
     let forecasts = Vec::from_iter(groups.values().map(|group| forecast_group(state, group)));
     let orders = Vec::from_iter(reports.iter().map(|report| &report.command.order));
-    let (results, (dictionaries, registry)) = tokio::join!(
+    let (results, (dictionaries, registry), targets) = tokio::join!(
         stream::iter(forecasts).buffered(CONCURRENT_READ_COUNT).concat(),
-        state.load_dictionaries(&orders)
+        state.load_dictionaries(&orders),
+        read_targets(state, &reports)
     );
+    let signer = caller.create_signer_context(state);
     let create_body = |report: CommandReport| CommandBody {
         author: report.find_author().map(|author| author.name.clone()),
         decoded: dictionaries.decode_order(&registry, &report.command.order),
+        actions: CommandActions::new(&signer, &report, targets.get(&report.id)),
+        cancellation_request: report.find_open_cancellation().cloned(),
         progress: results.get(&report.id).copied().unwrap_or_default(),
         report,
     };
     reports.into_iter().map(create_body).collect()
+}
+
+/// Returns, for each cancellation or confirmation that awaits approval, the report of the command that it names.
+async fn read_targets(state: &ServerState, reports: &[CommandReport]) -> BTreeMap<CommandId, CommandReport> {
+    let mut targets = BTreeMap::new();
+    let deadline = Instant::now() + GATEWAY_TIMEOUT;
+    for report in reports {
+        let (CommandStage::AwaitingApproval, Some(id)) = (report.stage, report.command.order.compute_target_id())
+        else {
+            continue;
+        };
+        let lookup = state.client.get_command_report(report.location.log.center, id);
+        let target = match timeout_at(deadline, lookup).await {
+            Ok(Ok(target)) => Some(target),
+            _ => state.commands.lock_catalog().await.get_report(id).cloned(),
+        };
+        targets.extend(target.map(|target| (report.id, target)));
+    }
+    targets
 }
 
 /// Forecasts commands that were issued together in one computation, unless all of them are in the cache.
@@ -82,11 +113,12 @@ async fn forecast_group(state: &ServerState, reports: &[&CommandReport]) -> BTre
 
 pub(super) async fn get_command(
     State(state): SharedState,
+    Extension(caller): Extension<Caller>,
     Path((center, id)): Path<(NodeId, CommandId)>,
 ) -> ApiResult<Json<CommandBody>> {
     let mut report = state.client.get_command_report(center, id).await?;
     report.apply_time(state.clock.get_time());
-    Ok(Json(describe_command(&state, report).await))
+    Ok(Json(describe_command(&state, caller, report).await))
 }
 
 pub(super) async fn issue_command(
@@ -105,7 +137,7 @@ pub(super) async fn issue_command(
             Err(error) => return Err(ApiError::from_invalid_request(error)),
         }
     }
-    relay_submission(&state, &signed).await
+    relay_submission(&state, &signed, check_commands(&state, caller, &signed).await).await
 }
 
 pub(super) async fn approve_command(
@@ -119,14 +151,13 @@ pub(super) async fn approve_command(
     if command.order.compute_id() != id {
         return Err(ApiError::from_invalid_request(format!("the submission does not hold command {id}")));
     }
-    if command.order.extensions.campaign.is_some() {
-        return Err(ApiError::from_invalid_request(format!(
-            "command {id} belongs to a campaign, which is approved as a whole"
-        )));
-    }
-    authorize_command(&state, command).map_err(ApiError::from_forbidden)?;
-    state.client.check_not_cancelled(center, id).await?;
-    relay_submission(&state, &signed).await
+    let mut unapproved = command.clone();
+    unapproved.signatures.retain(|(principal, _)| *principal != caller.0);
+    let check = async {
+        state.client.check_approval(center, &caller.create_signer_context(&state), &unapproved).await?;
+        authorize_command(&state, command).map(drop).map_err(ApiError::from_forbidden)
+    };
+    relay_submission(&state, &signed, check.await).await
 }
 
 pub(super) async fn cancel_command(
@@ -140,15 +171,11 @@ pub(super) async fn cancel_command(
     if cancellation.order.compute_cancelled_id() != Some(id) {
         return Err(ApiError::from_invalid_request(format!("the submission does not cancel command {id}")));
     }
-    authorize_command(&state, cancellation).map_err(ApiError::from_forbidden)?;
-    if let Some(kind) = state.client.get_command_report(center, id).await?.get_terminal_outcome() {
-        return Err(ApiError::new(
-            StatusCode::CONFLICT,
-            "too-late",
-            ClientError::CommandFinished { command: id, kind },
-        ));
+    match authorize_command(&state, cancellation) {
+        Ok(_) | Err(CommandError::MissingApprover) => {}
+        Err(error) => return Err(ApiError::from_forbidden(error)),
     }
-    relay_submission(&state, &signed).await
+    relay_submission(&state, &signed, check_commands(&state, caller, &signed).await).await
 }
 
 fn get_only_command(signed: &SignedSubmission) -> ApiResult<&SignedCommand> {

@@ -1,5 +1,6 @@
 //! The routes, and authentication for all of them except the health check and the static files.
 
+mod actions;
 mod campaigns;
 mod command_detail;
 mod command_lists;
@@ -93,6 +94,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route("/v1/campaigns", get(campaigns::list_campaigns))
         .route("/v1/campaigns/{id}", get(campaigns::get_campaign))
         .route("/v1/centers/{center}/campaigns/{id}/approvals", post(campaigns::approve_campaign))
+        .route("/v1/centers/{center}/campaigns/{id}/cancellations", post(campaigns::cancel_campaign))
         .route(
             "/v1/centers/{center}/forecasts",
             post(drafts::forecast_orders).layer(DefaultBodyLimit::max(MAX_ORDERS_JSON_BYTES)),

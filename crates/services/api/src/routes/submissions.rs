@@ -1,6 +1,6 @@
 //! Writes: signed submissions and blobs.
 
-use super::{Caller, JsonBody, Path, SharedState, entries::ProvenEntryBody};
+use super::{Caller, JsonBody, Path, SharedState, actions::check_commands, entries::ProvenEntryBody};
 use crate::{
     error::{ApiError, ApiResult},
     state::ServerState,
@@ -58,11 +58,21 @@ impl SubmissionBody {
     }
 }
 
-/// Logs a verified submission, and returns its last entry.
+/// Logs a verified submission if its `check` has passed, and returns its last entry.
+///
+/// A submission can fail the check because of its own effect, so the repeat of a logged one succeeds regardless.
 pub(super) async fn relay_submission(
     state: &ServerState,
     signed: &SignedSubmission,
+    check: ApiResult<()>,
 ) -> ApiResult<Json<ProvenEntryBody>> {
+    if let Err(error) = check {
+        let Submission { log, client, sequence, ref entries, .. } = signed.submission;
+        let logged = state.client.find_submission(log, client, Some(sequence)).await?;
+        if logged.is_none_or(|(_, leaf)| Some(&leaf.entry) != entries.first()) {
+            return Err(error);
+        }
+    }
     let first = state.client.relay_submission(signed).await?;
     let last = EntryLocation { index: first.index + signed.submission.entries.len() as u64 - 1, ..first };
     Ok(Json(ProvenEntryBody::new(state.client.get_entry(last, None).await?)))
@@ -74,7 +84,8 @@ pub(super) async fn submit_entries(
     Path(center): Path<NodeId>,
     JsonBody(body): JsonBody<SubmissionBody>,
 ) -> ApiResult<Json<ProvenEntryBody>> {
-    relay_submission(&state, &body.verify_submission(&state, caller, center)?).await
+    let signed = body.verify_submission(&state, caller, center)?;
+    relay_submission(&state, &signed, check_commands(&state, caller, &signed).await).await
 }
 
 #[derive(Serialize)]

@@ -1,0 +1,46 @@
+//! Collects what the rules of [`SignerContext`] need.
+
+use crate::{Client, ClientError};
+use orbital_history::SignerContext;
+use orbital_protocol::*;
+
+impl Client {
+    /// Returns the context in which this client signs at `now`. It accounts for the pending revocations that the
+    /// validators of `center` report in time.
+    pub async fn fetch_signer_context(&self, center: NodeId, now: MissionTime) -> Result<SignerContext, ClientError> {
+        let revocations = self.limit_optional_read(center, self.fetch_revocations(center)).await.unwrap_or_default();
+        let mut state = self.get_session().get_head().state.clone();
+        if !revocations.is_empty() {
+            let mut registry = Registry::clone(&state.registry);
+            revocations.iter().for_each(|signed| registry.remove_revoked_principals(&signed.operation));
+            state.registry = Hashed::new(registry);
+        }
+        Ok(SignerContext { principal: self.get_principal()?, state, now })
+    }
+
+    /// Applies [`SignerContext::check_approval`] to what the centers have logged about `command` by now. A command that
+    /// its operator has passed on by other means counts as logged at `center`.
+    pub async fn check_approval(
+        &self,
+        center: NodeId,
+        signer: &SignerContext,
+        command: &SignedCommand,
+    ) -> Result<(), ClientError> {
+        let report = self.get_report_as_if_logged(center, command, signer.now).await?;
+        let target = match command.order.compute_target_id() {
+            Some(id) => Some(self.get_command_report(center, id).await?),
+            None => None,
+        };
+        signer.check_approval(&report, target.as_ref())?;
+        Ok(())
+    }
+
+    /// Reads [`crate::SessionOptions::mission_clock`], or else the time of the newest entry of `center`.
+    pub(super) async fn read_mission_time(&self, center: NodeId) -> Result<MissionTime, ClientError> {
+        if let Some(clock) = &self.get_session().0.mission_clock {
+            return Ok(clock());
+        }
+        let last = self.find_last_entry(self.get_session().get_current_log(center)?, 0).await?;
+        Ok(last.map_or(MissionTime::ZERO, |proven| proven.entry.leaf.time))
+    }
+}

@@ -1,0 +1,247 @@
+//! Who may approve, cancel and confirm a command now. Every interface decides with these functions and no others.
+//!
+//! They keep honest operators from signing what should not run. The gate does not rely on them.
+
+mod permission;
+mod refusal;
+
+pub use permission::{Permission, SignatureEffect};
+pub use refusal::CommandRefusal;
+
+use crate::{CommandReport, CommandRequest, CommandSigner, CommandStage};
+use orbital_protocol::*;
+
+/// The principal who is about to sign, and what is known at that time.
+#[derive(Clone, Debug)]
+pub struct SignerContext {
+    pub principal: PrincipalId,
+    /// The newest state, without the principals whose revocation is pending.
+    pub state: RootState,
+    pub now: MissionTime,
+}
+
+impl SignerContext {
+    /// Checks the second signature on the order in `report`. For a cancellation or confirmation, `target` is the report
+    /// of the command that it names.
+    pub fn check_approval<'a>(
+        &self,
+        report: &'a CommandReport,
+        target: Option<&'a CommandReport>,
+    ) -> Result<Permission<'a>, CommandRefusal> {
+        self.check_second_signature(report)?;
+        let order = &report.command.order;
+        if order.extensions.campaign.is_some() {
+            return Err(CommandRefusal::PartOfCampaign(report.id));
+        }
+        let Some(target_id) = order.compute_target_id() else {
+            return Ok(Permission { effect: SignatureEffect::Release, report, request: None });
+        };
+        let target = target.ok_or(CommandRefusal::UnknownTarget(target_id))?;
+        assert_eq!(target.id, target_id, "target is not the command that order {} names", report.id);
+        let CommandAction::Confirm { boot, .. } = order.action else {
+            self.check_cancellable(target)?;
+            return Ok(Permission { effect: SignatureEffect::Cancel, report: target, request: None });
+        };
+        if self.check_confirmable(target)? != boot {
+            return Err(CommandRefusal::WrongBoot(report.id));
+        }
+        Ok(Permission { effect: SignatureEffect::Confirm, report: target, request: None })
+    }
+
+    /// A command that needs two signers is cancelled by its owner, by one of its signers, or by two other people.
+    pub fn check_cancellation<'a>(&self, report: &'a CommandReport) -> Result<Permission<'a>, CommandRefusal> {
+        self.check_cancellable(report)?;
+        let order = &report.command.order;
+        let has_authority = !order.needs_two_signers(&self.state.registry)
+            || order.extensions.owner == Some(self.principal)
+            || self.is_signer(&report.signers);
+        if has_authority && self.has_role(self.principal, Role::Operator) {
+            return Ok(Permission { effect: SignatureEffect::Cancel, report, request: None });
+        }
+        if let Some(request) = self.find_approvable_request(&report.cancellations, order.create_cancellation([0; 16])) {
+            return Ok(Permission { effect: SignatureEffect::Cancel, report, request: Some(request) });
+        }
+        self.require_role(Role::Operator)?;
+        Ok(Permission { effect: SignatureEffect::RequestCancellation, report, request: None })
+    }
+
+    /// A held command is confirmed by as many people as it needed signers.
+    pub fn check_confirmation<'a>(&self, report: &'a CommandReport) -> Result<Permission<'a>, CommandRefusal> {
+        let boot = self.check_confirmable(report)?;
+        let order = &report.command.order;
+        let confirmation = order.create_confirmation([0; 16], boot, CommandClass::Hazardous);
+        if let Some(request) = self.find_approvable_request(&report.confirmations, confirmation) {
+            return Ok(Permission { effect: SignatureEffect::Confirm, report, request: Some(request) });
+        }
+        self.require_role(Role::Operator)?;
+        let effect = match order.needs_two_signers(&self.state.registry) {
+            true => SignatureEffect::RequestConfirmation,
+            false => SignatureEffect::Confirm,
+        };
+        Ok(Permission { effect, report, request: None })
+    }
+
+    /// Returns the commands of a whole campaign that lack their approval. If one of them can no longer get it, the
+    /// campaign would run in part, so none may be signed.
+    pub fn check_campaign_approval<'a>(
+        &self,
+        reports: &'a [CommandReport],
+    ) -> Result<Vec<&'a CommandReport>, CommandRefusal> {
+        let last = verify_campaign_reports(reports)?;
+        let mut unapproved = Vec::new();
+        for report in reports {
+            match self.check_second_signature(report) {
+                Ok(()) => unapproved.push(report),
+                Err(CommandRefusal::AlreadyApproved { .. }) => {}
+                Err(refusal) => return Err(refusal),
+            }
+        }
+        if unapproved.is_empty() {
+            return Err(CommandRefusal::AlreadyApproved { command: last.id, stage: last.stage });
+        }
+        Ok(unapproved)
+    }
+
+    /// Returns the commands of a whole campaign that have neither ended nor a cancellation. The principal must be able
+    /// to cancel each of them alone.
+    pub fn check_campaign_cancellation<'a>(
+        &self,
+        reports: &'a [CommandReport],
+    ) -> Result<Vec<&'a CommandReport>, CommandRefusal> {
+        let last = verify_campaign_reports(reports)?;
+        let mut cancellable = Vec::new();
+        for report in reports {
+            if report.find_open_cancellation().is_some_and(|request| request.is_authorized) {
+                continue;
+            }
+            match self.check_cancellation(report) {
+                Ok(Permission { effect: SignatureEffect::Cancel, request: None, .. }) => cancellable.push(report),
+                Ok(_) => return Err(CommandRefusal::NotASigner(report.id)),
+                Err(CommandRefusal::Finished { .. } | CommandRefusal::Expired(_)) => {}
+                Err(refusal) => return Err(refusal),
+            }
+        }
+        if cancellable.is_empty() {
+            return Err(CommandRefusal::NothingToCancel(last.id));
+        }
+        Ok(cancellable)
+    }
+
+    fn check_second_signature(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
+        let CommandReport { id: command, stage, .. } = *report;
+        let order = &report.command.order;
+        let registry = &self.state.registry;
+        if matches!(stage, CommandStage::Orphaned | CommandStage::Contested) {
+            return Err(CommandRefusal::Orphaned { command, stage });
+        }
+        if report.is_authorized {
+            return Err(CommandRefusal::AlreadyApproved { command, stage });
+        }
+        check_not_cancelled(report)?;
+        check_not_finished(report)?;
+        if self.now > order.get_start_deadline() {
+            return Err(CommandRefusal::Expired(command));
+        }
+        report.command.check_limits(registry).map_err(|cause| CommandRefusal::Invalid { command, cause })?;
+        // A recovery command runs in any incarnation, and so does its cancellation.
+        let is_bound_to_incarnation = !registry.is_recovery_order(order) && order.compute_cancelled_id().is_none();
+        if is_bound_to_incarnation && order.incarnation < self.state.get_incarnation(order.satellite) {
+            return Err(CommandRefusal::WrongIncarnation { command, satellite: order.satellite });
+        }
+        if !self.has_operator(&report.signers) {
+            return Err(CommandRefusal::AuthorRevoked(command));
+        }
+        if self.is_signer(&report.signers) {
+            return Err(CommandRefusal::AlreadySigned(command));
+        }
+        self.require_role(Role::Approver)
+    }
+
+    fn check_cancellable(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
+        check_not_finished(report)?;
+        if report.command.order.compute_cancelled_id().is_some() {
+            return Err(CommandRefusal::NotCancellable(report.id));
+        }
+        if self.now > report.command.order.not_after {
+            return Err(CommandRefusal::Expired(report.id));
+        }
+        Ok(())
+    }
+
+    /// Returns the boot that holds the command.
+    fn check_confirmable(&self, report: &CommandReport) -> Result<BootId, CommandRefusal> {
+        let boot = report.held_boot.ok_or(CommandRefusal::NotHeld { command: report.id, stage: report.stage })?;
+        check_not_cancelled(report)?;
+        if self.now > report.command.order.get_start_deadline() {
+            return Err(CommandRefusal::Expired(report.id));
+        }
+        Ok(boot)
+    }
+
+    /// Returns another operator's request that lacks only this principal's approval. It must equal `expected`, since a
+    /// time or a predecessor in it could delay its effect for good.
+    fn find_approvable_request<'a>(
+        &self,
+        requests: &'a [CommandRequest],
+        mut expected: CommandOrder,
+    ) -> Option<&'a CommandRequest> {
+        expected.extensions.needs_approver = true;
+        requests.iter().find(|request| {
+            expected.nonce = request.command.order.nonce;
+            expected.extensions.issued_at = request.command.order.extensions.issued_at;
+            request.stage == CommandStage::AwaitingApproval
+                && request.command.order == expected
+                && self.has_operator(&request.signers)
+                && !self.is_signer(&request.signers)
+                && self.has_role(self.principal, Role::Approver)
+        })
+    }
+
+    fn list_current_signers(&self, signers: &[CommandSigner]) -> impl Iterator<Item = PrincipalId> {
+        let principals = &self.state.registry.principals;
+        let is_current = |signer: &&CommandSigner| {
+            principals.get(&signer.principal).is_some_and(|principal| principal.key == signer.key)
+        };
+        signers.iter().filter(is_current).map(|signer| signer.principal)
+    }
+
+    fn is_signer(&self, signers: &[CommandSigner]) -> bool {
+        self.list_current_signers(signers).any(|signer| signer == self.principal)
+    }
+
+    fn has_operator(&self, signers: &[CommandSigner]) -> bool {
+        self.list_current_signers(signers).any(|signer| self.has_role(signer, Role::Operator))
+    }
+
+    fn has_role(&self, id: PrincipalId, role: Role) -> bool {
+        self.state.registry.principals.get(&id).is_some_and(|principal| principal.roles.contains(&role))
+    }
+
+    fn require_role(&self, role: Role) -> Result<(), CommandRefusal> {
+        if !self.has_role(self.principal, role) {
+            return Err(CommandRefusal::MissingRole { principal: self.principal, role });
+        }
+        Ok(())
+    }
+}
+
+fn check_not_cancelled(report: &CommandReport) -> Result<(), CommandRefusal> {
+    match report.find_authorized_cancellation() {
+        Some(request) => Err(CommandRefusal::CancellationRequested { command: report.id, cancellation: request.id }),
+        None => Ok(()),
+    }
+}
+
+fn check_not_finished(report: &CommandReport) -> Result<(), CommandRefusal> {
+    match report.get_terminal_outcome() {
+        Some(kind) => Err(CommandRefusal::Finished { command: report.id, kind }),
+        None => Ok(()),
+    }
+}
+
+/// Returns the last of `reports`, if they are exactly those of one campaign.
+fn verify_campaign_reports(reports: &[CommandReport]) -> Result<&CommandReport, CampaignError> {
+    let last = reports.last().ok_or(CampaignError::BrokenLink(0))?;
+    verify_campaign(last.id, &Vec::from_iter(reports.iter().map(|report| &report.command.order)))?;
+    Ok(last)
+}

@@ -1,0 +1,57 @@
+//! What an allowed signature does.
+
+use crate::{CommandReport, CommandRequest};
+use serde::Serialize;
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum SignatureEffect {
+    /// The command goes to its satellite.
+    Release,
+    Cancel,
+    Confirm,
+    /// The order has `needs_approver`, and no effect until a second person signs it.
+    RequestCancellation,
+    RequestConfirmation,
+}
+
+impl SignatureEffect {
+    pub fn needs_approver(self) -> bool {
+        matches!(self, Self::RequestCancellation | Self::RequestConfirmation)
+    }
+}
+
+/// The result of a check that has passed. It displays as sentences for the signer.
+#[derive(Clone, Copy, Debug)]
+pub struct Permission<'a> {
+    pub effect: SignatureEffect,
+    /// The command that the signature releases, cancels or confirms.
+    pub report: &'a CommandReport,
+    /// Another person's request, which the signer approves instead of issuing a new order.
+    pub request: Option<&'a CommandRequest>,
+}
+
+impl fmt::Display for Permission<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const CANCELLATION_NOTE: &str = " That holds only if the cancellation arrives before the command starts.";
+        const CONFIRMATION_NOTE: &str = " If the command ran before the restart, it runs again.";
+        let (verb, note) = match self.effect {
+            SignatureEffect::Release => ("releases", ""),
+            SignatureEffect::Cancel => ("cancels", CANCELLATION_NOTE),
+            SignatureEffect::Confirm => ("confirms held", CONFIRMATION_NOTE),
+            SignatureEffect::RequestCancellation => ("requests the cancellation of", CANCELLATION_NOTE),
+            SignatureEffect::RequestConfirmation => ("requests the confirmation of held", CONFIRMATION_NOTE),
+        };
+        let CommandReport { id, command, .. } = self.report;
+        write!(formatter, "Your signature {verb} command {id:.12} for satellite {}.{note}", command.order.satellite)?;
+        if self.effect.needs_approver() {
+            formatter.write_str(" Your signature has no effect until a second person approves.")?;
+        }
+        let is_cancellation = matches!(self.effect, SignatureEffect::Cancel | SignatureEffect::RequestCancellation);
+        if !is_cancellation && let Some(request) = self.report.find_open_cancellation() {
+            write!(formatter, " {} has requested its cancellation.", request.format_signer_names())?;
+        }
+        Ok(())
+    }
+}

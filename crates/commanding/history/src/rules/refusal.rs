@@ -1,0 +1,71 @@
+//! Why a principal may not sign.
+
+use crate::CommandStage;
+use orbital_protocol::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommandRefusal {
+    #[error("principal {principal} lacks the {} role", format!("{role:?}").to_lowercase())]
+    MissingRole { principal: PrincipalId, role: Role },
+    #[error("you have already signed command {0}; a different operator must be its approver")]
+    AlreadySigned(CommandId),
+    #[error("command {command} needs no further signature: it is {stage}")]
+    AlreadyApproved { command: CommandId, stage: CommandStage },
+    #[error("command {0} belongs to a campaign, which is approved as a whole")]
+    PartOfCampaign(CommandId),
+    #[error("command {0} has no valid signature of an operator, whose key or role was revoked; issue a new one")]
+    AuthorRevoked(CommandId),
+    #[error("command {command} is {stage} and is never replayed; issue a new one")]
+    Orphaned { command: CommandId, stage: CommandStage },
+    #[error("the validity window of command {0} has ended, or its execution time and tolerance have passed")]
+    Expired(CommandId),
+    #[error("satellite {satellite} has lost its disk since command {command} was issued; issue a new one")]
+    WrongIncarnation { command: CommandId, satellite: NodeId },
+    #[error("command {command} is invalid under the current registry: {cause}")]
+    Invalid { command: CommandId, cause: CommandError },
+    #[error(
+        "command {command} cannot be approved or confirmed, because cancellation {cancellation} has been logged; issue a new one"
+    )]
+    CancellationRequested { command: CommandId, cancellation: CommandId },
+    #[error("too late: the satellite has already reported command {command} as {}", CommandStage::Reported(*kind))]
+    Finished { command: CommandId, kind: OutcomeKind },
+    #[error("command {command} is {stage}, expected held; only a held command can be confirmed")]
+    NotHeld { command: CommandId, stage: CommandStage },
+    #[error("the satellite has restarted since confirmation {0} was requested; confirm the command again")]
+    WrongBoot(CommandId),
+    #[error("command {0} is a cancellation, which cannot be cancelled; issue its command again")]
+    NotCancellable(CommandId),
+    #[error("only an operator who signed command {0} may cancel it alone; two others can cancel it together")]
+    NotASigner(CommandId),
+    #[error("command {0}, which the order names, was not found")]
+    UnknownTarget(CommandId),
+    #[error("every command of campaign {0} has ended or has a cancellation")]
+    NothingToCancel(CommandId),
+    #[error(transparent)]
+    InvalidCampaign(#[from] CampaignError),
+}
+
+impl CommandRefusal {
+    /// Returns the stable name of the variant, for programs.
+    pub fn get_reason(&self) -> &'static str {
+        match self {
+            Self::MissingRole { .. } => "missing-role",
+            Self::AlreadySigned(_) => "already-signed",
+            Self::AlreadyApproved { .. } => "already-approved",
+            Self::PartOfCampaign(_) => "part-of-campaign",
+            Self::AuthorRevoked(_) => "author-revoked",
+            Self::Orphaned { .. } => "orphaned",
+            Self::Expired(_) => "expired",
+            Self::WrongIncarnation { .. } => "wrong-incarnation",
+            Self::Invalid { .. } | Self::InvalidCampaign(_) => "invalid",
+            Self::CancellationRequested { .. } => "cancellation-requested",
+            Self::Finished { .. } => "too-late",
+            Self::NotHeld { .. } => "not-held",
+            Self::WrongBoot(_) => "wrong-boot",
+            Self::NotCancellable(_) => "not-cancellable",
+            Self::NotASigner(_) => "not-a-signer",
+            Self::UnknownTarget(_) => "unknown-target",
+            Self::NothingToCancel(_) => "nothing-to-cancel",
+        }
+    }
+}

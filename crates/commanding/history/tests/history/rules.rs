@@ -1,0 +1,136 @@
+//! Who may approve, cancel and confirm.
+
+use crate::ledger::*;
+use orbital_history::{SignatureEffect::*, *};
+use orbital_protocol::*;
+
+const THIRD: PrincipalId = PrincipalId(50);
+const FOURTH: PrincipalId = PrincipalId(51);
+
+type Answer = Result<SignatureEffect, &'static str>;
+
+fn create_ledger() -> Ledger {
+    let mut ledger = Ledger::new();
+    for (id, role) in [(THIRD, Role::Operator), (FOURTH, Role::Approver)] {
+        let key = ledger.fleet.create_signer(KeyOwner::Principal(id)).get_ed25519_key();
+        let principal = Principal { name: format!("person-{}", id.0), key, roles: vec![role] };
+        ledger.apply_governance(GovernanceAction::SetPrincipal { id, principal });
+    }
+    ledger
+}
+
+fn create_signer(ledger: &Ledger, principal: PrincipalId) -> SignerContext {
+    SignerContext { principal, state: ledger.head.state.clone(), now: ledger.now }
+}
+
+fn summarize_result(result: Result<Permission<'_>, CommandRefusal>) -> Answer {
+    result.map(|permission| permission.effect).map_err(|refusal| refusal.get_reason())
+}
+
+fn check_approval(ledger: &Ledger, id: PrincipalId, order: &CommandOrder, target: Option<&CommandOrder>) -> Answer {
+    let target = target.map(|target| ledger.create_report(target));
+    summarize_result(create_signer(ledger, id).check_approval(&ledger.create_report(order), target.as_ref()))
+}
+
+fn check_cancellation(ledger: &Ledger, principal: PrincipalId, order: &CommandOrder) -> Answer {
+    summarize_result(create_signer(ledger, principal).check_cancellation(&ledger.create_report(order)))
+}
+
+fn check_confirmation(ledger: &Ledger, principal: PrincipalId, order: &CommandOrder) -> Answer {
+    summarize_result(create_signer(ledger, principal).check_confirmation(&ledger.create_report(order)))
+}
+
+fn create_request(burn: &CommandOrder) -> CommandOrder {
+    let mut request = burn.create_cancellation([1; 16]);
+    request.extensions.needs_approver = true;
+    request
+}
+
+#[test]
+fn refuse_approval_after_each_event_that_rules_out_the_command() {
+    type Event = fn(&mut Ledger, &CommandOrder);
+    let cases: [(Event, _); 7] = [
+        (|ledger, burn| ledger.now = burn.get_start_deadline().add_ms(1), "expired"),
+        (|ledger, _| ledger.entries.last_mut().unwrap().status = EntryStatus::Orphaned, "orphaned"),
+        (|ledger, _| ledger.entries.last_mut().unwrap().status = EntryStatus::Contested, "orphaned"),
+        (|ledger, _| ledger.apply_governance(GovernanceAction::RevokePrincipal { id: OPERATOR }), "author-revoked"),
+        (|ledger, _| ledger.apply_governance(GovernanceAction::RetireSatellite { id: SATELLITE }), "invalid"),
+        (|ledger, burn| _ = ledger.log_order(OTHER, burn, &[OPERATOR, FOURTH]), "already-approved"),
+        (
+            |ledger, burn| _ = ledger.log_order(OTHER, &burn.create_cancellation([1; 16]), &[OPERATOR]),
+            "cancellation-requested",
+        ),
+    ];
+    for (apply_event, expected) in cases {
+        let mut ledger = create_ledger();
+        let burn = CommandOrder { execute_at: Some(MissionTime(600_000)), ..ledger.create_order(BURN_APID) };
+        ledger.log_order(HOME, &burn, &[OPERATOR]);
+        let answers = [OPERATOR, THIRD, APPROVER].map(|id| check_approval(&ledger, id, &burn, None));
+        assert_eq!(answers, [Err("already-signed"), Err("missing-role"), Ok(Release)]);
+        apply_event(&mut ledger, &burn);
+        assert_eq!(check_approval(&ledger, APPROVER, &burn, None), Err(expected));
+    }
+}
+
+#[test]
+fn cancel_alone_as_signer_and_otherwise_with_second_person() {
+    let mut ledger = create_ledger();
+    let burn = ledger.log_burn(HOME);
+    let answers = [APPROVER, THIRD, FOURTH].map(|id| check_cancellation(&ledger, id, &burn));
+    assert_eq!(answers, [Ok(Cancel), Ok(RequestCancellation), Err("missing-role")]);
+
+    let request = create_request(&burn);
+    ledger.log_order(OTHER, &CommandOrder { execute_at: Some(burn.not_after), ..request.clone() }, &[THIRD]);
+    assert_eq!(check_cancellation(&ledger, FOURTH, &burn), Err("missing-role"), "a delayed request is not offered");
+    ledger.log_order(OTHER, &request, &[THIRD]);
+    assert_eq!(check_cancellation(&ledger, FOURTH, &burn), Ok(Cancel));
+    assert_eq!(check_approval(&ledger, FOURTH, &request, Some(&burn)), Ok(Cancel));
+    assert_eq!(check_cancellation(&ledger, THIRD, &request), Err("not-cancellable"));
+
+    ledger.log_outcome(&burn, OutcomeKind::Executed);
+    assert_eq!(check_cancellation(&ledger, OPERATOR, &burn), Err("too-late"));
+    assert_eq!(check_approval(&ledger, FOURTH, &request, Some(&burn)), Err("too-late"));
+}
+
+#[test]
+fn tell_approver_of_cancellation_request_without_giving_it_a_veto() {
+    let mut ledger = create_ledger();
+    let burn = ledger.create_order(BURN_APID);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    ledger.log_order(OTHER, &create_request(&burn), &[THIRD]);
+    let report = ledger.create_report(&burn);
+    let text = create_signer(&ledger, APPROVER).check_approval(&report, None).unwrap().to_string();
+    assert!(text.contains("releases") && text.contains("person-50 has requested its cancellation"), "{text}");
+}
+
+#[test]
+fn judge_cancellation_by_its_copy_with_authority() {
+    let mut ledger = create_ledger();
+    let burn = ledger.create_order(BURN_APID);
+    let cancellation = burn.create_cancellation([1; 16]);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    ledger.log_order(HOME, &cancellation, &[THIRD]);
+    assert_eq!(check_approval(&ledger, APPROVER, &burn, None), Ok(Release));
+    ledger.log_order(OTHER, &cancellation, &[OPERATOR]);
+    assert_eq!(check_approval(&ledger, APPROVER, &burn, None), Err("cancellation-requested"));
+}
+
+#[test]
+fn confirm_only_held_command_of_same_boot_without_cancellation() {
+    let mut ledger = create_ledger();
+    let burn = ledger.log_burn(HOME);
+    assert_eq!(check_confirmation(&ledger, OPERATOR, &burn), Err("not-held"));
+    ledger.log_outcome(&burn, OutcomeKind::Held);
+    assert_eq!(check_confirmation(&ledger, OPERATOR, &burn), Ok(RequestConfirmation));
+    let request = burn.create_confirmation([1; 16], ledger.chain.boot, CommandClass::Hazardous);
+    ledger.log_order(HOME, &request, &[OPERATOR]);
+    assert_eq!(check_confirmation(&ledger, FOURTH, &burn), Ok(Confirm));
+    assert_eq!(check_approval(&ledger, FOURTH, &request, Some(&burn)), Ok(Confirm));
+
+    ledger.log_start();
+    ledger.log_outcome(&burn, OutcomeKind::Held);
+    assert_eq!(check_approval(&ledger, FOURTH, &request, Some(&burn)), Err("wrong-boot"));
+    ledger.log_order(OTHER, &burn.create_cancellation([2; 16]), &[OPERATOR]);
+    assert_eq!(check_confirmation(&ledger, OPERATOR, &burn), Err("cancellation-requested"));
+    assert_eq!(check_approval(&ledger, FOURTH, &request, Some(&burn)), Err("cancellation-requested"));
+}

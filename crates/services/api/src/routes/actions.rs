@@ -1,0 +1,155 @@
+//! What the caller may sign: the answers of [`SignerContext`] as JSON, and their enforcement on submissions.
+
+use super::Caller;
+use crate::{
+    error::{ApiError, ApiResult},
+    state::ServerState,
+};
+use orbital_client::{ClientError, CommandReport};
+use orbital_history::{CommandRefusal, Permission, SignatureEffect, SignerContext};
+use orbital_protocol::*;
+use serde::Serialize;
+
+#[derive(Default, Serialize)]
+struct ActionBody {
+    is_allowed: bool,
+    effect: Option<SignatureEffect>,
+    /// Another person's request to approve, instead of a new order.
+    request: Option<CommandId>,
+    reason: Option<&'static str>,
+    /// The error code with which the server would refuse the submission.
+    code: Option<&'static str>,
+    text: String,
+    /// Of a campaign, the commands that the action covers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    command_ids: Option<Vec<CommandId>>,
+}
+
+impl ActionBody {
+    fn from_refusal(refusal: &CommandRefusal) -> Self {
+        let code = Some(ApiError::from(refusal.clone()).get_code());
+        Self { code, reason: Some(refusal.get_reason()), text: refusal.to_string(), ..Self::default() }
+    }
+
+    fn from_check(result: Result<Permission<'_>, CommandRefusal>) -> Self {
+        match result {
+            Ok(permission) => Self {
+                is_allowed: true,
+                effect: Some(permission.effect),
+                request: permission.request.map(|request| request.id),
+                text: permission.to_string(),
+                ..Self::default()
+            },
+            Err(refusal) => Self::from_refusal(&refusal),
+        }
+    }
+
+    fn from_campaign_check(
+        result: Result<Vec<&CommandReport>, CommandRefusal>,
+        effect: SignatureEffect,
+        format_text: impl FnOnce(usize) -> String,
+    ) -> Self {
+        match result {
+            Ok(reports) => Self {
+                is_allowed: true,
+                effect: Some(effect),
+                text: format_text(reports.len()),
+                command_ids: Some(reports.iter().map(|report| report.id).collect()),
+                ..Self::default()
+            },
+            Err(refusal) => Self::from_refusal(&refusal),
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct CommandActions {
+    approve: ActionBody,
+    cancel: ActionBody,
+    confirm: ActionBody,
+}
+
+impl CommandActions {
+    pub fn new(signer: &SignerContext, report: &CommandReport, target: Option<&CommandReport>) -> Self {
+        Self {
+            approve: ActionBody::from_check(signer.check_approval(report, target)),
+            cancel: ActionBody::from_check(signer.check_cancellation(report)),
+            confirm: ActionBody::from_check(signer.check_confirmation(report)),
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct CampaignActions {
+    approve: ActionBody,
+    cancel: ActionBody,
+}
+
+impl CampaignActions {
+    pub fn new(signer: &SignerContext, reports: &[CommandReport]) -> Self {
+        let total_count = reports.len();
+        let format_approval = |count| format!("Your signature releases {count} of the {total_count} commands.");
+        let format_cancellation = |count| {
+            format!(
+                "Your signature cancels {count} of the {total_count} commands. \
+                 Each cancellation holds only if it arrives before its command starts."
+            )
+        };
+        let approval = signer.check_campaign_approval(reports);
+        let cancellation = signer.check_campaign_cancellation(reports);
+        Self {
+            approve: ActionBody::from_campaign_check(approval, SignatureEffect::Release, format_approval),
+            cancel: ActionBody::from_campaign_check(cancellation, SignatureEffect::Cancel, format_cancellation),
+        }
+    }
+}
+
+impl Caller {
+    pub(super) fn create_signer_context(self, server: &ServerState) -> SignerContext {
+        let chain = server.client.get_session().get_head().state.chain.clone();
+        let state = RootState { registry: server.heads.get_client_registry(), chain };
+        SignerContext { principal: self.0, state, now: server.clock.get_time() }
+    }
+}
+
+/// Applies the rules to each approval, cancellation and confirmation in `signed`, whichever route it has come by.
+pub(super) async fn check_commands(state: &ServerState, caller: Caller, signed: &SignedSubmission) -> ApiResult<()> {
+    for entry in &signed.submission.entries {
+        if let Entry::Command(command) = entry {
+            check_command(state, &caller.create_signer_context(state), signed.submission.log.center, command).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn check_command(
+    state: &ServerState,
+    signer: &SignerContext,
+    center: NodeId,
+    command: &SignedCommand,
+) -> ApiResult<()> {
+    if let [earlier @ .., (approver, _)] = &command.signatures[..]
+        && !earlier.is_empty()
+    {
+        let unapproved = SignedCommand { order: command.order.clone(), signatures: earlier.to_vec() };
+        let approver = SignerContext { principal: *approver, ..signer.clone() };
+        return Ok(state.client.check_approval(center, &approver, &unapproved).await?);
+    }
+    let Some(target_id) = command.order.compute_target_id() else { return Ok(()) };
+    let is_cancellation = command.order.compute_cancelled_id().is_some();
+    let target = match state.client.get_command_report(center, target_id).await {
+        // The command may be at a center that does not answer, and its cancellation must not wait for that.
+        Err(ClientError::CommandNotFound { .. }) if is_cancellation => return Ok(()),
+        result => result?,
+    };
+    let permission =
+        if is_cancellation { signer.check_cancellation(&target)? } else { signer.check_confirmation(&target)? };
+    let is_effective_alone = !permission.effect.needs_approver() && permission.request.is_none();
+    if !is_effective_alone && !command.order.extensions.needs_approver {
+        return Err(ApiError::from_forbidden(format!(
+            "principal {} cannot act on command {target_id} alone, so the order must have needs_approver",
+            signer.principal
+        )));
+    }
+    Ok(())
+}

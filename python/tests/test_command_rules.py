@@ -1,0 +1,54 @@
+"""HTTP, Python and the CLI give one answer to who may sign."""
+
+import pytest
+from conftest import BURN, CAMPAIGN_PATH, Deployment, wait_until
+
+from orbital_ledger import ApiError, Client
+
+
+def test_refuse_late_approval_on_every_route(deployment: Deployment, operator: Client) -> None:
+    start_ms = operator.get_overview()["time_ms"]
+    command_id = operator.issue_command(3, BURN, now_ms=start_ms, execute_at_ms=start_ms, tolerance_ms=0)
+    with deployment.create_client("operator-2") as approver:
+        status = approver.get_command(command_id)
+        action = status.actions["approve"]
+        assert (status.stage, action["is_allowed"], action["reason"]) == ("awaiting-approval", False, "expired")
+        signed = status.command.entry
+        for path in (f"commands/{command_id}/approvals", "commands", "entries"):
+            with pytest.raises(ApiError, match=f"too-late: {action['text']}"):
+                approver._submit_command(path, signed["order"], signed["signatures"])
+    result = deployment.run_orbital("command", "approve", command_id, "--as", "operator-2", check=False)
+    assert result.returncode != 0
+    assert action["text"] in result.stderr
+
+
+def test_complete_cancellation_request_with_second_person(private_deployment: Deployment) -> None:
+    operator, other = (private_deployment.create_client(name) for name in ("operator-1", "operator-2"))
+    command_id = operator.issue_command(3, BURN)
+    assert other.get_command(command_id).actions["cancel"]["effect"] == "request-cancellation"
+    request_id = other.cancel_command(command_id)
+    items = private_deployment.open_http("operator-1").get("/v1/commands").json()["items"]
+    commands = {item["id"]: item for item in items}
+    assert commands[command_id]["cancellation_request"]["id"] == request_id
+    assert commands[request_id]["actions"]["approve"]["effect"] == "cancel"
+    operator.approve_command(request_id)
+    assert other.get_command(command_id).actions["approve"]["reason"] == "cancellation-requested"
+
+
+def test_refuse_approval_of_revoked_authors_burn(private_deployment: Deployment) -> None:
+    command_id = private_deployment.create_client("operator-2").issue_command(3, BURN)
+    private_deployment.apply_operation("revoke-principal", 2)
+    approver = private_deployment.create_client("operator-1")
+    wait_until(lambda: approver.get_command(command_id).actions["approve"]["reason"] == "author-revoked")
+    with pytest.raises(ApiError, match="forbidden.*revoked"):
+        approver.approve_command(command_id)
+
+
+def test_cancel_campaign_as_its_signer(deployment: Deployment, operator: Client) -> None:
+    campaign_id = operator.issue_campaign(CAMPAIGN_PATH)
+    with deployment.create_client("operator-2") as approver:
+        with pytest.raises(ApiError, match="forbidden: only an operator who signed"):
+            approver.cancel_campaign(campaign_id)
+        assert [operator.cancel_campaign(campaign_id) for _ in range(2)] == [12, 0]
+        with pytest.raises(ApiError, match="cancellation-requested"):
+            approver.approve_campaign(campaign_id)
