@@ -23,10 +23,14 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The root has anchored entries of center {{ $labels.center }} that its validators do not serve." }
       - alert: OrbitalMirrorLag
-        expr: orbital_center_mirror_lag_seconds > 5 or orbital_center_mirror_up == 0
+        expr: orbital_center_mirror_up unless orbital_center_mirror_lag_seconds <= 5
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "No other center is within 5 s of the log of center {{ $labels.center }}." }
+      - alert: OrbitalMirrorDelaysAnchors
+        expr: orbital_center_mirror_anchor_wait_seconds > 10
+        labels: { severity: critical }
+        annotations: { summary: "The mirror of center {{ $labels.center }} has lacked a due anchor for {{ $value }} s." }
       - alert: OrbitalAnchorNotMirrored
         expr: orbital_center_unmirrored_anchored_entries > 0
         for: 1m

@@ -18,6 +18,7 @@ CASES = {
     "OrbitalFork": ({"orbital_forks_pending": 0}, "1x900"),
     "OrbitalEntriesUnavailable": ({"orbital_center_unavailable_entries": 0}, "5x900"),
     "OrbitalMirrorLag": ({"orbital_center_mirror_lag_seconds": 1, "orbital_center_mirror_up": 1}, "6x900"),
+    "OrbitalMirrorDelaysAnchors": ({"orbital_center_mirror_anchor_wait_seconds": 0}, "11x900"),
     "OrbitalAnchorNotMirrored": ({"orbital_center_unmirrored_anchored_entries": 0}, "1x900"),
     "OrbitalCenterStopped": ({"orbital_center_accepting": 1}, "0x900"),
     "OrbitalValidatorDown": ({"orbital_center_ready_validators": 7, "orbital_center_validators": 7}, "6x900"),
@@ -41,6 +42,7 @@ CASES = {
 # A fleet of one center has no mirrors. tests/center_loss checks these metrics.
 MIRROR_METRICS = {
     "orbital_center_mirror_up",
+    "orbital_center_mirror_anchor_wait_seconds",
     "orbital_center_mirror_lag_seconds",
     "orbital_center_unmirrored_anchored_entries",
 }

@@ -123,6 +123,7 @@ fn lose_no_root_final_entry_and_rebuild_the_center_from_its_mirror() {
     fleet.run_orbital("submit action unmirrored --center 1003");
     wait_until("an anchor without a mirror is reported", || {
         server.fetch_center_metric("unmirrored_anchored_entries", 1003) > Some(0.0)
+            && server.fetch_center_metric("mirror_anchor_wait_seconds", 1003) > Some(10.0)
     });
 
     fleet.replace_keys();

@@ -44,6 +44,7 @@ impl TestCenter {
         (options.spec.parameters.anchor_interval_ms, options.spec.parameters.anchor_delay_ms) = (1_000, 200);
         let directory = TemporaryDirectory::create_directory().unwrap();
         let cluster = create_cluster(&directory.get_path().join("cluster"), &options).unwrap();
+        configure_mirror_addresses(&cluster);
         let genesis = cluster.read_genesis().unwrap();
         Self {
             supervisor: Supervisor::new(&cluster, env!("CARGO_BIN_EXE_orbital").as_ref()),
@@ -165,6 +166,23 @@ impl Drop for TestCenter {
         }
         let threads: Vec<_> = std::mem::take(&mut self.threads).into_values().map(|(_, thread)| thread).collect();
         threads.into_iter().for_each(|thread| drop(thread.join()));
+    }
+}
+
+/// The test's gateway announces no addresses.
+fn configure_mirror_addresses(cluster: &Cluster) {
+    let find_address = |id| match id {
+        ProcessId::Validator { center, number } => {
+            Some(ValidatorAddress { center, number, address: cluster.get_address(id).unwrap() })
+        }
+        _ => None,
+    };
+    let addresses: Vec<_> = cluster.get_process_ids().into_iter().filter_map(find_address).collect();
+    for &ValidatorAddress { center, number, .. } in &addresses {
+        ValidatorConfig::update_file(&cluster.get_config_path(ProcessId::Validator { center, number }), |config| {
+            config.mirror.validators = addresses.iter().filter(|other| other.center != center).copied().collect();
+        })
+        .unwrap();
     }
 }
 

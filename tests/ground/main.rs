@@ -11,6 +11,8 @@ mod formats;
 mod load;
 mod maintenance;
 mod mirror_audit;
+mod mirror_faults;
 mod mirrors;
+mod old_disks;
 mod processes;
 mod submissions;

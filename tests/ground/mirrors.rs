@@ -3,23 +3,17 @@
 use crate::{audit::*, center::*, epochs::*, load::*, maintenance::*};
 use orbital_client::{ClientError, EntryLocation, Refusal};
 use orbital_cluster::ProcessId;
-use orbital_config::{ArchiveConfig, ConfigFile, ValidatorAddress, ValidatorConfig};
+use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_protocol::*;
 use orbital_storage::{Directory, EntryLog, LogOptions, LogRecord};
 use orbital_validator::{get_log_directory, get_mirror_directory};
 use std::{fs, path::PathBuf};
 
-pub const MIRROR: ProcessId = ProcessId::Validator { center: NodeId(1002), number: ValidatorId(1) };
+pub const MIRROR_CENTER: NodeId = NodeId(1002);
+pub const MIRROR: ProcessId = ProcessId::Validator { center: MIRROR_CENTER, number: ValidatorId(1) };
 
-/// The test's gateway announces no addresses, so they are configured.
 pub fn start_mirror(center: &mut TestCenter, configure: impl FnOnce(&mut ValidatorConfig)) {
-    let create_address = |number| ValidatorAddress {
-        center: CENTER,
-        number: ValidatorId(number),
-        address: center.read_config(number).listen,
-    };
     ValidatorConfig::update_file(&center.cluster.get_config_path(MIRROR), |config| {
-        config.mirror.validators = NUMBERS.map(create_address).collect();
         config.mirror.min_free_bytes = 0;
         configure(config);
     })

@@ -690,7 +690,7 @@ components:
               size: { type: [integer, "null"], description: Null if unknown. }
               unavailable_count: { type: [integer, "null"], description: Null if unknown. }
               root_lag_ms: { type: [integer, "null"], description: The age of the oldest entry that is not root-final. Null if unknown. }
-              mirror: { type: [object, "null"], description: What other centers report of their copies. Null without mirrors., required: [mirrored_size, lag_ms, unmirrored_anchored_count] }
+              mirror: { type: [object, "null"], description: What other centers report of their copies. Null without mirrors. An unknown figure is null., required: [mirrored_size, lag_ms, unmirrored_anchored_count, anchor_wait_ms] }
               validators: { type: array, description: The unproven reports of those that answer., items: { type: object } }
               gateway: { type: [object, "null"], description: The gateway's unproven report. }
         forks:

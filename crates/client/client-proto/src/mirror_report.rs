@@ -1,18 +1,22 @@
 //! How much of a center's logs the other centers hold, from their validators' own reports.
 
 use orbital_protocol::ledger::{MirrorStatus, ValidatorStatus, list_mirror_centers};
-use orbital_protocol::{LogId, NodeId, RootSnapshot};
+use orbital_protocol::{LogId, LogState, NodeId, RootSnapshot};
 use serde::Serialize;
 
 /// Each figure is one that more validators of one center than can be faulty have reached.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct MirrorReport {
-    /// The entries of the current epoch that the best mirror holds.
-    pub mirrored_size: u64,
-    /// How far the best mirror of the current epoch is behind, in wall time. `None` if no mirror reports.
+    /// The entries of the current epoch that the best mirror holds. `None` if no mirror reports.
+    pub mirrored_size: Option<u64>,
+    /// How far the best mirror of the current epoch is behind, in wall time. `None` also if it has not caught up since
+    /// its start.
     pub lag_ms: Option<u64>,
-    /// In all epochs, the entries under a certified anchor that no other center holds.
-    pub unmirrored_anchored_count: u64,
+    /// In all epochs, the entries under a certified anchor that no other center holds. For a mirror that does not report,
+    /// it uses the size that the mirror last confirmed to the center, and is `None` without one.
+    pub unmirrored_anchored_count: Option<u64>,
+    /// For how long the mirrors have lacked an anchor that is due, in wall time, by the center's own validators.
+    pub anchor_wait_ms: Option<u64>,
 }
 
 impl MirrorReport {
@@ -36,24 +40,34 @@ impl MirrorReport {
             values.sort_unstable();
             values.into_iter().nth_back(validators.members.len() - validators.get_quorum_size())
         };
-        let find_best_value = |log: LogId, get_value: fn(&MirrorStatus) -> Option<u64>| {
-            let get_value = |status: &ValidatorStatus| {
+        let find_copy_value = |reporter: NodeId, log: LogId, get_value: fn(&MirrorStatus) -> Option<u64>| {
+            find_vouched_value(reporter, &|status| {
                 get_value(status.mirrors.iter().find(|mirror| mirror.log == log && mirror.is_full_copy())?)
-            };
-            mirror_centers.iter().filter_map(|reporter| find_vouched_value(*reporter, &get_value)).max()
+            })
         };
-        let get_mirrored_size = |log| find_best_value(log, |mirror| Some(mirror.size)).unwrap_or(0);
-        let logs = head.state.chain.logs.iter().filter(|(log, _)| log.center == center);
-        let unmirrored_counts = logs.map(|(log, state)| {
-            let is_pending = |status: &ValidatorStatus| status.log == *log && state.status.is_active();
+        let find_best_value = |log, get_value| {
+            mirror_centers.iter().filter_map(|reporter| find_copy_value(*reporter, log, get_value)).max()
+        };
+        let find_mirrored_size = |log| find_best_value(log, |mirror| Some(mirror.size));
+        let count_unmirrored_entries = |(&log, state): (&LogId, &LogState)| {
+            let is_pending = |status: &ValidatorStatus| status.log == log && state.status.is_active();
             let pending_size = find_vouched_value(center, &|status| is_pending(status).then_some(status.anchored_size));
-            state.get_size().max(pending_size.unwrap_or(0)).saturating_sub(get_mirrored_size(*log))
-        });
+            let confirmed_size = find_copy_value(center, log, |mirror| (mirror.size > 0).then_some(mirror.size));
+            match state.get_size().max(pending_size.unwrap_or(0)) {
+                0 => Some(0),
+                anchored_size => Some(anchored_size.saturating_sub(find_mirrored_size(log).or(confirmed_size)?)),
+            }
+        };
+        let logs = head.state.chain.logs.iter().filter(|(log, _)| log.center == center);
+        // The complement makes the smallest lag the largest value.
+        let lag_ms = find_best_value(current_log, |mirror| Some(!mirror.lag_ms?)).map(|complement| !complement);
         Some(Self {
-            mirrored_size: get_mirrored_size(current_log),
-            lag_ms: find_best_value(current_log, |mirror| Some(u64::MAX - mirror.lag_ms?))
-                .map(|value| u64::MAX - value),
-            unmirrored_anchored_count: unmirrored_counts.fold(0, u64::saturating_add),
+            mirrored_size: find_mirrored_size(current_log),
+            lag_ms: lag_ms.filter(|lag_ms| *lag_ms != MirrorStatus::UNKNOWN_LAG_MS),
+            unmirrored_anchored_count: logs
+                .map(count_unmirrored_entries)
+                .try_fold(0u64, |sum, count| Some(sum.saturating_add(count?))),
+            anchor_wait_ms: find_copy_value(center, current_log, |mirror| mirror.lag_ms),
         })
     }
 }

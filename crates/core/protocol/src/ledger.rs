@@ -178,6 +178,9 @@ pub struct ValidatorStatus {
 }
 
 /// A validator's copy of another center's log.
+///
+/// For the validator's own log it describes the mirror instead: the size that it has confirmed, and for how long it has
+/// lacked an anchor that is due.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct MirrorStatus {
     pub log: LogId,
@@ -189,6 +192,9 @@ pub struct MirrorStatus {
 }
 
 impl MirrorStatus {
+    /// The `lag_ms` of a copy that has not caught up since its validator started.
+    pub const UNKNOWN_LAG_MS: u64 = u64::MAX;
+
     pub fn is_full_copy(&self) -> bool {
         self.lag_ms.is_some()
     }

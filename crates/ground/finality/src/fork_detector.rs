@@ -22,6 +22,10 @@ impl ForkDetector {
         self.held.contains_key(&(checkpoint.size, checkpoint.root))
     }
 
+    pub(crate) fn get_largest(&self) -> Option<&CheckpointCertificate> {
+        self.held.values().next_back()
+    }
+
     /// Past the limit it keeps the smallest sizes, which the local log reaches first.
     pub(crate) fn hold_certificate(&mut self, certificate: CheckpointCertificate) {
         let Checkpoint { size, root, .. } = *certificate.get_checkpoint();

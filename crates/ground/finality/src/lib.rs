@@ -25,7 +25,7 @@ mod spill_set;
 
 pub use command_index::{CommandHistory, CommandIndex};
 pub use commands::MAX_OPEN_COMMANDS_PER_AUTHOR;
-pub use machine::{BranchStatus, Effects, Finality, FinalityError, PeerMessage};
+pub use machine::{AnchorLimit, BranchStatus, Effects, Finality, FinalityError, PeerMessage};
 pub use operations::PendingOperations;
 pub use prover::{Prover, ReadError, RootKnowledge};
 pub use spill_set::{SpillFile, SpillSet, SpillStorage};

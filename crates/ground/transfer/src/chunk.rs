@@ -59,11 +59,16 @@ pub struct ChunkRequest {
 impl ChunkRequest {
     /// Reads the answer, which is the same at every honest source. It may wait for the disk.
     pub fn read_chunk(self, source: &impl RecordSource) -> Result<RecordChunk, MerkleError> {
+        self.read_limited_chunk(source, CHUNK_BYTES)
+    }
+
+    /// Reads a valid answer of about `max_bytes`, with at least one record.
+    pub fn read_limited_chunk(self, source: &impl RecordSource, max_bytes: usize) -> Result<RecordChunk, MerkleError> {
         let Self { from_index, tree_size } = self;
         if from_index >= tree_size || tree_size > source.get_size() {
             return Err(MerkleError::InvalidRange { start: from_index, end: tree_size });
         }
-        let mut records = source.read_chunk_records(from_index, CHUNK_BYTES)?;
+        let mut records = source.read_chunk_records(from_index, max_bytes)?;
         records.truncate(records.partition_point(|record| record.get_indexes().end <= tree_size).max(1));
         let end_index = records.last().map_or(from_index, |record| record.get_indexes().end);
         let successor = (end_index < tree_size).then(|| source.read_leaf(end_index)).transpose()?;

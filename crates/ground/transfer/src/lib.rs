@@ -26,5 +26,5 @@ pub use fork_search::{ForkSearch, SearchStep};
 pub use message::{
     ControlPage, LogRequest, LogResponse, LogSummary, MAX_CONTROL_PAGE_COUNT, SourceId, SourceReply, serve_tree_request,
 };
-pub use replicator::{LogWrite, Replicator, ReplicatorConfig, ReplicatorEffects};
+pub use replicator::{LogWrite, MirrorProgress, Replicator, ReplicatorConfig, ReplicatorEffects, SURVEY_TIMEOUT};
 pub use trust::{CopyTally, CopyVerdict};

@@ -6,6 +6,14 @@ use orbital_ledger::Limits;
 use orbital_protocol::{ledger::list_mirror_centers, *};
 use std::{sync::Arc, time::Duration};
 
+/// How long a mirror can delay the anchor of a hazardous command, in mission time.
+const MAX_COMMAND_DELAY: Duration = Duration::from_secs(50);
+/// A healthy mirror needs up to this wall time, however fast the mission clock runs.
+const MIN_COMMAND_WALL_DELAY: Duration = Duration::from_secs(1);
+/// A mirror that has not grown for this mission time counts as dead. A chunk arrives sooner or times out.
+const MIRROR_STALL_TIMEOUT: Duration = Duration::from_secs(15);
+const MIN_MIRROR_STALL_WALL_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// One of a validator's keys. In a planned rotation the old key closes its epoch while the next one starts another.
 pub struct ValidatorKey {
     pub signer: Arc<dyn Signer>,
@@ -29,8 +37,11 @@ pub struct NodeConfig {
     pub progress_delay: Duration,
     /// How long a due anchor waits for a commit before it is signed without one.
     pub anchor_grace_ms: u64,
-    /// The centers to mirror in full besides the assigned one. `None` disables all mirrors.
+    /// The centers to mirror in full besides the assigned one. With `None` the validator copies nothing, and its anchors
+    /// wait for no mirror.
     pub mirrored_centers: Option<Vec<NodeId>>,
+    /// Mission time per wall time.
+    pub clock_speed: f64,
     /// `None` keeps the command indexes in memory.
     pub spill_storage: Option<Arc<dyn SpillStorage>>,
 }
@@ -48,6 +59,16 @@ impl NodeConfig {
     pub fn select_identity(&self, head: &RootSnapshot) -> usize {
         let mut logs = head.state.chain.logs.keys().rev().filter(|log| log.center == self.center);
         logs.find_map(|log| self.find_member(head, *log)).map_or(0, |(_, index)| index)
+    }
+
+    pub(crate) fn get_max_command_delay_ms(&self) -> u64 {
+        MAX_COMMAND_DELAY.max(MIN_COMMAND_WALL_DELAY.mul_f64(self.clock_speed)).as_millis() as u64
+    }
+
+    /// Returns a wall time, or `None` if anchors wait for no mirror.
+    pub(crate) fn get_mirror_stall_timeout(&self) -> Option<Duration> {
+        let timeout = MIRROR_STALL_TIMEOUT.div_f64(self.clock_speed.max(1.0)).max(MIN_MIRROR_STALL_WALL_TIMEOUT);
+        self.mirrored_centers.is_some().then_some(timeout)
     }
 
     /// Returns how much of the logs of `center` this validator stores.

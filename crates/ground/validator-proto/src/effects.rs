@@ -101,6 +101,8 @@ pub enum NodeFailure {
 pub enum InputRejection {
     #[error("consensus does not run for the log")]
     ConsensusStopped,
+    #[error("the validator's disk may be old")]
+    DiskUnchecked,
     #[error("the peer has no connection")]
     NotConnected,
     #[error("a newer process has connected with the peer's key")]

@@ -19,6 +19,7 @@ mod clients;
 mod config;
 mod effects;
 mod epoch;
+mod gateway_survey;
 mod job;
 mod node;
 mod root;

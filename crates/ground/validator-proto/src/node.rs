@@ -3,6 +3,7 @@
 use crate::{
     clients::{QueryKind, ReadOutcome},
     epoch::{Epoch, FinalityInput, TransferInput},
+    gateway_survey::{GatewaySurvey, SurveyPhase},
     job::{FinishedWork, Origin, StageSlot, Work},
     root::{RootInput, RootOutput, RootStage},
     *,
@@ -32,6 +33,7 @@ pub struct ValidatorNode<Log: EpochLog, Ticket> {
     has_root_changed: bool,
     /// The gateways whose last head was older than that of `root`.
     lagging_gateways: BTreeSet<NodeId>,
+    gateway_survey: GatewaySurvey,
     epochs: BTreeMap<LogId, Epoch<Log, Ticket>>,
     control_stores: Arc<BTreeMap<LogId, Arc<dyn ControlStore>>>,
     /// The copies that the driver was asked to open. A failed one has the time of the next attempt.
@@ -52,6 +54,7 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
             root_stage: StageSlot::new(root_stage),
             has_root_changed: true,
             lagging_gateways: BTreeSet::new(),
+            gateway_survey: GatewaySurvey::default(),
             epochs: BTreeMap::new(),
             control_stores: Arc::default(),
             requested_copies: BTreeMap::new(),
@@ -153,6 +156,7 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
     /// A new connection counts as [`FromGateway::RepeatCommands`]. No message is dropped, so the driver bounds the
     /// memory: it holds back a gateway's next message while [`Self::has_gateway_backlog`] is true.
     pub fn handle_gateway_message(&mut self, gateway: NodeId, message: FromGateway) {
+        self.gateway_survey.record_message(self.clocks.monotonic_time, gateway, &message);
         let origin = Origin::Gateway(gateway);
         let mut epochs = self.epochs.values_mut().filter(|epoch| epoch.view.log.center == self.config.center);
         let (log, input) = match message {
@@ -275,7 +279,8 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
     }
 
     pub fn get_deadline(&self) -> Deadline {
-        let mut deadline = Deadline { monotonic_time: self.get_open_retry_time(), mission_time: None };
+        let monotonic_time = self.get_open_retry_time().into_iter().chain(self.gateway_survey.get_deadline()).min();
+        let mut deadline = Deadline { monotonic_time, mission_time: None };
         for Deadline { monotonic_time, mission_time } in self.epochs.values().map(Epoch::get_deadline) {
             deadline.monotonic_time = deadline.monotonic_time.into_iter().chain(monotonic_time).min();
             deadline.mission_time = deadline.mission_time.into_iter().chain(mission_time).min();
@@ -293,6 +298,7 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
         let consensus = epoch.get_consensus()?;
         consensus.record_message(peer)?;
         match message {
+            PeerMessage::Ledger(_) if !consensus.may_sign() => return Err(InputRejection::DiskUnchecked),
             PeerMessage::Ledger(message) => consensus.ledger.handle_message(peer, message),
             PeerMessage::Finality(message) => epoch.queue_finality_input(origin, FinalityInput::Peer(peer, message))?,
             PeerMessage::Heartbeat(heartbeat) => consensus.handle_heartbeat(peer, heartbeat, &mut self.effects),
@@ -327,13 +333,32 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
         logs.all(|log| self.epochs.get(log).is_some_and(|epoch| !epoch.view.get_head().is_newer_than(head)))
     }
 
+    fn advance_gateway_survey(&mut self) {
+        let now = self.clocks.monotonic_time;
+        let own_center = self.config.center;
+        let is_indexed = |epoch: &Epoch<_, _>| epoch.is_indexed || epoch.view.log.center != own_center;
+        match self.gateway_survey.phase {
+            SurveyPhase::NotStarted if self.epochs.values().all(is_indexed) => self.gateway_survey.start_survey(now),
+            SurveyPhase::Running => {
+                let registry = &self.root.snapshot.state.registry;
+                let is_reachable = |center: &NodeId| registry.parameters.has_wan || *center == own_center;
+                let gateways: BTreeSet<_> = registry.centers.keys().copied().filter(is_reachable).collect();
+                let has_backlog = gateways.iter().any(|gateway| self.has_gateway_backlog(*gateway));
+                self.gateway_survey.update_phase(now, &gateways, has_backlog);
+            }
+            SurveyPhase::NotStarted | SurveyPhase::Finished => {}
+        }
+    }
+
     fn poll_epochs(&mut self) {
+        self.advance_gateway_survey();
         let has_root_changed = std::mem::take(&mut self.has_root_changed);
         for epoch in self.epochs.values_mut() {
             if has_root_changed {
                 epoch.follow_root(&self.root, &mut self.effects);
                 epoch.finality.request_job();
             }
+            epoch.advance_survey(self.gateway_survey.phase);
             epoch.poll_effects(self.clocks, &self.root.snapshot, &mut self.effects);
         }
         let is_current = |view: &NodeView<_>| {

@@ -3,6 +3,7 @@
 use crate::{BranchReader, ControlStore, EpochState, NodeConfig, clients::TreeCache};
 use orbital_finality::Prover;
 use orbital_protocol::*;
+use orbital_transfer::MirrorProgress;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// A branch of the log with its newest receipt.
@@ -26,6 +27,15 @@ pub(crate) struct ConsensusStatus {
     pub lease_end: Option<Duration>,
 }
 
+/// Which ground-final entries a copy may lack.
+#[derive(Clone, Copy)]
+pub(crate) enum CopyLag {
+    Unknown,
+    /// Those after this monotonic time.
+    Since(Duration),
+    Complete,
+}
+
 /// One log of the center, or the full mirror of another center's.
 #[derive(Clone)]
 pub struct EpochView<Reader> {
@@ -47,8 +57,9 @@ pub struct EpochView<Reader> {
     pub(crate) is_disk_full: bool,
     /// The root's record under which the log has had all that its sources offered.
     pub(crate) settled_record: Option<EpochRecord>,
-    /// The monotonic time since which the copy may lack ground-final entries.
-    pub(crate) lagging_since: Option<Duration>,
+    pub(crate) lag: CopyLag,
+    /// What other centers hold of a log that this validator anchors. Its time is monotonic.
+    pub(crate) mirror_progress: Option<MirrorProgress>,
     pub(crate) tree_cache: Arc<TreeCache>,
 }
 

@@ -27,7 +27,7 @@ pub enum PeerMessage {
 pub struct Heartbeat {
     /// Microseconds on the sender's monotonic clock.
     pub sent_at_us: u64,
-    /// `sent_at_us` of the recipient's newest heartbeat on this connection.
+    /// `sent_at_us` of the recipient's newest heartbeat on this connection. A sender whose disk may be old echoes none.
     pub echoed_us: Option<u64>,
     /// Whether a read at the sender waits for the lease, so that the recipient should answer at once.
     pub requests_echo: bool,

@@ -229,6 +229,7 @@ fn create_machine_config(
             .mirror
             .enabled
             .then(|| config.mirror.centers.iter().copied().chain(stored_mirrors).collect()),
+        clock_speed: clock.get_speed(),
         spill_storage: Some(create_spill_storage(directory)),
     }
 }

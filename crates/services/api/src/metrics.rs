@@ -40,17 +40,22 @@ const CENTER_METRICS: &[Metric<CenterOverview>] = &[
     ("center_root_final_entries", "Root-final entries in the current epoch", |center| Some(center.root_final_size)),
     ("center_unavailable_entries", "Root-final entries that no validator serves", |center| center.unavailable_count),
     ("center_mirrored_entries", "Entries of the current epoch that another center holds", |center| {
-        Some(center.mirror.as_ref()?.mirrored_size)
+        center.mirror.as_ref()?.mirrored_size
     }),
     ("center_mirror_up", "1 if another center reports a mirror of the current epoch", |center| {
-        Some(center.mirror.as_ref()?.lag_ms.is_some().into())
+        Some(center.mirror.as_ref()?.mirrored_size.is_some().into())
     }),
     ("center_mirror_lag_seconds", "Wall time by which the best mirror is behind, at most", |center| {
         Some(center.mirror.as_ref()?.lag_ms?.div_ceil(1000))
     }),
     ("center_unmirrored_anchored_entries", "Entries under an anchor that no other center holds", |center| {
-        Some(center.mirror.as_ref()?.unmirrored_anchored_count)
+        center.mirror.as_ref()?.unmirrored_anchored_count
     }),
+    (
+        "center_mirror_anchor_wait_seconds",
+        "Wall time for which the mirrors have lacked an anchor that is due",
+        |center| Some(center.mirror.as_ref()?.anchor_wait_ms? / 1000),
+    ),
     ("center_indexed_entries", "Searchable entries in the current epoch", |center| Some(center.indexed_size)),
     ("center_root_lag_seconds", "Mission age of the oldest entry that is not root-final", |center| {
         Some(center.root_lag_ms? / 1000)

@@ -331,9 +331,10 @@ impl Ground {
                 Output::SourceRequest(log, source, request) => {
                     self.transfers.send_request(context, (log, id, source), request)
                 }
+                Output::CopyJob(job) => self.transfers.schedule_job(context, &self.validators[&id], job),
                 Output::ConsensusChanged => context.schedule_after(0, GroundEvent::PeerConnectionsChanged),
                 Output::LogChanged(log) => {
-                    self.transfers.expedite_replies(context, Some((log, id)));
+                    self.transfers.record_change(context, &self.validators[&id], log);
                     self.schedule_probes(context, id, log)?;
                 }
                 Output::ProverChanged => self.read_unsettled_entries(context, id),

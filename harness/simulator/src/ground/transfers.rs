@@ -1,19 +1,21 @@
 //! Carries the requests with which validators fetch logs from each other.
 //!
-//! A validator polls its sources several times a second, for days of virtual time. So a request takes longer the longer
-//! its log has been unchanged at the requester, and is answered at once when the log changes at either end.
+//! A validator polls its sources several times a second, for days of virtual time. So the job of a mirror that has caught
+//! up is suspended until the log changes. Other polls take longer the more often they repeat without a change at either
+//! end, and are answered at once after one.
 
+use super::disk::LogWriter;
 use super::reader::holds_checkpoint;
 use super::validator::{Input, InstanceId, Validator};
 use super::{Ground, GroundEvent};
 use crate::context::Context;
-use orbital_protocol::{LogId, MissionTime};
+use orbital_protocol::{Checkpoint, LogId, MissionTime};
 use orbital_transfer::{LogRequest, SourceId, SourceReply};
+use orbital_validator_proto::{Job, JobKind};
 use std::collections::BTreeMap;
 
-/// For this time after a change, a request takes only its round trip.
-const PUNCTUAL_DURATION_MS: u64 = 500;
-const IDLE_DELAY_FACTOR: u64 = 15;
+/// After a change, this many requests to one source take only their round trip. Each further one takes 8 times longer.
+const PUNCTUAL_REQUEST_COUNT: u32 = 8;
 const MAX_IDLE_DELAY_MS: u64 = 6 * 3_600_000;
 
 /// A requester has one request per log and source at a time.
@@ -21,39 +23,104 @@ pub(crate) type RequestId = (LogId, InstanceId, SourceId);
 
 #[derive(Default)]
 pub(super) struct Transfers {
+    logs: BTreeMap<LogId, LogTransfers>,
+}
+
+#[derive(Default)]
+struct LogTransfers {
     /// Each with the time of its reply.
-    requests: BTreeMap<RequestId, (LogRequest, MissionTime)>,
-    change_times: BTreeMap<(LogId, InstanceId), MissionTime>,
+    requests: BTreeMap<(InstanceId, SourceId), (LogRequest, MissionTime)>,
+    /// The requests since the last change at either end.
+    request_counts: BTreeMap<(InstanceId, SourceId), u32>,
+    /// The checkpoint of the largest receipt in the log's center.
+    newest_checkpoint: Option<Checkpoint>,
+    /// The events that run them.
+    suspended_jobs: BTreeMap<InstanceId, GroundEvent>,
 }
 
 impl Transfers {
-    pub fn send_request(&mut self, context: &mut Context, id @ (log, requester, _): RequestId, request: LogRequest) {
-        let idle_ms = context.now.get_ms_since(*self.change_times.entry((log, requester)).or_insert(context.now));
-        let delay_ms = (idle_ms.saturating_sub(PUNCTUAL_DURATION_MS) * IDLE_DELAY_FACTOR).min(MAX_IDLE_DELAY_MS);
+    pub fn send_request(
+        &mut self,
+        context: &mut Context,
+        id @ (log, requester, source): RequestId,
+        request: LogRequest,
+    ) {
+        let transfers = self.logs.entry(log).or_default();
+        let request_count = transfers.request_counts.entry((requester, source)).or_default();
+        let idle_count = request_count.checked_sub(PUNCTUAL_REQUEST_COUNT);
+        *request_count += 1;
+        let delay_ms = idle_count.map_or(0, |count| 8u64.saturating_pow(count + 3).min(MAX_IDLE_DELAY_MS));
         let reply_time = compute_reply_time(context, id).add_ms(delay_ms);
         context.schedule_at(reply_time, GroundEvent::SourceReplyDue(id));
-        self.requests.insert(id, (request, reply_time));
+        transfers.requests.insert((requester, source), (request, reply_time));
+    }
+
+    pub fn schedule_job(&mut self, context: &mut Context, validator: &Validator, job: Job<LogWriter>) {
+        let JobKind::Transfer(log) = job.get_kind() else { unreachable!("only the jobs of copies are scheduled here") };
+        let Validator { id, start_count, .. } = *validator;
+        let event =
+            GroundEvent::ValidatorInput { sender: id, recipient: id, start_count, input: Box::new(Input::JobDue(job)) };
+        let transfers = self.logs.entry(log).or_default();
+        if has_caught_up(validator, log, transfers.newest_checkpoint) {
+            transfers.suspended_jobs.insert(id, event);
+        } else {
+            context.schedule_after(0, event);
+        }
+    }
+
+    /// Takes a new receipt, or a new record of the root, for the copy of `log` at `validator`.
+    pub fn record_change(&mut self, context: &mut Context, validator: &Validator, log: LogId) {
+        self.expedite_replies(context, Some((log, validator.id)));
+        let transfers = self.logs.entry(log).or_default();
+        let receipt = validator.get_view().and_then(|view| view.copies[&log].active_branch.receipt.as_ref());
+        let checkpoint = receipt.map(|receipt| receipt.checkpoint);
+        let has_grown = checkpoint.map(|tree| tree.size) > transfers.newest_checkpoint.map(|tree| tree.size);
+        if has_grown {
+            transfers.newest_checkpoint = checkpoint;
+        }
+        let is_affected = |id: &InstanceId| has_grown || (*id == validator.id && !has_caught_up(validator, log, None));
+        for (_, event) in transfers.suspended_jobs.extract_if(.., |id, _| is_affected(id)) {
+            context.schedule_after(0, event);
+        }
     }
 
     /// Takes a change of one log at one validator, or with `None` a change of the conditions.
     pub fn expedite_replies(&mut self, context: &mut Context, change: Option<(LogId, InstanceId)>) {
-        self.change_times.retain(|key, _| change.is_some_and(|change| change != *key));
-        for (&id @ (log, requester, source), (_, reply_time)) in &mut self.requests {
-            let is_affected = change.is_none_or(|(changed_log, validator)| {
-                log == changed_log
-                    && (validator == requester
-                        || (validator.log.center, validator.number) == (source.center, source.number))
-            });
-            if is_affected && compute_reply_time(context, id) < *reply_time {
-                *reply_time = compute_reply_time(context, id);
-                context.schedule_at(*reply_time, GroundEvent::SourceReplyDue(id));
+        let is_affected = |context: &Context, requester: InstanceId, source: SourceId| {
+            let Some((_, changed)) = change else { return true };
+            (changed == requester || (changed.log.center, changed.number) == (source.center, source.number))
+                && context.are_centers_linked(requester.log.center, source.center)
+                && context.conditions.is_validator_online(source.center, source.number)
+        };
+        for (&log, transfers) in &mut self.logs {
+            if change.is_some_and(|(changed_log, _)| changed_log != log) {
+                continue;
+            }
+            transfers.request_counts.retain(|&(requester, source), _| !is_affected(context, requester, source));
+            for (&(requester, source), (_, reply_time)) in &mut transfers.requests {
+                let id = (log, requester, source);
+                if compute_reply_time(context, id) < *reply_time && is_affected(context, requester, source) {
+                    *reply_time = compute_reply_time(context, id);
+                    context.schedule_at(*reply_time, GroundEvent::SourceReplyDue(id));
+                }
             }
         }
     }
 
     pub fn cancel_requests(&mut self, requester: InstanceId) {
-        self.requests.retain(|(_, other, _), _| *other != requester);
+        for transfers in self.logs.values_mut() {
+            transfers.requests.retain(|(other, _), _| *other != requester);
+        }
     }
+}
+
+/// Returns whether the full copy of an active log holds the root's anchor, and has a receipt for `checkpoint`.
+fn has_caught_up(validator: &Validator, log: LogId, checkpoint: Option<Checkpoint>) -> bool {
+    let Some(copy) = validator.get_view().and_then(|view| view.copies.get(&log)) else { return false };
+    let root_log = copy.get_root_log();
+    root_log.status.is_active()
+        && holds_checkpoint(&copy.active_branch.reader, &root_log.get_checkpoint(log))
+        && checkpoint.is_none_or(|checkpoint| copy.active_branch.get_certified_size() >= checkpoint.size)
 }
 
 fn compute_reply_time(context: &Context, (_, requester, source): RequestId) -> MissionTime {
@@ -67,10 +134,11 @@ impl Ground {
         context: &mut Context,
         id @ (log, requester, source): RequestId,
     ) -> anyhow::Result<()> {
-        if self.transfers.requests.get(&id).is_none_or(|(_, reply_time)| *reply_time != context.now) {
+        let requests = &mut self.transfers.logs.entry(log).or_default().requests;
+        if requests.get(&(requester, source)).is_none_or(|(_, reply_time)| *reply_time != context.now) {
             return Ok(());
         }
-        let (request, _) = self.transfers.requests.remove(&id).expect("the request is due");
+        let (request, _) = requests.remove(&(requester, source)).expect("the request is due");
         let reply = self.find_source(context, id).and_then(|server| {
             let response = server.get_view()?.answer_log_request(&self.validators[&requester].key, log, &request);
             Some(SourceReply { key: server.key, response })

@@ -8,8 +8,8 @@ use orbital_protocol::ledger::{ClientMessage, Request, ServerMessage};
 use orbital_protocol::*;
 use orbital_transfer::{LogRequest, SourceId, SourceReply};
 use orbital_validator_proto::{
-    AnswerEncoder, ClientRead, Clocks, CopyKind, Effects, EpochView, Job, LogEffect, NodeConfig, NodeView, PeerMessage,
-    ReadEffects, SubmissionReply, ValidatorKey, ValidatorNode,
+    AnswerEncoder, ClientRead, Clocks, CopyKind, Effects, EpochView, Job, JobKind, LogEffect, NodeConfig, NodeView,
+    PeerMessage, ReadEffects, SubmissionReply, ValidatorKey, ValidatorNode,
 };
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -67,6 +67,8 @@ pub(crate) enum Output {
     SendToGateway(Option<NodeId>, ToGateway),
     Client(ConnectionId, ServerMessage),
     SourceRequest(LogId, SourceId, LogRequest),
+    /// A job for the copy of another center's log. It may be suspended while that log is unchanged.
+    CopyJob(Job<LogWriter>),
     /// An input for this process, after a delay in milliseconds.
     Delayed(u64, Input),
     /// Consensus has started or stopped, which opens or closes the connections to the peers.
@@ -168,6 +170,7 @@ impl Validator {
             progress_delay: Duration::ZERO,
             anchor_grace_ms: ANCHOR_GRACE_MS,
             mirrored_centers: options.has_mirrors.then(Vec::new),
+            clock_speed: 1.0,
             spill_storage: None,
         });
         let node = ValidatorNode::new(config.clone(), genesis, read_clocks(context, log.center));
@@ -351,6 +354,10 @@ impl Step<'_> {
             pending.read.handle_result(result);
         }
         for job in effects.jobs {
+            if matches!(job.get_kind(), JobKind::Transfer(log) if log.center != self.own_log.center) {
+                self.outputs.push(Output::CopyJob(job));
+                continue;
+            }
             match self.context.random.random_range(0..=self.options.validator_jitter_ms) {
                 0 => self.process.node.handle_job_result(job.run_job()),
                 delay_ms => self.outputs.push(Output::Delayed(delay_ms, Input::JobDue(job))),

@@ -6,6 +6,30 @@ use orbital_merkle::MerkleError;
 use orbital_protocol::*;
 use std::sync::Arc;
 
+/// An anchor without a hazardous command waits this many times longer for a mirror: an hour instead of 50 s. Without a
+/// bound, a mirror that grows by one entry at a time could keep a log from the root.
+const ROUTINE_DELAY_FACTOR: u64 = 72;
+
+/// Which anchors the validator may sign.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AnchorLimit {
+    Unlimited,
+    /// Those up to `size`. A larger one that has a hazardous command waits for `max_command_delay_ms` at most.
+    Mirrored {
+        size: u64,
+        max_command_delay_ms: u64,
+    },
+    /// None, because its disk may be old.
+    Suspended,
+}
+
+/// A share that is due, and waits for a mirror.
+#[derive(Clone, Copy)]
+struct MirrorWait {
+    size: u64,
+    start_time: MissionTime,
+}
+
 /// The anchor that this validator works on.
 pub(super) struct Round {
     cut: MissionTime,
@@ -16,13 +40,30 @@ pub(super) struct Round {
     /// `None` before the first share.
     retry_time: Option<MissionTime>,
     retry_delay_ms: u64,
+    mirror_wait: Option<MirrorWait>,
 }
 
 impl Finality {
     /// Returns when to call [`Self::handle_timeout`]. An idle, fully anchored log has no deadline.
     pub fn get_deadline(&self) -> Option<MissionTime> {
         let round = self.round.as_ref()?;
+        if self.anchor_limit == AnchorLimit::Suspended {
+            return None;
+        }
+        if let Some((_, end_time)) = round.mirror_wait.and_then(|wait| self.get_size_limit(wait.start_time)) {
+            return Some(end_time);
+        }
         Some(round.retry_time.unwrap_or(round.cut.max(self.get_idle_time()).min(round.local_cut)))
+    }
+
+    /// It takes effect with the next call of [`Self::handle_timeout`].
+    pub fn set_anchor_limit(&mut self, limit: AnchorLimit) {
+        self.anchor_limit = limit;
+    }
+
+    /// Returns the size of the largest anchor that has been due, whether or not the limit allowed it.
+    pub fn get_due_size(&self) -> u64 {
+        self.due_size
     }
 
     /// Signs the next anchor if it is due, or signs again if no quorum has formed.
@@ -30,6 +71,9 @@ impl Finality {
         self.follow_clock(now);
         if self.round.is_none() {
             self.plan_round(view)?;
+        }
+        if self.anchor_limit == AnchorLimit::Suspended {
+            return Ok(());
         }
         // A busy log is complete up to its last entry's time. An idle one is taken to be complete up to now.
         let is_idle = now >= self.get_idle_time();
@@ -45,23 +89,41 @@ impl Finality {
         if !round.retry_time.map_or(has_reached_cut || now >= round.local_cut, |retry_time| now >= retry_time) {
             return Ok(());
         }
-        round.retry_time = Some(now.add_ms(round.retry_delay_ms));
-        round.retry_delay_ms = round.retry_delay_ms.saturating_mul(2).min(parameters.anchor_interval_ms);
-        let anchored_size = self.anchors.get_anchored_size();
-        let size = match self.closing_size {
-            Some(size) => size,
-            None if has_reached_cut => {
-                // Skipping to the latest periodic cut brings validators with different histories to the same size.
-                let cut = round.cut.max(schedule::round_down(horizon, parameters.anchor_interval_ms));
-                schedule::select_size(view, anchored_size..self.size, cut, parameters).map_err(MerkleError::from)?
-            }
-            None => {
-                let command_size = self.commands.find_hazardous_index(anchored_size).map(|index| index + 1);
-                let local_size = *round.local_size.get_or_insert(self.size);
-                let minimum = if is_idle { self.size } else { command_size.unwrap_or(local_size) };
+        let local_size = if has_reached_cut { None } else { Some(*round.local_size.get_or_insert(self.size)) };
+        let Round { cut, mirror_wait, .. } = *round;
+        let start_time = mirror_wait.map_or(now, |wait| wait.start_time);
+        let max_size = match self.get_size_limit(start_time) {
+            Some((size, end_time)) if now < end_time => size,
+            _ => u64::MAX,
+        };
+        if mirror_wait.is_some_and(|wait| wait.size > max_size) {
+            return Ok(());
+        }
+        let mut size = match (self.closing_size, local_size) {
+            (Some(size), _) => size,
+            (None, None) => self.select_size(view, cut, horizon)?,
+            (None, Some(local_size)) => {
+                let command_index = self.commands.find_hazardous_index(self.anchors.get_anchored_size());
+                let minimum = if is_idle { self.size } else { command_index.map_or(local_size, |index| index + 1) };
                 schedule::select_aligned_size(minimum.min(self.size), self.size)
             }
         };
+        self.due_size = self.due_size.max(size);
+        if size > max_size && has_reached_cut && self.closing_size.is_none() {
+            // A mirror that stays more than one interval behind must not stop all anchors.
+            size = self.select_size(view, cut, view.read_time(max_size).map_err(MerkleError::from)?)?;
+        }
+        let round = self.round.as_mut().expect("the round is due");
+        round.mirror_wait = (size > max_size).then_some(MirrorWait { size, start_time });
+        if round.mirror_wait.is_some() {
+            return Ok(());
+        }
+        round.retry_time = Some(now.add_ms(round.retry_delay_ms));
+        round.retry_delay_ms = round.retry_delay_ms.saturating_mul(2).min(parameters.anchor_interval_ms);
+        self.sign_anchor(view, validator, size)
+    }
+
+    fn sign_anchor(&mut self, view: &dyn LogView, validator: ValidatorId, size: u64) -> Result<(), FinalityError> {
         let checkpoint = Checkpoint::read(view, self.log, size)?;
         let statement = AnchorStatement { checkpoint, is_closing: self.closing_size.is_some() };
         let signature = self.verifier.get_context().sign_bls(&*self.signer, &statement);
@@ -69,10 +131,29 @@ impl Finality {
         self.add_share(view, validator, statement, signature)
     }
 
+    /// Returns the size to sign at `cut`, or at the latest periodic cut up to `horizon`. Skipping to that one brings
+    /// validators with different histories to the same size.
+    fn select_size(&self, view: &dyn LogView, cut: MissionTime, horizon: MissionTime) -> Result<u64, MerkleError> {
+        let parameters = self.get_parameters();
+        let cut = cut.max(schedule::round_down(horizon, parameters.anchor_interval_ms));
+        Ok(schedule::select_size(view, self.anchors.get_anchored_size()..self.size, cut, parameters)?)
+    }
+
+    /// Returns the largest size to sign, and when that limit ends for a share that has waited since `start_time`.
+    fn get_size_limit(&self, start_time: MissionTime) -> Option<(u64, MissionTime)> {
+        let AnchorLimit::Mirrored { size, max_command_delay_ms } = self.anchor_limit else { return None };
+        let end_time = match self.command_cut {
+            Some((index, cut)) if index >= self.anchors.get_anchored_size() => cut.add_ms(max_command_delay_ms),
+            _ => start_time.add_ms(max_command_delay_ms * ROUTINE_DELAY_FACTOR),
+        };
+        Some((size, end_time))
+    }
+
     /// Discards the timers after the clock has stepped back, since they would be late by the size of the step.
     fn follow_clock(&mut self, now: MissionTime) {
         if now.add_ms(self.get_parameters().anchor_delay_ms) < self.last_input_time {
             self.last_commit_time = self.last_commit_time.min(now);
+            self.command_cut = None;
             self.round = None;
         }
         self.last_input_time = now;
@@ -88,12 +169,17 @@ impl Finality {
         if first_index >= self.size || !self.is_anchoring() || self.validator.is_none() {
             return Ok(());
         }
-        let parameters = self.get_parameters();
+        let parameters = &self.get_parameters().clone();
         let mut cut = schedule::compute_cut(view.read_time(first_index)?, parameters.anchor_interval_ms, parameters);
         let mut period_ms = parameters.anchor_interval_ms;
         if let Some(index) = self.commands.find_hazardous_index(first_index) {
             period_ms = parameters.anchor_delay_ms;
-            cut = cut.min(schedule::compute_cut(view.read_time(index)?, period_ms, parameters));
+            let time = view.read_time(index)?;
+            cut = cut.min(schedule::compute_cut(time, period_ms, parameters));
+            if self.command_cut.is_none_or(|(known_index, _)| known_index != index) {
+                let local_time = time.min(self.last_commit_time);
+                self.command_cut = Some((index, schedule::compute_cut(local_time, period_ms, parameters)));
+            }
         }
         if self.closing_size.is_some() {
             cut = MissionTime::ZERO;
@@ -108,7 +194,8 @@ impl Finality {
             (cut, local_cut) = (cut.min(round.cut), local_cut.min(round.local_cut));
         }
         let retry_delay_ms = parameters.anchor_delay_ms;
-        self.round = Some(Round { cut, local_cut, local_size: None, retry_time: None, retry_delay_ms });
+        self.round =
+            Some(Round { cut, local_cut, local_size: None, retry_time: None, retry_delay_ms, mirror_wait: None });
         Ok(())
     }
 

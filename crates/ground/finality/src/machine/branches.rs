@@ -1,6 +1,6 @@
 //! Compares the local branch with certificates from other sources and with the root's anchor, and spreads evidence.
 
-use super::{BranchStatus, Finality, FinalityError, PeerMessage};
+use super::{AnchorLimit, BranchStatus, Finality, FinalityError, PeerMessage};
 use crate::{RootKnowledge, fork_detector::Comparison};
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -23,6 +23,10 @@ impl Finality {
         certificate.verify(self.verifier.get_context(), &self.prover.validators)?;
         if is_matching {
             return self.add_matching_certificate(view, certificate);
+        }
+        if self.anchor_limit == AnchorLimit::Suspended && checkpoint.size > self.get_certified_size() {
+            // It may prove the peers' disks old too, and its holder may not have shown it to them.
+            self.effects.peer_messages.push((None, PeerMessage::Certificate(certificate.clone())));
         }
         self.detector.hold_certificate(certificate);
         self.compare_held_certificates(view)

@@ -5,6 +5,8 @@ mod branches;
 mod governance;
 mod plan_changes;
 
+pub use anchoring::AnchorLimit;
+
 use crate::{
     CommandHistory, CommandIndex, PendingOperations, Prover, RootKnowledge, SpillStorage,
     anchor_pool::AnchorPool,
@@ -79,6 +81,10 @@ pub struct Finality {
     receipt: Option<Receipt>,
     anchors: AnchorPool,
     round: Option<Round>,
+    anchor_limit: AnchorLimit,
+    due_size: u64,
+    /// The index of the first hazardous command that had no anchor, and when its anchor became due.
+    command_cut: Option<(u64, MissionTime)>,
     detector: ForkDetector,
     commands: CommandTracker,
     gateway_entries: GatewayEntryTracker,
@@ -118,6 +124,9 @@ impl Finality {
             receipt: None,
             anchors,
             round: None,
+            anchor_limit: AnchorLimit::Unlimited,
+            due_size: 0,
+            command_cut: None,
             detector: ForkDetector::default(),
             commands: CommandTracker::default(),
             gateway_entries: GatewayEntryTracker::default(),
@@ -151,6 +160,12 @@ impl Finality {
     /// Returns the size of the newest certified anchor, final or not.
     pub fn get_anchored_size(&self) -> u64 {
         self.anchors.get_anchored_size()
+    }
+
+    /// Returns the size of the root's anchor, or of a larger verified certificate that the log has not confirmed.
+    pub fn get_certified_size(&self) -> u64 {
+        let held_size = self.detector.get_largest().map_or(0, |certificate| certificate.get_checkpoint().size);
+        held_size.max(self.prover.log_state.get_size())
     }
 
     pub fn get_command_history(&self, command: &CommandId) -> io::Result<Option<CommandHistory>> {
@@ -298,6 +313,8 @@ impl Finality {
     pub fn list_peer_messages(&self) -> Vec<PeerMessage> {
         let anchors = self.anchors.list_certificates().cloned().map(CheckpointCertificate::Anchor);
         let certificates = anchors.chain(self.receipt.clone().map(CheckpointCertificate::Receipt));
+        let is_suspended = self.anchor_limit == AnchorLimit::Suspended;
+        let certificates = certificates.chain(if is_suspended { self.detector.get_largest().cloned() } else { None });
         self.get_pending_evidence()
             .map(PeerMessage::Evidence)
             .into_iter()

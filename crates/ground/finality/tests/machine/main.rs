@@ -7,4 +7,5 @@ mod command_shares;
 mod commands;
 mod forks;
 mod governance;
+mod mirror_limit;
 mod spill;

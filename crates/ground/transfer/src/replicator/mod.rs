@@ -8,7 +8,8 @@
 //! 4. the largest receipt.
 //!
 //! A log that consensus writes gets only the first, and the tree to which its ledger catches up. Its validator must not
-//! change branches while the epoch is active: it could sign checkpoints on both, and be convicted of the fork.
+//! change branches while the epoch is active: it could sign checkpoints on both, and be convicted of the fork. For such a
+//! log the replicator also reports what the mirrors hold.
 //!
 //! # Driver contract
 //!
@@ -16,11 +17,15 @@
 //! effects before the next call. Answer every request with [`Replicator::handle_reply`], after a timeout too.
 
 mod fetch;
+mod mirror_monitor;
 mod planning;
 mod sources;
 
+pub use mirror_monitor::{MirrorProgress, SURVEY_TIMEOUT};
+
 use crate::{rotation::SourceRotation, *};
 use fetch::{Fetch, FetchGoal};
+use mirror_monitor::MirrorMonitor;
 use orbital_merkle::{CompactRange, MerkleError};
 use orbital_protocol::*;
 use sources::Sources;
@@ -37,6 +42,8 @@ pub struct ReplicatorConfig {
     pub is_member: bool,
     /// Whether the stored log has set a branch aside.
     pub has_orphaned_branch: bool,
+    /// A mirror that has not grown for this time no longer limits anchors. With `None`, none does.
+    pub mirror_stall_timeout: Option<Duration>,
     pub verifier: RootVerifier,
 }
 
@@ -64,7 +71,7 @@ pub struct ReplicatorEffects {
     pub receipt: Option<Arc<Receipt>>,
     /// A verified older root head whose anchor the log holds.
     pub matching_head: Option<Arc<RootSnapshot>>,
-    /// Verified receipts that may contradict the log, for fork detection.
+    /// Verified receipts that may contradict the log, or that a mirror holds beyond its end.
     pub conflicting_receipts: Vec<Arc<Receipt>>,
     pub source_faults: Vec<(SourceId, SourceFault)>,
     /// The step is retried.
@@ -89,6 +96,7 @@ pub struct Replicator {
     defers_repair: bool,
     sources: Sources,
     rotation: SourceRotation,
+    mirrors: MirrorMonitor,
     fetch: Option<Fetch>,
     /// No data is requested before this time.
     resume_at: Option<Duration>,
@@ -102,6 +110,7 @@ impl Replicator {
         Self {
             sources: Sources::new(config.log.center),
             rotation: SourceRotation::new(config.own_center),
+            mirrors: MirrorMonitor::new(config.mirror_stall_timeout),
             config,
             head,
             matching_size: 0,
@@ -120,7 +129,11 @@ impl Replicator {
 
     /// Adds the sources that are not known yet. Their first turns are in this order.
     pub fn handle_sources(&mut self, sources: impl IntoIterator<Item = SourceId>) {
+        let mirror_centers = ledger::list_mirror_centers(&self.head.state.registry, self.config.own_center);
         for source in sources {
+            if self.config.is_member && source.center != self.config.own_center {
+                self.mirrors.add_source(source, mirror_centers.first() == Some(&source.center));
+            }
             self.sources.add_source(source);
             self.rotation.add_source(source);
         }
@@ -155,13 +168,27 @@ impl Replicator {
         self.catch_up_target = target;
     }
 
+    /// Asks the validators of all other centers once for their newest receipt of a log that consensus writes.
+    pub fn start_mirror_survey(&mut self, now: Duration) {
+        self.mirrors.start_survey(now);
+    }
+
+    /// Polls the mirrors until they hold `size` entries, for an anchor that is due.
+    pub fn handle_due_anchor(&mut self, now: Duration, size: u64) {
+        self.mirrors.await_size(now, size);
+    }
+
     /// Takes the answer to the source's request. `None` reports a timeout or a transport error.
     pub fn handle_reply(&mut self, now: Duration, view: &dyn LogView, id: SourceId, reply: Option<SourceReply>) {
         let Some(request) = self.sources.find_source(id).and_then(sources::Source::finish_request) else { return };
         let reply = reply.filter(|reply| request == LogRequest::Summary || reply.response != LogResponse::Unavailable);
         self.rotation.finish_request(now, id, reply.is_some());
         let result = match request {
-            LogRequest::Summary => self.handle_summary(view, id, reply).map_err(TransferError::from),
+            LogRequest::Summary => {
+                let result = self.handle_summary(view, id, reply);
+                self.record_mirror_reply(now, view, id);
+                result.map_err(TransferError::from)
+            }
             LogRequest::MatchingHead => self.handle_older_head(reply).map_err(TransferError::from),
             _ => self.handle_fetch_reply(now, view, id, reply),
         };
@@ -197,13 +224,31 @@ impl Replicator {
         if self.needs_sources() {
             self.effects.requests.extend(self.sources.start_polls(now, self.is_growing()));
         }
+        if self.is_written_by_consensus() {
+            for id in self.mirrors.list_due_sources(now) {
+                if self.sources.is_idle(id) {
+                    self.send_request(now, id, LogRequest::Summary);
+                }
+            }
+        }
         std::mem::take(&mut self.effects)
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
         let poll_at = self.sources.get_poll_deadline(self.is_growing()).filter(|_| self.needs_sources());
         let fetch_at = self.resume_at.or_else(|| self.fetch.as_ref()?.attempt.hedge_at);
-        poll_at.into_iter().chain(fetch_at).min()
+        let mirror_at =
+            self.is_written_by_consensus().then(|| self.mirrors.get_deadline(|id| self.sources.is_idle(id)));
+        [poll_at, fetch_at, mirror_at.flatten()].into_iter().flatten().min()
+    }
+
+    pub fn is_mirror_survey_finished(&self, now: Duration) -> bool {
+        self.mirrors.is_survey_finished(now)
+    }
+
+    /// Returns `None` unless this validator anchors the log, and waits for its mirrors.
+    pub fn compute_mirror_progress(&self, now: Duration) -> Option<MirrorProgress> {
+        if self.is_written_by_consensus() { self.mirrors.compute_progress(now) } else { None }
     }
 
     /// Returns whether, since the root last changed its ruling, the log has once had all that its sources offered.
@@ -215,12 +260,18 @@ impl Replicator {
         self.matching_size >= self.get_log_state().get_size()
     }
 
-    /// Returns an upper bound on the age of the oldest ground-final entry that the log lacks.
-    pub fn compute_lag(&self, now: Duration) -> Duration {
-        match self.get_log_state().status.is_active() || !self.is_settled {
-            true => now.saturating_sub(self.sources.compute_matched_time()),
-            false => Duration::ZERO,
+    /// Returns an upper bound on the age of the oldest ground-final entry that the log lacks. There is none until the
+    /// log has once reached what the origin offers, since it may lack entries from before the start.
+    pub fn compute_lag(&self, now: Duration) -> Option<Duration> {
+        if self.is_complete() {
+            return Some(Duration::ZERO);
         }
+        Some(now.saturating_sub(self.sources.compute_matched_time()?))
+    }
+
+    /// Returns whether the epoch is closed, and the log holds its anchor and all that the sources offer.
+    pub fn is_complete(&self) -> bool {
+        !self.get_log_state().status.is_active() && self.is_settled && self.holds_anchor()
     }
 
     fn get_log_state(&self) -> &LogState {
@@ -229,6 +280,10 @@ impl Replicator {
 
     fn get_anchor(&self) -> Checkpoint {
         self.get_log_state().get_checkpoint(self.config.log)
+    }
+
+    fn is_written_by_consensus(&self) -> bool {
+        self.config.is_member && self.get_log_state().status.is_active()
     }
 
     fn is_growing(&self) -> bool {
@@ -244,8 +299,7 @@ impl Replicator {
 
     /// Returns whether the replicator writes the log, and sources may have more of it.
     fn is_following(&self) -> bool {
-        let is_written_by_consensus = self.config.is_member && self.get_log_state().status.is_active();
-        !is_written_by_consensus && (!self.holds_anchor() || self.may_have_tail())
+        !self.is_written_by_consensus() && (!self.holds_anchor() || self.may_have_tail())
     }
 
     fn needs_sources(&self) -> bool {
@@ -289,6 +343,16 @@ impl Replicator {
         source.record_claim(summary.receipt.as_ref().map_or(0, |receipt| receipt.checkpoint.size));
         source.summary = Some(summary);
         Ok(())
+    }
+
+    fn record_mirror_reply(&mut self, now: Duration, view: &dyn LogView, id: SourceId) {
+        if !self.is_written_by_consensus() || id.center == self.config.own_center {
+            return;
+        }
+        let summary = self.sources.find_source(id).expect("the source had a request").summary.as_ref();
+        self.mirrors.record_reply(now, id, summary.map(|summary| summary.size));
+        let receipt = summary.and_then(|summary| summary.receipt.clone());
+        self.effects.conflicting_receipts.extend(receipt.filter(|receipt| receipt.checkpoint.size > view.get_size()));
     }
 
     fn handle_older_head(&mut self, reply: Option<SourceReply>) -> Result<(), SourceFault> {

@@ -124,7 +124,7 @@ impl Replicator {
         }
     }
 
-    fn send_request(&mut self, now: Duration, id: SourceId, request: LogRequest) {
+    pub(super) fn send_request(&mut self, now: Duration, id: SourceId, request: LogRequest) {
         let source = self.sources.find_source(id).expect("only known sources are selected");
         self.effects.requests.push(source.start_request(now, request));
     }

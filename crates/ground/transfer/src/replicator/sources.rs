@@ -34,7 +34,7 @@ pub(super) struct Source {
     poll_backoff: Backoff,
     fault_backoff: Backoff,
     /// The local log holds everything that the source had certified at this time.
-    matched_at: Duration,
+    matched_at: Option<Duration>,
     /// The oldest claimed size that the local log has not reached, and the time of that claim.
     unmatched_claim: Option<(u64, Duration)>,
 }
@@ -107,7 +107,7 @@ impl Sources {
                 polled_at: None,
                 poll_backoff: Backoff::default(),
                 fault_backoff: Backoff::default(),
-                matched_at: Duration::ZERO,
+                matched_at: None,
                 unmatched_claim: None,
             });
         }
@@ -115,6 +115,10 @@ impl Sources {
 
     pub fn find_source(&mut self, id: SourceId) -> Option<&mut Source> {
         self.list.iter_mut().find(|source| source.id == id)
+    }
+
+    pub fn is_idle(&self, id: SourceId) -> bool {
+        self.list.iter().any(|source| source.id == id && source.is_idle())
     }
 
     pub fn has_request(&self, request: &LogRequest) -> bool {
@@ -169,16 +173,16 @@ impl Sources {
     pub fn match_claims(&mut self, certified_size: u64) {
         for source in &mut self.list {
             if let Some((_, claimed_at)) = source.unmatched_claim.take_if(|(size, _)| *size <= certified_size) {
-                source.matched_at = claimed_at;
+                source.matched_at = Some(claimed_at);
             }
         }
     }
 
     /// Returns the newest time at which an honest validator of the origin had certified nothing that is missing here.
-    pub fn compute_matched_time(&self) -> Duration {
+    pub fn compute_matched_time(&self) -> Option<Duration> {
         let origins = self.list.iter().filter(|source| source.id.center == self.origin);
         let mut times: Vec<_> = origins.map(|source| source.matched_at).collect();
         times.sort();
-        times.get(compute_quorum_size(times.len()).saturating_sub(1)).copied().unwrap_or_default()
+        times.get(compute_quorum_size(times.len()).saturating_sub(1)).copied().flatten()
     }
 }

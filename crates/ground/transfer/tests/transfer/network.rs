@@ -10,7 +10,8 @@ pub const LOG: LogId = TestFleet::LOG;
 pub const CLIENT: PrincipalId = PrincipalId(1);
 /// Three chunks.
 pub const LONG_SUBMISSION_COUNT: u64 = 1_500;
-const ROUND_TRIP: Duration = Duration::from_millis(80);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+pub const ROUND_TRIP: Duration = Duration::from_millis(80);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Takes a validator's number and honest response. Returns the response with its delay, or `None` for silence.
@@ -58,7 +59,14 @@ impl Network {
         let (own_center, source_count) = if matches!(role, Role::Mirror) { (NodeId(1002), 7) } else { (LOG.center, 6) };
         let (head, is_member) = (fleet.genesis.create_snapshot(), matches!(role, Role::Member));
         let verifier = fleet.create_verifier();
-        let config = ReplicatorConfig { log: LOG, own_center, is_member, has_orphaned_branch: false, verifier };
+        let config = ReplicatorConfig {
+            log: LOG,
+            own_center,
+            is_member,
+            has_orphaned_branch: false,
+            mirror_stall_timeout: Some(STALL_TIMEOUT),
+            verifier,
+        };
         let mut replicator = Replicator::new(config, Arc::new(head.clone()));
         replicator.handle_sources(
             (1..=source_count).map(|number| SourceId { center: LOG.center, number: ValidatorId(number) }),

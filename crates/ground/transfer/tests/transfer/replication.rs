@@ -17,7 +17,10 @@ fn measure_largest_lag(network: &mut Network) -> Duration {
         network.run_for(step);
         let certified_size = network.receipt.as_ref().map_or(0, |receipt| receipt.checkpoint.size);
         let lag = step * ((log.get_size() - certified_size) / 4) as u32;
-        assert!(lag <= network.replicator.compute_lag(network.now), "the reported lag is below {lag:?}");
+        assert!(
+            network.replicator.compute_lag(network.now).is_none_or(|bound| lag <= bound),
+            "the reported lag is below {lag:?}"
+        );
         largest_lag = largest_lag.max(lag);
     }
     network.run_for(SETTLING_TIME);
@@ -155,8 +158,19 @@ fn fetch_a_partly_lost_epoch_with_the_head_that_proves_it() {
 fn report_a_growing_lag_while_only_two_sources_answer() {
     let mut network = Network::new(Role::Mirror);
     network.run_for(SETTLING_TIME);
-    assert!(network.replicator.compute_lag(network.now) < Duration::from_secs(1));
+    assert!(network.replicator.compute_lag(network.now).unwrap() < Duration::from_secs(1));
     network.sources.retain(|number, _| *number <= 2);
     network.run_for(SETTLING_TIME);
-    assert!(network.replicator.compute_lag(network.now) >= SETTLING_TIME);
+    assert!(network.replicator.compute_lag(network.now).unwrap() >= SETTLING_TIME);
+}
+
+#[test]
+fn report_no_lag_bound_until_a_restarted_mirror_has_caught_up() {
+    let mut network = Network::new(Role::Mirror);
+    network.set_logs(1..=7, &network.extend_log(&MemoryLog::default(), LONG_SUBMISSION_COUNT, 0));
+    network.filter = Box::new(|_, response| Some((Duration::from_secs(2), response)));
+    network.run_for(Duration::from_secs(5));
+    assert_eq!(network.replicator.compute_lag(network.now), None);
+    network.run_for(SETTLING_TIME);
+    assert!(network.replicator.compute_lag(network.now).unwrap() < Duration::from_secs(5));
 }

@@ -46,20 +46,13 @@ fn create_filter(log: Rc<RefCell<MemoryLog>>, faulty_numbers: &'static [u8], str
         let delay_ms = match answer {
             Answer::WholeChunk(delay_ms) => delay_ms,
             Answer::OneRecord(delay_ms) => {
-                truncate_chunk(chunk, &log.borrow());
+                **chunk = chunk.request.read_limited_chunk(&*log.borrow(), 1).unwrap();
                 delay_ms
             }
             Answer::Silence => return None,
         };
         Some((Duration::from_millis(delay_ms), response))
     })
-}
-
-fn truncate_chunk(chunk: &mut RecordChunk, log: &MemoryLog) {
-    let Some(second) = chunk.records.get(1) else { return };
-    chunk.successor = second.create_leaf(second.first_index);
-    chunk.suffix = CompactRange::read(log, second.first_index + 1, chunk.request.tree_size).unwrap();
-    chunk.records.truncate(1);
 }
 
 /// Each chunk has four submissions.

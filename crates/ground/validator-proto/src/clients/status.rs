@@ -1,10 +1,11 @@
 //! A validator's own account of its state.
 
-use crate::{BranchReader, Clocks, EpochView, NodeView};
+use crate::{BranchReader, Clocks, EpochView, NodeView, view::CopyLag};
 use orbital_protocol::{
     EpochStatus, ValidatorId,
     ledger::{MirrorStatus, ValidatorStatus},
 };
+use std::time::Duration;
 
 /// Describes the newest epoch that this validator is a member of, or else the newest one.
 pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: Clocks) -> ValidatorStatus {
@@ -15,6 +16,11 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
         log,
         size: store.get_complete_size(),
         lag_ms: None,
+    });
+    let own_mirror = epoch.mirror_progress.map(|progress| MirrorStatus {
+        log: epoch.log,
+        size: progress.confirmed_size,
+        lag_ms: Some(progress.unconfirmed_since.map_or(0, |since| measure_elapsed_ms(since, clocks))),
     });
     ValidatorStatus {
         log: epoch.log,
@@ -29,7 +35,11 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
         anchored_size: epoch.anchored_size,
         is_forked: prover.get_knowledge().evidence.is_some() || matches!(root_log.status, EpochStatus::Forked { .. }),
         available_disk_bytes: None,
-        mirrors: full_copies.map(|copy| describe_mirror(copy, clocks)).chain(control_copies).collect(),
+        mirrors: full_copies
+            .map(|copy| describe_mirror(copy, clocks))
+            .chain(control_copies)
+            .chain(own_mirror)
+            .collect(),
     }
 }
 
@@ -41,8 +51,14 @@ fn describe_mirror<Reader: BranchReader>(copy: &EpochView<Reader>, clocks: Clock
     MirrorStatus {
         log: copy.log,
         size: if has_lost { matching_size } else { matching_size.max(certified_size) },
-        lag_ms: Some(
-            copy.lagging_since.map_or(0, |since| clocks.monotonic_time.saturating_sub(since).as_millis() as u64),
-        ),
+        lag_ms: Some(match copy.lag {
+            CopyLag::Unknown => MirrorStatus::UNKNOWN_LAG_MS,
+            CopyLag::Since(since) => measure_elapsed_ms(since, clocks),
+            CopyLag::Complete => 0,
+        }),
     }
+}
+
+fn measure_elapsed_ms(since: Duration, clocks: Clocks) -> u64 {
+    clocks.monotonic_time.saturating_sub(since).as_millis() as u64
 }

@@ -1,6 +1,9 @@
 //! A running ledger with its peers: connections, heartbeats and the read lease.
 
-use super::lease::Lease;
+use super::{
+    disk_check::{DiskCheck, SurveyResult},
+    lease::Lease,
+};
 use crate::{
     Clocks, Effects, EpochLog, Heartbeat, InputRejection, LogEffect, NodeFailure, PeerMessage, root::RootOutput,
     view::ConsensusStatus,
@@ -13,6 +16,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 const MAX_SILENT_INTERVAL_COUNT: u32 = 50;
 /// The least time between two rounds of heartbeats that waiting reads cause.
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+/// Without periodic heartbeats, a validator that may not sign asks its peers for theirs at this interval.
+const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETIRED_PROCESS_COUNT: usize = 8;
 
 struct PeerLink {
@@ -36,6 +41,7 @@ pub(crate) struct Consensus<Log, Ticket> {
     clocks: Clocks,
     snapshot: Arc<RootSnapshot>,
     lease: Lease,
+    disk_check: DiskCheck,
     heartbeat_interval: Option<Duration>,
     heartbeat_sent_at: Duration,
     renewal_allowed_at: Duration,
@@ -59,6 +65,7 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
             clocks,
             snapshot: root.snapshot.clone(),
             lease: Lease::new(members.len()),
+            disk_check: DiskCheck::Pending,
             heartbeat_interval,
             heartbeat_sent_at: clocks.monotonic_time,
             renewal_allowed_at: Duration::ZERO,
@@ -79,6 +86,42 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
         self.ledger.set_registry(root.client_registry.clone());
         if self.snapshot.state.chain.logs[&self.log].status == EpochStatus::Closing {
             self.ledger.begin_closing();
+        }
+    }
+
+    /// While this is false, no message may pass between the ledger and its peers.
+    pub fn may_sign(&self) -> bool {
+        self.disk_check.may_sign()
+    }
+
+    pub fn check_disk(&mut self, survey: SurveyResult, effects: &mut Effects<Log, Ticket>) {
+        let previous = self.disk_check;
+        if previous == DiskCheck::Final {
+            return;
+        }
+        let get_checked_size = |peer: &PeerState| {
+            let heartbeat = peer.link.as_ref()?.newest_heartbeat?;
+            heartbeat.echoed_us.is_some().then_some(heartbeat.log_size)
+        };
+        let peer_sizes: Vec<_> = self.peers.iter().map(get_checked_size).collect();
+        let size = self.ledger.get_status().size;
+        self.disk_check = previous.compute_next_state(survey, size, &peer_sizes);
+        if self.disk_check == DiskCheck::Failed && previous != DiskCheck::Failed {
+            tracing::error!(
+                log = %self.log,
+                size,
+                certified_size = survey.certified_size,
+                "the disk lacks certified entries; signing nothing until peers that hold them connect, or governance replaces the validators"
+            );
+        }
+        if self.may_sign() && !previous.may_sign() {
+            for peer in self.list_peers() {
+                // As after a new connection, the ledger repeats what was dropped.
+                if self.peers[peer.get_index()].link.is_some() {
+                    self.ledger.set_peer_connected(peer, true);
+                    self.send_heartbeat(peer, true, effects);
+                }
+            }
         }
     }
 
@@ -148,6 +191,10 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
 
     pub fn send_due_heartbeats(&mut self, effects: &mut Effects<Log, Ticket>) {
         let now = self.clocks.monotonic_time;
+        if self.get_disk_check_time().is_some_and(|time| time <= now) {
+            self.heartbeat_sent_at = now;
+            self.renew_lease(effects);
+        }
         let Some(interval) = self.heartbeat_interval.filter(|interval| self.heartbeat_sent_at + *interval <= now)
         else {
             return;
@@ -164,7 +211,7 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
 
     pub fn get_deadline(&self) -> Option<Duration> {
         let heartbeat_at = self.heartbeat_interval.map(|interval| self.heartbeat_sent_at + interval);
-        self.ledger.get_deadline().into_iter().chain(heartbeat_at).min()
+        self.ledger.get_deadline().into_iter().chain(heartbeat_at).chain(self.get_disk_check_time()).min()
     }
 
     /// `read_head` is the head that reads use, which can lag behind the node's.
@@ -176,7 +223,12 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
             tracing::info!(log = %self.log, mode = ?status.mode, view = status.view, leader, size = status.size, "consensus");
         }
         let lease_end = self.lease.compute_end(status.size, read_head.head.header.get_position());
-        ConsensusStatus { view: status.view, leader: status.leader, lease_end: lease_end.filter(|_| status.is_ready()) }
+        let lease_end = if status.is_ready() && self.may_sign() { lease_end } else { None };
+        ConsensusStatus { view: status.view, leader: status.leader, lease_end }
+    }
+
+    fn get_disk_check_time(&self) -> Option<Duration> {
+        (!self.may_sign() && self.heartbeat_interval.is_none()).then(|| self.heartbeat_sent_at + DISK_CHECK_INTERVAL)
     }
 
     fn list_peers(&self) -> impl Iterator<Item = ValidatorId> + use<Log, Ticket> {
@@ -190,9 +242,10 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
 
     fn send_heartbeat(&self, peer: ValidatorId, requests_echo: bool, effects: &mut Effects<Log, Ticket>) {
         let Some(link) = &self.peers[peer.get_index()].link else { return };
+        let echoed_heartbeat = if self.may_sign() { link.newest_heartbeat } else { None };
         let heartbeat = Heartbeat {
             sent_at_us: self.clocks.lease_time.as_micros() as u64,
-            echoed_us: link.newest_heartbeat.map(|heartbeat| heartbeat.sent_at_us),
+            echoed_us: echoed_heartbeat.map(|heartbeat| heartbeat.sent_at_us),
             requests_echo,
             log_size: self.ledger.get_status().size,
             head_position: self.snapshot.head.header.get_position(),

@@ -5,7 +5,7 @@ use crate::{
     clients::{IndexQuery, ReadOutcome, describe_storage_failure},
     job::Stage,
 };
-use orbital_finality::{BranchStatus, Effects, Finality, FinalityError, Prover, RootKnowledge};
+use orbital_finality::{AnchorLimit, BranchStatus, Effects, Finality, FinalityError, Prover, RootKnowledge};
 use orbital_merkle::MerkleError;
 use orbital_protocol::{
     ledger::{MAX_LOCATION_COUNT, Refusal},
@@ -67,6 +67,8 @@ pub(crate) struct FinalityOutput {
     /// The newest head, if the log holds its anchor.
     pub matching_head: Option<Arc<RootSnapshot>>,
     pub anchored_size: u64,
+    pub due_anchor_size: u64,
+    pub certified_size: u64,
     pub deadline: Option<MissionTime>,
     /// The monotonic time at which to repeat a failed read.
     pub retry_at: Option<Duration>,
@@ -207,6 +209,8 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             revocations: self.machine.get_pending_operations().list_revocations().cloned().collect(),
             matching_head: is_matching.then(|| self.machine.get_snapshot().clone()),
             anchored_size: self.machine.get_anchored_size(),
+            due_anchor_size: self.machine.get_due_size(),
+            certified_size: self.machine.get_certified_size(),
             deadline: self.machine.get_deadline().filter(|_| output.retry_at.is_none()),
             ..output
         }
@@ -214,7 +218,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
 }
 
 impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
-    type Context = (Arc<RootSnapshot>, Progress<Reader>);
+    type Context = (Arc<RootSnapshot>, Progress<Reader>, AnchorLimit);
     type Input = FinalityInput;
     type Output = FinalityOutput;
 
@@ -222,11 +226,12 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
     fn process_inputs(
         &mut self,
         clocks: Clocks,
-        (head, progress): Self::Context,
+        (head, progress, anchor_limit): Self::Context,
         inputs: Vec<FinalityInput>,
     ) -> FinalityOutput {
         let now = clocks.mission_time;
         self.add_progress(progress);
+        self.machine.set_anchor_limit(anchor_limit);
         let mut results = vec![
             self.machine.handle_snapshot(&self.reader, now, head),
             self.report_progress(now),

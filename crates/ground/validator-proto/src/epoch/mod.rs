@@ -1,6 +1,7 @@
 //! One log of the center, or the full mirror of another center's. It joins consensus, finality and transfer.
 
 mod consensus;
+mod disk_check;
 mod finality;
 mod lease;
 mod transfer;
@@ -11,17 +12,20 @@ pub use transfer::log_source_fault;
 pub(crate) use transfer::{TransferInput, TransferStage};
 
 use crate::{
+    gateway_survey::SurveyPhase,
     job::{Origin, StageResult, StageSlot, Work},
     root::RootOutput,
+    view::CopyLag,
     *,
 };
 use consensus::Consensus;
+use disk_check::SurveyResult;
 use finality::Progress;
-use orbital_finality::{Prover, RootKnowledge};
+use orbital_finality::{AnchorLimit, Prover, RootKnowledge};
 use orbital_ledger::{AppendedBatch, Effect, Ledger, LedgerConfig, LedgerError, SharedSubmission, WalRecord};
 use orbital_protocol::{ledger::Refusal, *};
 use std::{sync::Arc, time::Duration};
-use transfer::TransferEvent;
+use transfer::{TransferContext, TransferEvent};
 
 /// The most inputs of one peer, or of all clients, that wait for the finality stage.
 const MAX_QUEUED_INPUT_COUNT: usize = 256;
@@ -43,6 +47,13 @@ pub(crate) struct Epoch<Log: EpochLog, Ticket> {
     progress: Progress<Log::Reader>,
     finality_deadline: Deadline,
     transfer_deadline: Option<Duration>,
+    /// Whether the first finality job, which reads the log's control entries, has finished.
+    pub is_indexed: bool,
+    mirror_survey: SurveyPhase,
+    survey_result: SurveyResult,
+    /// The last one that the finality stage was given.
+    anchor_limit: AnchorLimit,
+    due_anchor_size: u64,
     /// The last one that the transfer stage was given.
     catch_up_target: Option<Checkpoint>,
     /// The ledger has refused records since the last transfer job started.
@@ -75,7 +86,8 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             consensus: None,
             is_disk_full: false,
             settled_record: None,
-            lagging_since: None,
+            lag: CopyLag::Unknown,
+            mirror_progress: None,
             tree_cache: Arc::default(),
         });
         let mut epoch = Self {
@@ -87,6 +99,11 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             progress: Progress { new_branch: None, end, control_leaves: None, receipt },
             finality_deadline: Deadline { monotonic_time: None, mission_time: None },
             transfer_deadline: None,
+            is_indexed: false,
+            mirror_survey: SurveyPhase::NotStarted,
+            survey_result: SurveyResult::default(),
+            anchor_limit: AnchorLimit::Suspended,
+            due_anchor_size: 0,
             catch_up_target: None,
             has_refused_records: false,
             fetched_records: None,
@@ -181,12 +198,14 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
         effects: &mut Effects<Log, Ticket>,
     ) {
         let reply = match &mut self.writer {
-            WriterState::Consensus(consensus) if self.view.prover.is_acknowledging() => match self.view.is_disk_full {
-                true => {
-                    SubmissionReply::create_refusal(&submission, Refusal::StorageFailure("the disk is full".into()))
+            WriterState::Consensus(consensus) if self.view.prover.is_acknowledging() && consensus.may_sign() => {
+                match self.view.is_disk_full {
+                    true => {
+                        SubmissionReply::create_refusal(&submission, Refusal::StorageFailure("the disk is full".into()))
+                    }
+                    false => return consensus.ledger.handle_submission(ticket, submission),
                 }
-                false => return consensus.ledger.handle_submission(ticket, submission),
-            },
+            }
             _ => SubmissionReply::Lookup(submission),
         };
         effects.replies.push((ticket, reply));
@@ -223,6 +242,12 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
         if let Some(head) = output.matching_head {
             self.adopt_matching_head(head);
         }
+        self.is_indexed = true;
+        self.survey_result.certified_size = output.certified_size;
+        if output.due_anchor_size > self.due_anchor_size && self.view.mirror_progress.is_some() {
+            self.transfer.request_job();
+        }
+        self.due_anchor_size = output.due_anchor_size;
         if self.view.anchored_size != output.anchored_size {
             self.edit_view().anchored_size = output.anchored_size;
         }
@@ -260,8 +285,28 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             effects.log_effects.push((log, LogEffect::CloseSources));
         }
         self.transfer_deadline = output.deadline;
+        if output.is_mirror_survey_finished {
+            self.mirror_survey = SurveyPhase::Finished;
+        }
         let view = self.edit_view();
-        (view.settled_record, view.lagging_since) = (output.settled_record, output.lagging_since);
+        view.settled_record = output.settled_record;
+        view.lag = output.lag;
+        view.mirror_progress = output.mirror_progress;
+    }
+
+    /// Asks the mirrors once the gateways, which supply their addresses, can be heard.
+    pub fn advance_survey(&mut self, gateway_survey: SurveyPhase) {
+        if self.survey_result.is_finished || gateway_survey == SurveyPhase::NotStarted || self.get_consensus().is_err()
+        {
+            return;
+        }
+        if self.mirror_survey == SurveyPhase::NotStarted {
+            self.mirror_survey = SurveyPhase::Running;
+            self.transfer.push_input(Origin::Local, TransferInput::StartMirrorSurvey);
+        }
+        let has_unread_receipt = self.finality.count_inputs(Origin::Local) > 0;
+        self.survey_result.is_finished =
+            [gateway_survey, self.mirror_survey] == [SurveyPhase::Finished; 2] && !has_unread_receipt;
     }
 
     pub fn poll_effects(&mut self, clocks: Clocks, head: &Arc<RootSnapshot>, effects: &mut Effects<Log, Ticket>) {
@@ -275,6 +320,15 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             tracing::error!(%log, "consensus stopped: {error}");
             self.stop_consensus(effects);
         }
+        if let WriterState::Consensus(consensus) = &mut self.writer {
+            let anchor_size = head.state.chain.logs.get(&log).map_or(0, LogState::get_size);
+            let certified_size = self.survey_result.certified_size.max(anchor_size);
+            consensus.check_disk(SurveyResult { certified_size, ..self.survey_result }, effects);
+        }
+        if self.anchor_limit != self.compute_anchor_limit() {
+            self.anchor_limit = self.compute_anchor_limit();
+            self.finality.request_job();
+        }
         let is_due = |deadline: Option<Duration>| deadline.is_some_and(|deadline| deadline <= clocks.monotonic_time);
         let Deadline { monotonic_time, mission_time } = self.finality_deadline;
         if is_due(monotonic_time) || mission_time.is_some_and(|deadline| deadline <= clocks.mission_time) {
@@ -282,7 +336,8 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
         }
         if self.finality.is_job_due() {
             self.finality_deadline = Deadline { monotonic_time: None, mission_time: None };
-            let job = self.finality.start_job(clocks, (head.clone(), std::mem::take(&mut self.progress)));
+            let job =
+                self.finality.start_job(clocks, (head.clone(), std::mem::take(&mut self.progress), self.anchor_limit));
             effects.jobs.push(Job(Work::Finality(log, job)));
         }
         let target = self.get_consensus().ok().and_then(|consensus| consensus.ledger.get_catch_up_target());
@@ -296,9 +351,9 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
                 .get_fetched_end()
                 .filter(|_| !has_refused_records)
                 .unwrap_or(self.view.active_branch.reader.get_size());
-            effects
-                .jobs
-                .push(Job(Work::Transfer(log, self.transfer.start_job(clocks, (self.view.clone(), size, target)))));
+            let context =
+                TransferContext { epoch: self.view.clone(), size, target, due_anchor_size: self.due_anchor_size };
+            effects.jobs.push(Job(Work::Transfer(log, self.transfer.start_job(clocks, context))));
         }
     }
 
@@ -314,6 +369,19 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
         Deadline { monotonic_time, ..self.finality_deadline }
     }
 
+    fn compute_anchor_limit(&self) -> AnchorLimit {
+        let may_sign = match &self.writer {
+            WriterState::Unused(_) | WriterState::AwaitingWal(_) => false,
+            WriterState::Consensus(consensus) => consensus.may_sign(),
+            WriterState::Transfer => true,
+        };
+        match self.view.mirror_progress.and_then(|progress| progress.anchor_limit) {
+            _ if !may_sign => AnchorLimit::Suspended,
+            Some(size) => AnchorLimit::Mirrored { size, max_command_delay_ms: self.config.get_max_command_delay_ms() },
+            None => AnchorLimit::Unlimited,
+        }
+    }
+
     fn poll_consensus(&mut self, clocks: Clocks, effects: &mut Effects<Log, Ticket>) -> Result<(), LedgerError> {
         let (log, report_at) = (self.view.log, clocks.monotonic_time + self.config.progress_delay);
         while let WriterState::Consensus(consensus) = &mut self.writer
@@ -321,6 +389,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
         {
             let mut push_effect = |effect| effects.log_effects.push((log, effect));
             match effect {
+                Effect::Send { .. } | Effect::Broadcast(_) if !consensus.may_sign() => {}
                 Effect::Send { recipient, message } => {
                     push_effect(LogEffect::Send(Some(recipient), PeerMessage::Ledger(message)))
                 }

@@ -1,6 +1,8 @@
 //! The stage that runs one [`Replicator`], stores what the sources send, and rolls back a branch that has lost a fork.
 
-use crate::{Branch, Clocks, EpochLog, EpochView, LogEffect, NodeConfig, job::Stage, storage::list_branches};
+use crate::{
+    Branch, Clocks, EpochLog, EpochView, LogEffect, NodeConfig, job::Stage, storage::list_branches, view::CopyLag,
+};
 use orbital_ledger::AppendedBatch;
 use orbital_merkle::{CompactRange, SourceError};
 use orbital_protocol::*;
@@ -15,11 +17,20 @@ pub(crate) enum TransferInput<Log> {
     /// Consensus will never write the log again.
     Writer(Log),
     Reply(SourceId, Option<SourceReply>),
+    StartMirrorSurvey,
     /// Fetch the records that extend `start` to `end`. It replaces an unfinished repair.
     Damage {
         start: CompactRange,
         end: Checkpoint,
     },
+}
+
+pub(crate) struct TransferContext<Reader> {
+    pub epoch: Arc<EpochView<Reader>>,
+    /// This field and the next are the arguments of [`Replicator::handle_catch_up_target`].
+    pub size: u64,
+    pub target: Option<Checkpoint>,
+    pub due_anchor_size: u64,
 }
 
 pub(crate) enum TransferEvent<Reader> {
@@ -42,7 +53,9 @@ pub(crate) enum TransferEvent<Reader> {
 pub(crate) struct TransferOutput<Reader> {
     pub events: Vec<TransferEvent<Reader>>,
     pub settled_record: Option<EpochRecord>,
-    pub lagging_since: Option<Duration>,
+    pub lag: CopyLag,
+    pub mirror_progress: Option<MirrorProgress>,
+    pub is_mirror_survey_finished: bool,
     pub deadline: Option<Duration>,
 }
 
@@ -68,6 +81,7 @@ impl<Log: EpochLog> TransferStage<Log> {
             own_center: config.center,
             is_member: epoch.own_id.is_some(),
             has_orphaned_branch: !epoch.orphaned_branches.is_empty(),
+            mirror_stall_timeout: config.get_mirror_stall_timeout(),
             verifier: config.verifier.clone(),
         };
         Self {
@@ -187,21 +201,21 @@ impl<Log: EpochLog> TransferStage<Log> {
 }
 
 impl<Log: EpochLog> Stage for TransferStage<Log> {
-    /// The last two fields are the arguments of [`Replicator::handle_catch_up_target`].
-    type Context = (Arc<EpochView<Log::Reader>>, u64, Option<Checkpoint>);
+    type Context = TransferContext<Log::Reader>;
     type Input = TransferInput<Log>;
     type Output = TransferOutput<Log::Reader>;
 
     fn process_inputs(
         &mut self,
         clocks: Clocks,
-        (epoch, size, target): Self::Context,
+        TransferContext { epoch, size, target, due_anchor_size }: Self::Context,
         inputs: Vec<Self::Input>,
     ) -> Self::Output {
         let now = clocks.monotonic_time - self.started_at;
         self.machine.handle_sources(self.list_sources(&epoch));
         self.machine.handle_head(now, &self.reader, epoch.get_head().clone(), epoch.get_matching_size());
         self.machine.handle_catch_up_target(now, size, target);
+        self.machine.handle_due_anchor(now, due_anchor_size);
         // A reply that was queued before the writer is handled under the newer head too.
         let (writers, others): (Vec<_>, _) =
             inputs.into_iter().partition(|input| matches!(input, TransferInput::Writer(_)));
@@ -209,6 +223,7 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
             match input {
                 TransferInput::Writer(writer) => self.writer = Some(writer),
                 TransferInput::Reply(source, reply) => self.machine.handle_reply(now, &self.reader, source, reply),
+                TransferInput::StartMirrorSurvey => self.machine.start_mirror_survey(now),
                 TransferInput::Damage { start, end } => self.machine.handle_damage(now, start, end),
             }
             self.apply_effects(now, &epoch);
@@ -217,13 +232,23 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
         if self.machine.holds_anchor() {
             self.events.push(TransferEvent::MatchingHead(epoch.get_head().clone()));
         }
-        let (record, lag) = (&epoch.prover.get_record().record, self.machine.compute_lag(now));
+        let record = &epoch.prover.get_record().record;
         self.report_missing_anchor(now, record);
-        let is_complete = !record.status.is_active() && self.machine.is_settled();
+        let lag = match self.machine.compute_lag(now) {
+            _ if self.machine.is_complete() => CopyLag::Complete,
+            Some(lag) => CopyLag::Since(clocks.monotonic_time - lag),
+            None => CopyLag::Unknown,
+        };
+        let mirror_progress = self.machine.compute_mirror_progress(now).map(|progress| MirrorProgress {
+            unconfirmed_since: progress.unconfirmed_since.map(|time| self.started_at + time),
+            ..progress
+        });
         TransferOutput {
             events: std::mem::take(&mut self.events),
             settled_record: self.machine.is_settled().then(|| record.clone()),
-            lagging_since: (!is_complete).then(|| clocks.monotonic_time - lag),
+            lag,
+            mirror_progress,
+            is_mirror_survey_finished: self.machine.is_mirror_survey_finished(now),
             deadline: self.machine.get_deadline().map(|deadline| self.started_at + deadline),
         }
     }

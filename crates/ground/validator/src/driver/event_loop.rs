@@ -146,7 +146,7 @@ impl Driver {
                     node.driver.send_event(move |driver| driver.machine.handle_source_reply(log, source, reply));
                 });
             }
-            (LogEffect::CloseSources, _) => self.node.get_epoch(log).source_links.close_connections(),
+            (LogEffect::CloseSources, _) => self.node.get_epoch(log).source_links.close_connections(&self.node),
             (LogEffect::Repair(records), _) => self.node.get_epoch(log).maintenance.deliver_repair(records),
             (_, None) => unreachable!("consensus does not run for {log}"),
             (LogEffect::Send(peer, message), Some((mesh, _))) => {

@@ -172,7 +172,7 @@ impl ControlCopy {
                 exchanges.spawn(async move { (source, links.send_request(&node, source, request).await) });
             }
             if follower.get_deadline().is_none() {
-                links.close_connections();
+                links.close_connections(node);
             }
         }
     }

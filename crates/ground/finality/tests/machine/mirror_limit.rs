@@ -1,0 +1,96 @@
+//! An anchor at a gateway becomes root-final even if its center is destroyed right afterwards.
+
+use crate::branch::*;
+use orbital_finality::*;
+use orbital_protocol::*;
+
+fn set_limit(branch: &mut Branch, limit: AnchorLimit) {
+    branch.apply_input(|machine, log, now| {
+        machine.set_anchor_limit(limit);
+        machine.handle_timeout(log, now)
+    });
+}
+
+fn set_mirrored_size(branch: &mut Branch, size: u64) {
+    set_limit(branch, AnchorLimit::Mirrored { size, max_command_delay_ms: 50_000 });
+}
+
+/// Two faulty validators can make an anchor of any three shares.
+fn get_largest_share_size(branch: &Branch) -> u64 {
+    let get_size = |(_, message): &(_, PeerMessage)| match message {
+        PeerMessage::Share { statement, .. } => statement.checkpoint.size,
+        _ => 0,
+    };
+    branch.broadcasts.iter().map(get_size).max().unwrap_or(0)
+}
+
+fn run_until_deadline(branch: &mut Branch) {
+    branch.now = branch.nodes[0].machine.get_deadline().unwrap();
+    branch.apply_input(|machine, log, now| machine.handle_timeout(log, now));
+}
+
+#[test]
+fn anchor_every_interval_and_no_entry_that_the_mirror_lacks() {
+    for lag_step_count in [1, 100] {
+        let mut branch = Branch::new(&create_fleet(), &ALL);
+        let mut sizes = vec![0; lag_step_count];
+        set_mirrored_size(&mut branch, 0);
+        for step in 0..400 {
+            sizes.push(branch.commit_action(20 * (step as u64 + 1), "load") + 1);
+            assert!(get_largest_share_size(&branch) <= sizes[step]);
+            set_mirrored_size(&mut branch, sizes[step]);
+        }
+        assert_eq!(branch.list_anchors().len(), (400 - lag_step_count) / 30);
+    }
+}
+
+#[test]
+fn anchor_a_mirrored_command_without_delay() {
+    let mut branch = Branch::new(&create_fleet(), &ALL);
+    let index = branch.commit_entry(105, create_command(&branch.fleet, BURN_APID, 2));
+    set_mirrored_size(&mut branch, index + 1);
+    run_until_deadline(&mut branch);
+    assert_eq!((branch.now, get_largest_share_size(&branch)), (MissionTime::from_seconds(120), index + 1));
+}
+
+#[test]
+fn delay_a_command_behind_a_waiting_anchor_by_50_seconds() {
+    let mut branch = Branch::new(&create_fleet(), &ALL);
+    set_mirrored_size(&mut branch, 0);
+    branch.commit_action(1_300, "load");
+    let index = branch.commit_entry(1_305, create_command(&branch.fleet, BURN_APID, 2));
+    for time_s in 1_306..1_370 {
+        branch.commit_action(time_s, "load");
+        set_mirrored_size(&mut branch, time_s);
+    }
+    assert_eq!(get_largest_share_size(&branch), 0);
+    run_until_deadline(&mut branch);
+    assert_eq!(branch.now, MissionTime::from_seconds(1_320 + 50));
+    assert!(branch.nodes[0].machine.get_anchored_size() > index);
+}
+
+#[test]
+fn delay_other_entries_by_one_hour() {
+    let mut branch = Branch::new(&create_fleet(), &ALL);
+    set_mirrored_size(&mut branch, 0);
+    branch.commit_action(600, "load");
+    assert!(branch.nodes[0].machine.get_due_size() > 0 && branch.list_anchors().is_empty());
+    run_until_deadline(&mut branch);
+    assert_eq!(branch.now, MissionTime::from_seconds(600 + 3_600));
+    assert_eq!(branch.nodes[0].machine.get_anchored_size(), branch.log.get_size());
+}
+
+#[test]
+fn sign_nothing_while_suspended_and_pass_on_a_larger_certificate() {
+    let mut branch = Branch::new(&create_fleet(), &ALL);
+    set_limit(&mut branch, AnchorLimit::Suspended);
+    branch.commit_action(700, "load");
+    let checkpoint = Checkpoint { log: LOG, size: branch.log.get_size() + 1, root: Hash::default() };
+    for (signer_count, expected) in [(4, 0), (5, checkpoint.size)] {
+        let receipt = CheckpointCertificate::Receipt(branch.fleet.sign_receipt(checkpoint, 1..=signer_count));
+        assert_eq!(branch.nodes[0].machine.handle_certificate(&branch.log, receipt).is_ok(), expected > 0);
+        branch.apply_input(|_, _, _| Ok(()));
+        assert!(branch.nodes.iter().all(|node| node.machine.get_certified_size() == expected));
+    }
+    assert_eq!((get_largest_share_size(&branch), branch.nodes[0].machine.get_deadline()), (0, None));
+}

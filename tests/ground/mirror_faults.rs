@@ -1,0 +1,77 @@
+//! Slow sources of a mirror, and the anchors of a center whose mirror is slow or dead.
+
+use crate::{center::*, maintenance::*, mirrors::*};
+use orbital_cluster::ProcessId;
+use orbital_net::{Connection, Endpoint, Service, bind_listener};
+use orbital_protocol::*;
+use orbital_storage::{Directory, LogReader};
+use orbital_transfer::{LogRequest, LogResponse, LogSummary, serve_tree_request};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+/// Replaces a validator with a server that answers each request for records with one record.
+fn serve_short_chunks(center: &mut TestCenter, number: u8, chunk_count: Arc<AtomicU64>) {
+    center.kill_process(number);
+    let log = LogReader::open_read_only(&Directory::open(get_log_path(center, number)).unwrap()).unwrap().unwrap();
+    let answer_request = move |request: LogRequest| match request {
+        LogRequest::Summary => LogResponse::Summary(LogSummary { size: log.get_size(), ..LogSummary::default() }),
+        LogRequest::Records(request) => {
+            chunk_count.fetch_add(1, Ordering::Relaxed);
+            LogResponse::Records(Box::new(request.read_limited_chunk(&log, 1).unwrap()))
+        }
+        request => serve_tree_request(&log, &request),
+    };
+    let serve_peer = move |Connection { mut reader, mut writer, .. }, ()| {
+        let answer_request = answer_request.clone();
+        async move {
+            while let Ok((LOG, request)) = reader.read_message().await {
+                let _closed = writer.write_message(&answer_request(request)).await;
+            }
+        }
+    };
+    let keys = center.get_secret_keys(KeyOwner::Validator(LOG, ValidatorId(number)));
+    let listener = bind_listener(center.read_config(number).listen).unwrap();
+    let authorize_peer = |_: &_, service| (service == Service::CatchUp).then_some(()).ok_or(String::new());
+    let endpoint = Endpoint::new(&keys, center.fleet.context.genesis_hash);
+    tokio::spawn(endpoint.serve_connections(listener, authorize_peer, serve_peer));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fetch_most_records_from_sources_that_send_whole_chunks() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    let records = commit_records(&center, 400, 1_000).await;
+    let short_chunk_count = Arc::new(AtomicU64::new(0));
+    (1..=2).for_each(|number| serve_short_chunks(&mut center, number, short_chunk_count.clone()));
+    start_mirror(&mut center, |_| {});
+    wait_for_mirrored_records(&center, LOG, &records).await;
+    let short_chunk_count = short_chunk_count.load(Ordering::Relaxed);
+    println!("{short_chunk_count} of 400 records came in short chunks");
+    assert!((1..200).contains(&short_chunk_count));
+}
+
+/// Returns for how long the mirror has lacked a due anchor, and the anchored size.
+async fn read_anchor_status(center: &TestCenter) -> (u64, u64) {
+    let status = center.get_status(1).await;
+    let mirror = status.mirrors.iter().find(|mirror| mirror.log == LOG).unwrap();
+    (mirror.lag_ms.unwrap(), status.anchored_size)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn anchor_only_mirrored_entries_until_the_mirror_is_dead() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    let get_mirror_id = |number| ProcessId::Validator { center: MIRROR_CENTER, number: ValidatorId(number) };
+    let mut connection = center.connect_client(CLIENTS[0], 1).await;
+    (1..=2).for_each(|number| center.supervisor.start_process(get_mirror_id(number)).unwrap());
+    connection.submit_signed(&center.sign_submission(LOG, CLIENTS[0], 0, 100, 0)).await.unwrap();
+    wait_until("an anchor has waited for 1 s", async || read_anchor_status(&center).await.0 > 1_000).await;
+    assert_eq!(read_anchor_status(&center).await.1, 0);
+    (3..=5).for_each(|number| center.supervisor.start_process(get_mirror_id(number)).unwrap());
+    wait_until("the mirrored entries are anchored", async || read_anchor_status(&center).await == (0, 100)).await;
+
+    (1..=5).for_each(|number| center.supervisor.pause_process(get_mirror_id(number)).unwrap());
+    connection.submit_signed(&center.sign_submission(LOG, CLIENTS[0], 1, 100, 0)).await.unwrap();
+    wait_until("the center anchors without its mirror", async || read_anchor_status(&center).await.1 == 200).await;
+    assert!(read_anchor_status(&center).await.0 > 10_000);
+}

@@ -1,0 +1,87 @@
+//! All seven validators restart at once.
+
+use crate::{center::*, epochs::*, load::*, maintenance::*, mirrors::*};
+use orbital_net::ledger::{ClientMessage, Refusal};
+use orbital_protocol::*;
+use std::{fs, path::PathBuf, process::Command};
+
+fn get_snapshot_path(center: &TestCenter, number: u8) -> PathBuf {
+    center.cluster.get_directory().join(format!("snapshot-{number}"))
+}
+
+async fn assert_center_is_stopped(center: &TestCenter) {
+    for number in NUMBERS {
+        let read_log = || center.supervisor.read_log_tail(get_process_id(number));
+        wait_until("the old disk is reported", async || read_log().contains("the disk lacks certified entries")).await;
+    }
+    // A validator without proof would have started by then.
+    tokio::time::sleep(orbital_transfer::SURVEY_TIMEOUT).await;
+    for number in NUMBERS {
+        let mut connection = center.connect_client(CLIENTS[1], number).await;
+        connection.send_message(ClientMessage::Submit(center.sign_submission(LOG, CLIENTS[1], 0, 1, 1))).await;
+        assert_eq!(connection.receive_commit().await, Err(Refusal::NotReady));
+        assert!(!connection.get_status().await.is_ready);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sign_nothing_on_snapshots_that_a_mirror_proves_old_and_recover_in_a_new_epoch() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    start_mirror(&mut center, |_| {});
+    commit_records(&center, 3, 100).await;
+    for number in NUMBERS {
+        center.kill_process(number);
+        let paths = [center.cluster.get_data_directory(get_process_id(number)), get_snapshot_path(&center, number)];
+        assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
+        center.start_process(number);
+    }
+    let records = commit_records(&center, 5, 100).await;
+    wait_for_mirrored_records(&center, LOG, &records).await;
+    for number in NUMBERS {
+        center.kill_process(number);
+        let data_directory = center.cluster.get_data_directory(get_process_id(number));
+        fs::remove_dir_all(&data_directory).unwrap();
+        fs::rename(get_snapshot_path(&center, number), data_directory).unwrap();
+    }
+    NUMBERS.for_each(|number| center.start_process(number));
+    assert_center_is_stopped(&center).await;
+
+    let gateway = TestGateway::start(&center);
+    let validators = center.fleet.fleet.create_validator_set(LOG, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    wait_until("the lost entries are fetched", async || read_stored_records(&center, 1).as_ref() == Some(&records))
+        .await;
+    let signed = center.sign_submission(LogId { epoch: 1, ..LOG }, CLIENTS[1], 0, 1, 0);
+    assert_eq!(center.connect_client(CLIENTS[1], 1).await.submit_signed(&signed).await, Ok(0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sign_nothing_on_empty_disks_that_a_gateway_proves_old() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    commit_records(&center, 1, 100).await;
+    gateway.finalize_anchors(&mut center, LOG, |state| state.get_size() == 100).await;
+    for number in NUMBERS {
+        center.kill_process(number);
+        center.cluster.wipe_data(get_process_id(number)).unwrap();
+    }
+    NUMBERS.for_each(|number| center.start_process(number));
+    assert_center_is_stopped(&center).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resume_on_current_disks_whether_or_not_the_mirror_answers() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    start_mirror(&mut center, |_| {});
+    let load = Load::start(&center, create_digests);
+    for running_count in [5, 7] {
+        load.wait_for_receipts(300).await;
+        NUMBERS.for_each(|number| center.kill_process(number));
+        (1..=running_count).for_each(|number| center.start_process(number));
+        center.wait_until_ready(1..=running_count).await;
+        center.supervisor.pause_process(MIRROR).unwrap();
+    }
+    load.wait_for_receipts(100).await;
+    check_history(&center, &load.finish_submissions().await).await;
+}
