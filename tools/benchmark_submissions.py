@@ -48,7 +48,7 @@ def measure_server(url: str, cluster: Path) -> None:
     sequences = iter(range(last.sequence + 1, 1 << 32))
 
     def post_submission() -> None:
-        signed = client._sign_submission(0, next(sequences), json.dumps([create_telemetry(1, random.randbytes(16))]))
+        signed, _ = client._sign_submission(0, next(sequences), json.dumps([create_telemetry(1, random.randbytes(16))]))
         connection.request("POST", f"/v1/centers/{CENTER}/entries", f'{{"submission_hex":"{signed.hex()}"}}', headers)
         response = connection.getresponse()
         body = response.read()

@@ -102,7 +102,7 @@ class Client:
         self._transport = Transport(self._http, self.create_token, timeout_s)
         self._reader = LogReader(self._transport, self.verifier, center)
         self._orders = OrderCodec(self._transport, self._genesis, self.verifier._native)
-        self._submitter = Submitter(self._transport, self._reader, principal, self._sign_submission, self._has_signed)
+        self._submitter = Submitter(self._transport, self._reader, principal, self._sign_submission)
 
     def __enter__(self) -> Self:
         return self
@@ -395,10 +395,7 @@ class Client:
         submissions = json.loads(_native.split_submissions(f"[{','.join(entries)}]"))
         return [self._submitter.submit_entries(path, entries) for entries in submissions]
 
-    def _has_signed(self, signed_bytes: bytes) -> bool:
-        return self._key.has_signed(self._genesis, signed_bytes)
-
-    def _sign_submission(self, epoch: int, sequence: int, entries_json: str) -> bytes:
+    def _sign_submission(self, epoch: int, sequence: int, entries_json: str) -> tuple[bytes, int]:
         return self._key.sign_submission(self._genesis, self.center, epoch, self.principal, sequence, entries_json)
 
 

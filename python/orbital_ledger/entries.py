@@ -43,6 +43,8 @@ class VerifiedEntry:
     head: tuple[int, int]
     # What `orbital verify` accepts, once saved as JSON.
     proof: dict[str, Any] = field(repr=False)
+    # Tells apart the submissions of processes that share a key.
+    stream_tag: int = 0
 
     if not TYPE_CHECKING:
 

@@ -43,6 +43,7 @@ class Verifier:
             leaf_hash=leaf_hash,
             head=(head["committee_epoch"], head["height"]),
             proof=proof,
+            stream_tag=leaf.get("stream_tag", 0),
         )
 
     def verify_batch(
@@ -68,7 +69,7 @@ def _list_entries(batch: _native.Batch, is_descending: bool) -> Iterator[Verifie
     head, step = (committee_epoch, height), -1 if is_descending else 1
     for offset in range(0, len(batch), DECODED_ROW_COUNT)[::step]:
         rows = json.loads(batch.format_rows(offset, offset + DECODED_ROW_COUNT))
-        for index, time_ms, client, sequence, content, leaf_hash in rows[::step]:
+        for index, time_ms, client, sequence, stream_tag, content, leaf_hash in rows[::step]:
             # The constructor would need the proof, which costs far more than all other fields.
             entry = object.__new__(VerifiedEntry)
             vars(entry).update(
@@ -78,6 +79,7 @@ def _list_entries(batch: _native.Batch, is_descending: bool) -> Iterator[Verifie
                 time_ms=time_ms,
                 client=client,
                 sequence=sequence,
+                stream_tag=stream_tag,
                 entry=content,
                 leaf_hash=leaf_hash,
                 head=head,

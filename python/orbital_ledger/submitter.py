@@ -22,10 +22,9 @@ MAX_CONFLICT_DELAY_S = 0.02
 # For this long after a receipt, the next sequence number is assumed and not requested. If the assumption is wrong, the
 # log must be read from that receipt on.
 MAX_PREDICTION_AGE_S = 2.0
-SIGNATURE_BYTES = 64
 
-# Takes the epoch, the sequence number and the entries as JSON text.
-SignSubmission = Callable[[int, int, str], bytes]
+# Takes the epoch, the sequence number and the entries as JSON text. Returns the submission and its stream tag.
+SignSubmission = Callable[[int, int, str], tuple[bytes, int]]
 
 
 class Absence(Enum):
@@ -41,22 +40,15 @@ class Submission:
     # The entries below it were certified before the signature existed, so the submission is not among them.
     min_position: Position
     signed_bytes: bytes
+    stream_tag: int
 
 
 class Submitter:
-    def __init__(
-        self,
-        transport: Transport,
-        reader: LogReader,
-        principal: int,
-        sign_submission: SignSubmission,
-        has_signed: Callable[[bytes], bool],
-    ) -> None:
+    def __init__(self, transport: Transport, reader: LogReader, principal: int, sign_submission: SignSubmission) -> None:
         self._transport = transport
         self._reader = reader
         self._principal = principal
         self._sign_submission = sign_submission
-        self._has_signed = has_signed
         # The result of the last call, and until when it predicts the next sequence number.
         self._last_result: tuple[VerifiedEntry, float] | None = None
 
@@ -86,8 +78,8 @@ class Submitter:
 
     def _create_submission(self, entries_json: str) -> Submission:
         epoch, sequence, tree_size = self._take_next_sequence()
-        signed_bytes = self._sign_submission(epoch, sequence, entries_json)
-        return Submission(sequence, json.loads(entries_json), Position(epoch, tree_size), signed_bytes)
+        signed_bytes, stream_tag = self._sign_submission(epoch, sequence, entries_json)
+        return Submission(sequence, json.loads(entries_json), Position(epoch, tree_size), signed_bytes, stream_tag)
 
     def _take_next_sequence(self) -> tuple[int, int, int]:
         """Return the epoch, the sequence number, and an index below which the log does not hold that number."""
@@ -106,6 +98,7 @@ class Submitter:
         answer = self._transport.send_request("POST", f"{self._reader.path}/{path}", json=body)
         last = self._reader.verify_proof(answer["proof"])
         is_expected = self._has_sequence(last, submission) and last.entry == submission.entries[-1]
+        require(last.stream_tag == submission.stream_tag, "proof is for another submission")
         require(is_expected and last.position >= submission.min_position, "proof is for another submission")
         self._last_result = (last, time.monotonic() + MAX_PREDICTION_AGE_S)
         return last
@@ -131,10 +124,4 @@ class Submitter:
             if not found or found[-1].proof["tree_size"] != found[-1].position.entry_index + 1:
                 return Absence.UNDECIDED
         is_equal = [entry.entry for entry in found] == submission.entries
-        return found[-1] if is_equal and not self._has_other_signature(found[0], submission) else Absence.PERMANENT
-
-    def _has_other_signature(self, logged: VerifiedEntry, submission: Submission) -> bool:
-        """Test whether another process with this key has signed the logged submission. A server cannot forge that."""
-        answer = self._transport.send_request("GET", f"{self._reader.path}/entries/{logged.position}/signature")
-        logged_bytes = submission.signed_bytes[:-SIGNATURE_BYTES] + bytes.fromhex(answer["signature"])
-        return logged_bytes != submission.signed_bytes and self._has_signed(logged_bytes)
+        return found[-1] if is_equal and found[0].stream_tag == submission.stream_tag else Absence.PERMANENT

@@ -139,7 +139,8 @@ async fn verify_signatures_under_replaced_keys() {
     let log_operation = |sequence: u64| {
         let entries = vec![Entry::Governance(Box::new(operations[sequence as usize].clone()))];
         let signer = fleet.create_signer(KeyOwner::Principal(operator));
-        Submission { log: LOG, client: operator, sequence, entries }.sign(&fleet.context, &*signer)
+        Submission { log: LOG, client: operator, sequence, stream: Default::default(), entries }
+            .sign(&fleet.context, &*signer)
     };
     let telemetry = center.sign_submission(LOG, client, 0, 1, 0);
     // In the second case another center has logged the operations, so the client's key is not known.

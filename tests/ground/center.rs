@@ -153,7 +153,7 @@ impl TestCenter {
         let digest = Hash::compute(&codec::encode(&(client, sequence, tag)));
         let entries = vec![Entry::Telemetry { satellite: NodeId(1), digest }; entry_count as usize];
         let signer = self.fleet.create_signer(KeyOwner::Principal(client));
-        Submission { log, client, sequence, entries }.sign(&self.fleet.context, &*signer)
+        Submission { log, client, sequence, stream: Default::default(), entries }.sign(&self.fleet.context, &*signer)
     }
 }
 

@@ -33,7 +33,8 @@ fn create_sample(path: &Path) -> Sample {
     let governance = fleet.sign_governance(3, vec![GovernanceAction::RevokePrincipal { id: PrincipalId(4) }]);
     let (client, entries) = (FleetSpec::FIRST_OPERATOR, vec![Entry::Governance(Box::new(governance.clone()))]);
     let signer = fleet.create_signer(KeyOwner::Principal(client));
-    let signed = Submission { log: LOG, client, sequence: 0, entries }.sign(&fleet.context, &*signer);
+    let signed = Submission { log: LOG, client, sequence: 0, stream: Default::default(), entries }
+        .sign(&fleet.context, &*signer);
     let mut log = EntryLog::open(&Directory::open(path.join("log")).unwrap(), LOG, LogOptions::default()).unwrap();
     log.append_records(&[LogRecord { first_index: 0, time: MissionTime(5), signed }], &[], |_| true).unwrap();
     log.get_syncer().sync_log().unwrap();

@@ -26,7 +26,7 @@ fn sign_governance_submission(center: &TestCenter, log: LogId) -> SignedSubmissi
     let entries = sign_operations(center).map(|operation| Entry::Governance(Box::new(operation))).into();
     let client = FleetSpec::FIRST_OPERATOR;
     let signer = center.fleet.create_signer(KeyOwner::Principal(client));
-    Submission { log, client, sequence: 0, entries }.sign(&center.fleet.context, &*signer)
+    Submission { log, client, sequence: 0, stream: Default::default(), entries }.sign(&center.fleet.context, &*signer)
 }
 
 /// Writes a log of one ground-final submission, under a head at which both operations have taken effect.

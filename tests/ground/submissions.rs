@@ -1,6 +1,7 @@
 //! What one validator answers to repeated, conflicting, invalid and excessive submissions.
 
 use crate::center::*;
+use futures::future::try_join_all;
 use orbital_net::ledger::{ClientMessage, Refusal};
 use orbital_protocol::*;
 
@@ -95,4 +96,28 @@ async fn log_equal_entries_of_two_submitters_with_one_key_separately() {
     }
     indexes.sort();
     assert_eq!(indexes, [0, 1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_order_of_each_pipeline_when_submitters_share_a_key() {
+    let center = TestCenter::start_processes().await;
+    let submitters = [(); 3].map(|()| center.create_client(CLIENTS[0], NUMBERS).open_submitter(CENTER));
+    for submitter in &submitters {
+        submitter.wait_until_connected().await;
+    }
+    let mut all_indexes = Vec::new();
+    for round in 0..10 {
+        // Pipelines of different lengths leave sequence numbers that only a later submission competes for.
+        let pipelines = submitters.iter().enumerate().map(|(number, submitter)| {
+            let submission_count = [1, 4, 12][(number + round) % 3];
+            try_join_all((0..submission_count).map(|_| submitter.submit_entries(crate::load::create_digests(0))))
+        });
+        for acknowledgements in try_join_all(pipelines).await.unwrap() {
+            let indexes: Vec<_> = acknowledgements.iter().map(|acknowledgement| acknowledgement.first_index).collect();
+            assert!(indexes.is_sorted(), "indexes are {indexes:?}");
+            all_indexes.extend(indexes);
+        }
+    }
+    all_indexes.sort();
+    assert_eq!(all_indexes, (0..170).collect::<Vec<_>>());
 }

@@ -29,13 +29,14 @@ fn create_fleet() -> TestFleet {
 }
 
 fn assert_leaf(name: &str, entry: Entry) {
-    let leaf = Leaf { time: MissionTime(11), client: PrincipalId(12), sequence: 13, position: 14, entry };
+    let leaf =
+        Leaf { time: MissionTime(11), client: PrincipalId(12), sequence: 13, stream_tag: 0, position: 14, entry };
     assert_known_answer(&format!("leaf/{name}"), &(leaf.compute_hash(), leaf));
 }
 
 fn sign_submission(fleet: &TestFleet) -> SignedSubmission {
     let (client, entries) = (FleetSpec::FIRST_OPERATOR, vec![Entry::OperatorAction { bytes: vec![1, 2] }]);
-    Submission { log: LOG, client, sequence: 9, entries }
+    Submission { log: LOG, client, sequence: 9, stream: Default::default(), entries }
         .sign(&fleet.context, &*fleet.create_signer(KeyOwner::Principal(client)))
 }
 

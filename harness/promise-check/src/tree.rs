@@ -12,7 +12,15 @@ pub fn hash_leaf_bytes(leaf_bytes: &[u8]) -> Hash {
     hash_parts([&[0], leaf_bytes])
 }
 
-pub fn hash_entry(time: MissionTime, client: PrincipalId, sequence: u64, position: u16, entry: &Entry) -> Hash {
+pub fn hash_entry(
+    time: MissionTime,
+    client: PrincipalId,
+    sequence: u64,
+    stream_tag: u32,
+    position: u16,
+    entry: &Entry,
+) -> Hash {
+    let sequence = sequence | u64::from(stream_tag) << 40;
     let (time, client, sequence) = (time.0.to_le_bytes(), client.0.to_le_bytes(), sequence.to_le_bytes());
     hash_parts([&[0][..], &time, &client, &sequence, &position.to_le_bytes(), &codec::encode(entry)])
 }

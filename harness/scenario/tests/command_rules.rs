@@ -317,7 +317,8 @@ fn detect_execution_on_private_receipt_whose_outcome_or_bundle_is_unlogged() {
         history.execute_command(2.0);
         let (command, time) = (history.fleet.sign_command(history.order.clone(), &OPERATORS[..1]), convert_hours(2.0));
         let (client, ground_proof) = (OPERATORS[0], None);
-        let copy = CommandCopy { log: LOG, index: 99, time, client, sequence: 0, position: 0, command, ground_proof };
+        let copy =
+            CommandCopy { log: LOG, index: 99, time, client, tagged_sequence: 0, position: 0, command, ground_proof };
         if has_outcome {
             let (outcome, copy) = (history.create_outcome(2.0, Executed), has_copy.then(|| Box::new(copy)));
             history.log_link(2.0, ChainEvent::Outcome { outcome, copy });

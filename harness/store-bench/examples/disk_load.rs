@@ -67,7 +67,8 @@ fn run_validator(arguments: &Arguments, directory: &Directory, start: Instant) -
     let (syncer, durable_size) = (log.get_syncer(), AtomicU64::new(0));
     let block_entry_count = (arguments.entries_per_s / arguments.blocks_per_s).clamp(1, 4096);
     let entries = vec![Entry::Telemetry { satellite: NodeId(1), digest: Hash([1; 32]) }; block_entry_count as usize];
-    let submission = Submission { log: TestFleet::LOG, client: PrincipalId(1), sequence: 0, entries };
+    let submission =
+        Submission { log: TestFleet::LOG, client: PrincipalId(1), sequence: 0, stream: Default::default(), entries };
     let mut batch = [SignedSubmission { submission, signature: Ed25519Signature([1; 64]) }];
     let end = start + Duration::from_secs(arguments.duration_s);
     thread::scope(|scope| {

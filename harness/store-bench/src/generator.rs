@@ -92,6 +92,7 @@ impl BranchGenerator {
             log: TestFleet::LOG,
             client: self.clients[(number % CLIENT_COUNT) as usize].0,
             sequence: number / CLIENT_COUNT,
+            stream: Default::default(),
             entries: (first_index..self.size.min(first_index + SUBMISSION_ENTRY_COUNT)).map(create_entry).collect(),
         }
     }

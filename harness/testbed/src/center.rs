@@ -5,7 +5,7 @@ use crate::context::Context;
 use orbital_client::{Client, ClientError, CommandReport, EntryLocation, ProvenEntry, Refusal, Submitter};
 use orbital_config::ValidatorAddress;
 use orbital_protocol::{
-    CommandId, CommandOrder, Entry, EntryStatus, FleetSpec, KeyOwner, Leaf, LogId, MissionTime, NodeId, PrincipalId,
+    CommandId, CommandOrder, Entry, EntryStatus, FleetSpec, KeyOwner, LogId, MissionTime, NodeId, PrincipalId,
     SignedCommand, Verdict, compute_quorum_size,
 };
 use orbital_scenario::{CommandKind, EntryKey, ScheduledSubmission, Subject, VALIDATOR_COUNT};
@@ -116,7 +116,7 @@ impl CenterClient {
             tracing::debug!(center = %self.center, %error, "submission failed");
             self.check_stall(self.context.clock.get_time());
         })?;
-        let leaf = Leaf { time: receipt.time, client: receipt.client, sequence: receipt.sequence, position: 0, entry };
+        let leaf = receipt.create_leaf(0, entry);
         let key = (self.context).update_observer(|observer, now| {
             observer.observe_receipt(now, subject, receipt.log, receipt.first_index, &leaf)
         });

@@ -5,9 +5,9 @@ use crate::machine::Scheduler;
 use crate::session::ValidatorSlot;
 use crate::submit::Route;
 use crate::trust::TrustStore;
-use crate::{ClientError, ClientKeys, ClientMachine, Session, Timeouts};
+use crate::{ClientError, ClientMachine, Session, Timeouts};
 use orbital_protocol::ledger::{Request, ValidatorAddress};
-use orbital_protocol::{Ed25519PublicKey, NodeId, PrincipalId, RootSnapshot};
+use orbital_protocol::{Ed25519PublicKey, NodeId, PrincipalId, RootSnapshot, Signer};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ pub struct Client(pub(crate) Arc<ClientState>);
 
 pub(crate) struct ClientState {
     pub session: Session,
-    pub keys: ClientKeys,
+    pub signer: Arc<dyn Signer>,
     pub scheduler: Arc<Mutex<Scheduler>>,
     /// Per center, the index of the validator that gave the last usable answer.
     pub preferred_validators: Mutex<BTreeMap<NodeId, usize>>,
@@ -37,12 +37,18 @@ impl Drop for ClientState {
 
 impl Client {
     /// Returns a client, and the machine that its driver must run. Connections are opened on first use.
-    pub fn new(session: Session, keys: ClientKeys) -> (Self, ClientMachine) {
+    pub fn new(session: Session, signer: Arc<dyn Signer>) -> (Self, ClientMachine) {
         let (clock, scheduler) = (session.0.clock.clone(), Arc::<Mutex<Scheduler>>::default());
         let mut machine = ClientMachine { clock, scheduler: scheduler.clone(), tasks: Default::default() };
         let (preferred_validators, timeout_times, idle_routes) = Default::default();
-        let client =
-            Self(Arc::new(ClientState { session, keys, scheduler, preferred_validators, timeout_times, idle_routes }));
+        let client = Self(Arc::new(ClientState {
+            session,
+            signer,
+            scheduler,
+            preferred_validators,
+            timeout_times,
+            idle_routes,
+        }));
         machine.handle_operation(crate::monitor::run_monitor(&client));
         (client, machine)
     }
@@ -53,7 +59,7 @@ impl Client {
 
     /// Returns the principal or gateway that the newest head lists for the client's key.
     pub fn get_principal(&self) -> Result<PrincipalId, ClientError> {
-        let key = self.0.keys.signer.get_ed25519_key();
+        let key = self.0.signer.get_ed25519_key();
         let registry = &self.get_session().get_head().state.registry;
         let principals = registry.principals.iter().map(|(id, principal)| (*id, principal.key));
         let gateways =

@@ -57,6 +57,6 @@ pub use orbital_protocol::ledger::{EntryLocation, MirrorStatus, Refusal, Validat
 pub use proof::ProvenEntry;
 pub use read::VerifiedBatch;
 pub use session::{MissionTimeSource, Session, SessionOptions, SessionStatistics, Timeouts};
-pub use submit::{Acknowledgement, ClientKeys, SubmissionLookup, SubmitLimits, Submitter};
+pub use submit::{Acknowledgement, SubmissionLookup, SubmitLimits, Submitter};
 pub use subscription::Subscription;
 pub use trust::SavedState;

@@ -31,7 +31,7 @@ impl Session {
     /// Must be called inside a tokio runtime, which must outlive the client. Connections are opened on first use.
     pub fn create_client(&self, keys: SecretKeys) -> Client {
         let endpoint = Endpoint::new(&keys, self.get_context().genesis_hash);
-        let (client, machine) = proto::Client::new(self.0.clone(), keys.into());
+        let (client, machine) = proto::Client::new(self.0.clone(), Arc::new(keys));
         tokio::spawn(crate::driver::run_machine(machine, endpoint, self.1));
         Client(client, self.clone())
     }

@@ -1,15 +1,14 @@
 //! Encodes and signs tokens, commands and submissions.
 
 use crate::{create_value_error, format_json, parse_json, verifier::Genesis};
-use orbital_client_proto::ClientKeys;
 use orbital_protocol::{
-    AccessToken, BootId, CommandOrder, Entry, LogId, NodeId, PrincipalId, SecretKeys, SignedCommand, SignedSubmission,
-    Signer, Submission, codec,
+    AccessToken, BootId, CommandOrder, Entry, LogId, NodeId, PrincipalId, SecretKeys, SignedCommand, Signer,
+    Submission, SubmissionStream, codec,
 };
 use pyo3::prelude::*;
 
 #[pyclass(frozen)]
-pub struct SigningKey(SecretKeys, ClientKeys);
+pub struct SigningKey(SecretKeys);
 
 #[pymethods]
 impl SigningKey {
@@ -17,7 +16,7 @@ impl SigningKey {
     fn new(seed: &[u8]) -> PyResult<Self> {
         let create_error = |_| create_value_error(format!("seed has {} bytes, expected 32", seed.len()));
         let seed = seed.try_into().map_err(create_error)?;
-        Ok(Self(SecretKeys::from_seed(seed), SecretKeys::from_seed(seed).into()))
+        Ok(Self(SecretKeys::from_seed(seed)))
     }
 
     fn get_public_key(&self) -> String {
@@ -34,7 +33,7 @@ impl SigningKey {
         Ok(format_json(&Entry::Command(Box::new(command))))
     }
 
-    /// Each call makes a different signature.
+    /// Returns the submission, which starts a new stream, and the tag of that stream.
     fn sign_submission(
         &self,
         genesis: &Genesis,
@@ -43,17 +42,11 @@ impl SigningKey {
         principal: u32,
         sequence: u64,
         entries_json: &str,
-    ) -> PyResult<Vec<u8>> {
+    ) -> PyResult<(Vec<u8>, u32)> {
         let (log, entries) = (LogId { center: NodeId(center), epoch }, parse_json("entries", entries_json)?);
-        let submission = Submission { log, client: PrincipalId(principal), sequence, entries };
-        let signature = self.1.create_submission_signer(rand::random())(&genesis.context.compute_message(&submission));
-        Ok(codec::encode(&SignedSubmission { submission, signature }))
-    }
-
-    fn has_signed(&self, genesis: &Genesis, signed_bytes: &[u8]) -> bool {
-        codec::decode(signed_bytes).is_ok_and(|SignedSubmission { submission, signature }| {
-            genesis.context.verify_ed25519(&self.0.get_ed25519_key(), &submission, &signature)
-        })
+        let stream = SubmissionStream { id: rand::random(), is_continuation: false };
+        let submission = Submission { log, client: PrincipalId(principal), sequence, stream, entries };
+        Ok((codec::encode(&submission.sign(&genesis.context, &self.0)), stream.get_tag()))
     }
 }
 

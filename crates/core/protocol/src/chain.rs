@@ -56,11 +56,17 @@ pub struct CommandCopy {
     pub index: u64,
     pub time: MissionTime,
     pub client: PrincipalId,
-    pub sequence: u64,
+    /// As in [`LeafHeader`].
+    #[serde(rename = "sequence", serialize_with = "serialize_sequence")]
+    pub tagged_sequence: u64,
     pub position: u16,
     pub command: SignedCommand,
     /// Absent if the bundle had a root-final proof.
     pub ground_proof: Option<GroundProof>,
+}
+
+fn serialize_sequence<S: serde::Serializer>(tagged_sequence: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_u64(split_sequence_and_tag(*tagged_sequence).0)
 }
 
 /// A receipt, and the path from a leaf to its checkpoint.
@@ -72,7 +78,7 @@ pub struct GroundProof {
 
 impl CommandCopy {
     pub fn from_bundle(bundle: &CommandBundle) -> Result<Self, CommandError> {
-        let Leaf { time, client, sequence, position, .. } = bundle.leaf;
+        let (time, client, tagged_sequence, position) = bundle.leaf.get_header();
         let ground_proof = match &bundle.finality {
             CommandFinality::GroundFinal(receipt) => {
                 Some(GroundProof { receipt: receipt.clone(), inclusion: bundle.inclusion.clone() })
@@ -80,13 +86,13 @@ impl CommandCopy {
             CommandFinality::RootFinal(_) => None,
         };
         let (log, command) = (bundle.get_checkpoint().log, bundle.get_command()?.clone());
-        Ok(Self { log, index: bundle.index, time, client, sequence, position, command, ground_proof })
+        Ok(Self { log, index: bundle.index, time, client, tagged_sequence, position, command, ground_proof })
     }
 
     /// Returns the leaf that `log` must hold at `index`.
     pub fn to_leaf(&self) -> Leaf {
-        let Self { time, client, sequence, position, .. } = *self;
-        Leaf { time, client, sequence, position, entry: Entry::Command(Box::new(self.command.clone())) }
+        let header = (self.time, self.client, self.tagged_sequence, self.position);
+        Leaf::from_header(header, Entry::Command(Box::new(self.command.clone())))
     }
 }
 

@@ -5,6 +5,7 @@ use crate::{
     derive::*,
     *,
 };
+use borsh::io;
 use orbital_merkle::{BatchHasher, NodeSource, SourceError, hash_leaf};
 
 pub const MAX_SUBMISSION_ENTRY_COUNT: usize = 4096;
@@ -85,13 +86,28 @@ impl Entry {
 }
 
 /// Entries that one client signs together. `(log, client, sequence)` identifies it for good.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Submission {
     pub log: LogId,
     pub client: PrincipalId,
     /// Consecutive per log and client, from 0.
     pub sequence: u64,
+    pub stream: SubmissionStream,
     pub entries: Vec<Entry>,
+}
+
+impl BorshSerialize for Submission {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let position = StreamPosition { sequence: self.sequence, stream: self.stream };
+        BorshSerialize::serialize(&(self.log, self.client, position, &self.entries), writer)
+    }
+}
+
+impl BorshDeserialize for Submission {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (log, client, StreamPosition { sequence, stream }, entries) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { log, client, sequence, stream, entries })
+    }
 }
 
 impl Statement for Submission {
@@ -102,6 +118,8 @@ impl Statement for Submission {
 pub enum SubmissionError {
     #[error("entry_count {0} is outside 1..={MAX_SUBMISSION_ENTRY_COUNT}")]
     InvalidEntryCount(usize),
+    #[error("sequence {0} exceeds the limit of {MAX_SEQUENCE} per key and epoch")]
+    SequenceTooLarge(u64),
     #[error("submission has {0} bytes; the limit is {MAX_SUBMISSION_BYTES}")]
     SubmissionTooLarge(usize),
     #[error("entry at position {position} has {size} bytes; the limit is {MAX_ENTRY_BYTES}")]
@@ -121,6 +139,9 @@ impl Submission {
         if !(1..=MAX_SUBMISSION_ENTRY_COUNT).contains(&self.entries.len()) {
             return Err(SubmissionError::InvalidEntryCount(self.entries.len()));
         }
+        if self.sequence > MAX_SEQUENCE {
+            return Err(SubmissionError::SequenceTooLarge(self.sequence));
+        }
         let mut total_size = 0;
         for (position, entry) in self.entries.iter().enumerate() {
             let size = codec::get_encoded_size(entry);
@@ -138,16 +159,24 @@ impl Submission {
     /// Returns the leaf of the entry at `position`, as ordered at `time`.
     pub fn create_leaf(&self, time: MissionTime, position: u16) -> Option<Leaf> {
         let entry = self.entries.get(usize::from(position))?.clone();
-        Some(Leaf { time, client: self.client, sequence: self.sequence, position, entry })
+        Some(Leaf {
+            time,
+            client: self.client,
+            sequence: self.sequence,
+            stream_tag: self.stream.get_tag(),
+            position,
+            entry,
+        })
     }
 
     /// Returns the hash of each leaf, as ordered at `time`, without building the leaves.
     pub fn hash_leaves(&self, time: MissionTime) -> impl Iterator<Item = Hash> + '_ {
         let mut buffer = Vec::with_capacity(128);
         let mut hasher = BatchHasher::with_capacity(self.entries.len());
+        let tagged_sequence = join_sequence_and_tag(self.sequence, self.stream.get_tag());
         for (entry, position) in self.entries.iter().zip(0..=u16::MAX) {
             buffer.clear();
-            borsh::to_writer(&mut buffer, &(time, self.client, self.sequence, position, entry))
+            borsh::to_writer(&mut buffer, &(time, self.client, tagged_sequence, position, entry))
                 .expect("encoding to memory does not fail");
             hasher.add_leaf(&buffer);
         }
@@ -164,7 +193,13 @@ pub struct SignedSubmission {
 impl SignedSubmission {
     /// Returns the unsigned submission that ends `log`. Validators vote for it only once the root has replaced them.
     pub fn create_closing(log: LogId) -> Self {
-        let submission = Submission { log, client: PrincipalId::LEDGER, sequence: 0, entries: vec![Entry::Closing] };
+        let submission = Submission {
+            log,
+            client: PrincipalId::LEDGER,
+            sequence: 0,
+            stream: Default::default(),
+            entries: vec![Entry::Closing],
+        };
         Self { submission, signature: Ed25519Signature([0; 64]) }
     }
 
@@ -188,19 +223,47 @@ impl SignedSubmission {
 }
 
 /// An entry as the tree records it. Its encoding is the RFC 6962 leaf input.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Leaf {
     /// The mission time of the ground block. It never decreases along a log.
     #[serde(rename = "time_ms")]
     pub time: MissionTime,
     pub client: PrincipalId,
     pub sequence: u64,
+    /// See [`SubmissionStream::get_tag`].
+    #[serde(skip_serializing_if = "extension::is_default")]
+    pub stream_tag: u32,
     /// The entry's index within its submission.
     pub position: u16,
     pub entry: Entry,
 }
 
+/// The encoded fields of a [`Leaf`] before its entry: the time, the client, the tagged sequence number and the position.
+pub type LeafHeader = (MissionTime, PrincipalId, u64, u16);
+
+impl BorshSerialize for Leaf {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.get_header(), &self.entry), writer)
+    }
+}
+
+impl BorshDeserialize for Leaf {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (header, entry) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self::from_header(header, entry))
+    }
+}
+
 impl Leaf {
+    pub fn from_header((time, client, tagged_sequence, position): LeafHeader, entry: Entry) -> Self {
+        let (sequence, stream_tag) = split_sequence_and_tag(tagged_sequence);
+        Self { time, client, sequence, stream_tag, position, entry }
+    }
+
+    pub fn get_header(&self) -> LeafHeader {
+        (self.time, self.client, join_sequence_and_tag(self.sequence, self.stream_tag), self.position)
+    }
+
     pub fn compute_hash(&self) -> Hash {
         hash_leaf(&codec::encode(self))
     }

@@ -142,7 +142,7 @@ fn read_write_protected_log_and_state() {
     let directory = Directory::open(temporary.path()).unwrap();
     let log = LogId { center: NodeId::FIRST_CENTER, epoch: 0 };
     let entries = vec![Entry::Telemetry { satellite: NodeId(1), digest: Default::default() }];
-    let submission = Submission { log, client: PrincipalId(1), sequence: 0, entries };
+    let submission = Submission { log, client: PrincipalId(1), sequence: 0, stream: Default::default(), entries };
     let signed = SignedSubmission { submission, signature: Ed25519Signature([1; 64]) };
     let mut writer = EntryLog::open(&directory, log, LogOptions::default()).unwrap();
     writer.append_batch(Default::default(), &[&signed], b"").unwrap();

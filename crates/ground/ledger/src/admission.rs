@@ -219,15 +219,21 @@ impl<ReplyAddress> Admission<ReplyAddress> {
         }
         let has_alternative = !waiters.is_empty();
         invalid.into_iter().for_each(|waiter| self.release_waiter(waiter, Outcome::Rejected(rejection.clone())));
-        if !has_alternative {
-            self.reject_from(client, sequence, &Rejection::SequenceGap { expected_sequence: sequence });
+        if has_alternative {
+            self.backlog.remove_submissions(client, |other| other == submission);
+            unverified.remove_submissions(client, |other| other == submission);
+        } else {
+            self.reject_after_gap(client, sequence, unverified);
         }
-        let is_rejected = |other: &SharedSubmission| {
-            if has_alternative { other == submission } else { other.get_sequence() >= sequence }
-        };
+        !has_alternative
+    }
+
+    /// Makes `client` send its submissions from `expected_sequence` on again.
+    pub fn reject_after_gap(&mut self, client: PrincipalId, expected_sequence: u64, unverified: &mut FairQueue) {
+        self.reject_from(client, expected_sequence, &Rejection::SequenceGap { expected_sequence });
+        let is_rejected = |submission: &SharedSubmission| submission.get_sequence() >= expected_sequence;
         self.backlog.remove_submissions(client, is_rejected);
         unverified.remove_submissions(client, is_rejected);
-        !has_alternative
     }
 
     fn reject_from(&mut self, client: PrincipalId, first_sequence: u64, rejection: &Rejection) {

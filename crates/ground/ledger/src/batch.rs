@@ -1,7 +1,7 @@
 //! The payload of a ground block.
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use orbital_protocol::{Entry, Hash, MissionTime, PrincipalId, SignedSubmission, ValidatorId, codec};
+use orbital_protocol::{Entry, Hash, MissionTime, PrincipalId, SignedSubmission, SubmissionStream, ValidatorId, codec};
 use std::{
     borrow::Borrow,
     ops::Deref,
@@ -72,6 +72,10 @@ impl SharedSubmission {
 
     pub fn get_client(&self) -> PrincipalId {
         self.submission.client
+    }
+
+    pub fn get_stream(&self) -> SubmissionStream {
+        self.submission.stream
     }
 
     pub fn get_sequence(&self) -> u64 {

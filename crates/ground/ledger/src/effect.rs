@@ -68,6 +68,8 @@ pub enum Rejection {
     NotReady,
     #[error("the submission skips a sequence number; expected_sequence is {expected_sequence}")]
     SequenceGap { expected_sequence: u64 },
+    #[error("the submission continues a stream, but the previous sequence number belongs to another stream")]
+    WrongPredecessor,
     #[error("the log has ended with its closing entry")]
     Closed,
     #[error("the submission is for another log")]

@@ -2,7 +2,7 @@
 
 use crate::SharedSubmission;
 use orbital_merkle::SourceError;
-use orbital_protocol::{Hash, Leaf, LogView, MissionTime, PrincipalId};
+use orbital_protocol::{Hash, Leaf, LogView, MissionTime, PrincipalId, SubmissionStream};
 use orbital_transfer::LogRecord;
 
 /// The state of a log after an append.
@@ -28,6 +28,9 @@ pub trait LedgerLog {
 
     /// Returns the number of submissions of `client` in the log.
     fn get_next_sequence(&self, client: PrincipalId) -> u64;
+
+    /// Returns the stream of the last submission of `client`.
+    fn get_last_stream(&self, client: PrincipalId) -> SubmissionStream;
 
     /// Returns the index at which a batch with `time` starts in a log of `size` entries. A log that skips indexes must
     /// use the same function on every validator.

@@ -4,7 +4,7 @@ use crate::{
     SharedSubmission,
     batch::{LOADED_BATCH_WEIGHT, MAX_BATCH_WEIGHT, TURN_WEIGHT},
 };
-use orbital_protocol::{MAX_VALIDATOR_COUNT, PrincipalId, ValidatorId};
+use orbital_protocol::{MAX_VALIDATOR_COUNT, PrincipalId, SubmissionStream, ValidatorId};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
@@ -252,6 +252,23 @@ impl Mempool {
         if queue.items.is_empty() {
             self.queues.remove(&client);
         }
+    }
+
+    /// If the submission of `client` at `sequence` cannot follow `predecessor`, removes it with its successors and
+    /// returns `true`.
+    pub fn remove_displaced(&mut self, client: PrincipalId, sequence: u64, predecessor: SubmissionStream) -> bool {
+        let Some(queue) = self.queues.get_mut(&client) else { return false };
+        if queue.items.get(&sequence).is_none_or(|item| item.submission.get_stream().can_follow(predecessor)) {
+            return false;
+        }
+        self.peer_weights.remove_items(queue.items.split_off(&sequence));
+        queue.missing_sequence = queue.missing_sequence.min(sequence);
+        queue.requested_end = queue.requested_end.min(sequence);
+        queue.watched_end = queue.watched_end.min(sequence);
+        if queue.items.is_empty() {
+            self.queues.remove(&client);
+        }
+        true
     }
 
     pub fn remove_client(&mut self, client: PrincipalId) {

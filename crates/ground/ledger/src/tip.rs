@@ -1,16 +1,16 @@
 //! The state after an uncommitted block, and the rules that a child of that block must follow.
 
-use crate::{Batch, LedgerLog, batch::MAX_BATCH_WEIGHT};
+use crate::{Batch, LedgerLog, SharedSubmission, batch::MAX_BATCH_WEIGHT};
 use orbital_bft::{Block, BlockId};
-use orbital_protocol::{MissionTime, PrincipalId};
+use orbital_protocol::{MissionTime, PrincipalId, StreamPosition};
 use std::{collections::HashMap, sync::Arc};
 
 /// The log as it will be if `block` commits.
 pub(crate) struct Tip {
     pub block: BlockId,
     pub time: MissionTime,
-    /// Overrides the log for the clients of uncommitted blocks.
-    next_sequences: HashMap<PrincipalId, u64>,
+    /// Overrides the log for the clients of uncommitted blocks: the next sequence number, and the last stream.
+    next_sequences: HashMap<PrincipalId, StreamPosition>,
 }
 
 impl Tip {
@@ -24,12 +24,29 @@ impl Tip {
     pub fn apply_batch(&mut self, block: BlockId, batch: &Batch) {
         self.block = block;
         self.time = self.time.max(batch.time);
-        let submissions = batch.submissions.iter();
-        self.next_sequences.extend(submissions.map(|item| (item.get_client(), item.get_sequence().saturating_add(1))));
+        for submission in &batch.submissions {
+            let sequence = submission.get_sequence().saturating_add(1);
+            self.next_sequences
+                .insert(submission.get_client(), StreamPosition { sequence, stream: submission.get_stream() });
+        }
     }
 
     pub fn get_next_sequence(&self, log: &impl LedgerLog, client: PrincipalId) -> u64 {
-        self.next_sequences.get(&client).copied().unwrap_or(0).max(log.get_next_sequence(client))
+        self.get_next_position(log, client).sequence
+    }
+
+    fn get_next_position(&self, log: &impl LedgerLog, client: PrincipalId) -> StreamPosition {
+        let sequence = log.get_next_sequence(client);
+        match self.next_sequences.get(&client) {
+            Some(uncommitted) if uncommitted.sequence > sequence => *uncommitted,
+            _ => StreamPosition { sequence, stream: log.get_last_stream(client) },
+        }
+    }
+
+    /// Returns whether each submission in `run`, which is of one client, can follow the one before it.
+    fn has_intact_streams(&self, log: &impl LedgerLog, run: &[SharedSubmission]) -> bool {
+        run[0].get_stream().can_follow(self.get_next_position(log, run[0].get_client()).stream)
+            && run.windows(2).all(|pair| pair[1].get_stream().can_follow(pair[0].get_stream()))
     }
 
     pub fn is_closed(&self, log: &impl LedgerLog) -> bool {
@@ -52,6 +69,7 @@ impl Tip {
                 run.iter()
                     .zip(0..)
                     .all(|(item, offset)| first_sequence.checked_add(offset) == Some(item.get_sequence()))
+                    && self.has_intact_streams(log, run)
             });
         has_consecutive_sequences
             && batch.submissions.is_sorted_by_key(|submission| submission.get_client())

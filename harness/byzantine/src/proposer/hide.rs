@@ -68,6 +68,7 @@ impl Hide {
             time: now,
             client: COLLUDING_OPERATOR,
             sequence: number,
+            stream_tag: 0,
             position: 0,
             entry,
         });

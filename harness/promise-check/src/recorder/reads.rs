@@ -84,8 +84,9 @@ pub(super) async fn follow_log(recorder: Arc<Recorder>, reader: Client) {
         match subscription.receive_batch().await {
             Ok(batch) => {
                 let leaves = batch.leaves.iter();
-                let hashes =
-                    leaves.map(|leaf| hash_entry(leaf.time, leaf.client, leaf.sequence, leaf.position, &leaf.entry));
+                let hashes = leaves.map(|leaf| {
+                    hash_entry(leaf.time, leaf.client, leaf.sequence, leaf.stream_tag, leaf.position, &leaf.entry)
+                });
                 recorder.write_event(Event::Batch {
                     start: convert_location(batch.start),
                     entry_count: batch.leaves.len() as u64,

@@ -6,8 +6,7 @@ use super::validator::{Input, InstanceId, Validator};
 use super::{Branch, ConnectionId, Ground, GroundEvent};
 use crate::context::{Context, Timer};
 use orbital_client_proto::{
-    Acknowledgement, Client, ClientError, ClientKeys, ClientMachine, Connection, Session, SessionOptions, Submitter,
-    Timeouts,
+    Acknowledgement, Client, ClientError, ClientMachine, Connection, Session, SessionOptions, Submitter, Timeouts,
 };
 use orbital_protocol::ledger::{ClientMessage, Refusal, ServerMessage, ValidatorAddress};
 use orbital_protocol::*;
@@ -96,7 +95,7 @@ impl ClientProcess {
         let seed =
             codec::hash_value("orbital/1/simulated-client", &(context.scenario.seed, id.center, id.branch as u8, key));
         let session = Session::new(&context.keys.genesis, options, clock, seed.0);
-        let (client, mut machine) = Client::new(session, ClientKeys::from_signer(signer));
+        let (client, mut machine) = Client::new(session, signer);
         let subscriber = has_subscriber.then(|| SubscriberState::start_subscriber(&client, &mut machine, id.center));
         let (submitters, timer, connections) = Default::default();
         Self { key, client, submitters, subscriber, signals, idle_timeout_count: 0, machine, timer, connections }

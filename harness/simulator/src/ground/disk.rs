@@ -148,6 +148,10 @@ impl LedgerLog for LogWriter {
         self.branch.get_next_sequence(client)
     }
 
+    fn get_last_stream(&self, client: PrincipalId) -> SubmissionStream {
+        self.branch.lock_log().get_last_stream(client)
+    }
+
     fn get_batch_start(&self, size: u64, time: MissionTime) -> u64 {
         self.branch.lock_log().get_batch_start(size, time)
     }

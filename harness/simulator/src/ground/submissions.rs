@@ -238,8 +238,8 @@ impl Ground {
         item: Item,
         acknowledgement: &Acknowledgement,
     ) -> anyhow::Result<()> {
-        let Acknowledgement { log, client, sequence, first_index: index, time, ref certificate, .. } = *acknowledgement;
-        let (center, leaf) = (log.center, &Leaf { time, client, sequence, position: 0, entry: item.entry.clone() });
+        let Acknowledgement { log, first_index: index, ref certificate, .. } = *acknowledgement;
+        let (center, leaf) = (log.center, &acknowledgement.create_leaf(0, item.entry.clone()));
         let holders = self.list_validators(log).filter_map(|validator| {
             let mut copies = validator.list_branches().into_iter();
             Some((validator, copies.find(|copy| holds_checkpoint(copy, certificate.get_checkpoint()))?))

@@ -161,7 +161,7 @@ impl Submitter {
 
     fn sign_command(&self, mut command: SignedCommand) -> Result<SignedCommand, ClientError> {
         let client = self.get_client();
-        command.add_signature(client.get_session().get_context(), client.get_principal()?, &*client.0.keys.signer);
+        command.add_signature(client.get_session().get_context(), client.get_principal()?, &*client.0.signer);
         Ok(command)
     }
 

@@ -137,7 +137,7 @@ impl<'a> SubmitConnection<'a> {
         connection.restart_timeout();
         let end = loop {
             let has_work = || shared.pipeline.lock().get_pending_count() > 0;
-            if shared.is_relay() && !has_work() {
+            if shared.is_relay && !has_work() {
                 break ConnectionEnd::Idle;
             }
             let (deadline, resend_time) = (connection.deadline, connection.resend_time);
@@ -235,7 +235,7 @@ impl<'a> SubmitConnection<'a> {
                 self.shared.client.get_session().0.statistics.lock().overload_count += 1;
             }
             // Only the caller of a relay can fill a gap.
-            Refusal::SequenceGap { expected_sequence } if !self.shared.is_relay() => {
+            Refusal::SequenceGap { expected_sequence } if !self.shared.is_relay => {
                 pipeline.rewind_transmission(expected_sequence.min(sequence))
             }
             Refusal::NotReady | Refusal::StorageFailure(_) => return Err(ClientError::from(refusal).into()),
@@ -281,6 +281,7 @@ impl<'a> SubmitConnection<'a> {
                 log: submission.log,
                 client: submission.client,
                 sequence: submission.sequence,
+                stream: Default::default(),
                 first_index,
                 entry_count,
                 time: run.time,

@@ -96,7 +96,7 @@ impl<'a> Driver<'a> {
         let slots = session.get_slots(log.center)?;
         let end = loop {
             let end = SubmitConnection::run_connection(shared, &slots[link.index], &mut link, log, timeout).await;
-            if shared.is_relay() || !matches!(end, ConnectionEnd::Slow) {
+            if shared.is_relay || !matches!(end, ConnectionEnd::Slow) {
                 break end;
             }
             // The slow validator stays in use until the next one has accepted a connection.
@@ -124,7 +124,7 @@ impl<'a> Driver<'a> {
         *self.shared.last_failure.lock() = Some(error);
         match end {
             ConnectionEnd::Failed(error @ ClientError::ConflictingHeads { .. }) => Err(error),
-            ConnectionEnd::Failed(error) if self.shared.is_relay() && error.is_ruling() => Err(error),
+            ConnectionEnd::Failed(error) if self.shared.is_relay && error.is_ruling() => Err(error),
             ConnectionEnd::Idle | ConnectionEnd::Slow | ConnectionEnd::Failed(_) => Ok(()),
             ConnectionEnd::Refused { sequence, refusal } => self.resolve_refusal(key, log, sequence, refusal).await,
         }
@@ -153,7 +153,16 @@ impl<'a> Driver<'a> {
         let unanswered_sequence = pipeline.list_signed(..).last().map(|(submission, _)| submission.sequence);
         let last_sequence = newest.map(|(_, leaf)| leaf.sequence).max(unanswered_sequence);
         let next_sequence = last_sequence.map_or(0, |sequence| sequence + 1);
-        Ok(*pipeline.position.insert(Position { log, client: principal, next_sequence }))
+        // A gateway is the only user of its key, and it also logs at centers whose validators may not know streams.
+        let is_gateway = session
+            .get_head()
+            .state
+            .registry
+            .centers
+            .keys()
+            .any(|center| PrincipalId::from_gateway(*center) == principal);
+        let stream_id = if is_gateway { 0 } else { session.draw_random::<u64>().max(1) };
+        Ok(*pipeline.position.insert(Position { log, client: principal, next_sequence, stream_id }))
     }
 
     /// Returns the principal of the client's key. Another key of the session can fetch the head that revokes it before
@@ -201,7 +210,7 @@ impl<'a> Driver<'a> {
                 None => {}
             }
         }
-        if !shared.is_relay() {
+        if !shared.is_relay {
             // A query would not reveal a revocation, because it can use a connection of another key of the session.
             let voters = client.get_voters(client.get_session().get_current_log(shared.center)?)?;
             let mut refusals = errors.iter().filter(|error| matches!(error, ClientError::Refused(Refusal::Invalid(_))));
@@ -224,7 +233,7 @@ impl<'a> Driver<'a> {
         let client = &self.shared.client;
         match refusal {
             Refusal::NotFound | Refusal::Pending | Refusal::Unavailable => return Ok(()),
-            _ if self.shared.is_relay() => {}
+            _ if self.shared.is_relay => {}
             Refusal::SequenceConflict => return self.resolve_submissions(false).await,
             Refusal::EpochClosed { .. } => return client.refresh_head_from(log.center).await,
             Refusal::Forked => client.refresh_head_from(log.center).await?,
@@ -291,21 +300,19 @@ impl<'a> Driver<'a> {
     }
 
     /// Looks the signed submissions up in the log, oldest first. Those that are there are acknowledged. Those whose
-    /// sequence number another submission has taken are signed again, and so are absent ones after a planned end.
+    /// sequence number another submission has taken are signed again with their continuations, and so are absent ones
+    /// after a planned end.
     async fn resolve_submissions(&self, is_closed_as_planned: bool) -> Result<(), ClientError> {
         let submissions = self.shared.pipeline.lock().list_signed(..);
         let mut unlogged_sequences = Vec::new();
         for (index, (submission, _)) in submissions.iter().enumerate() {
+            if submission.stream.is_continuation && !unlogged_sequences.is_empty() {
+                unlogged_sequences.push(submission.sequence);
+                continue;
+            }
             match self.shared.client.search_entries(submission, is_closed_as_planned).await? {
                 SubmissionLookup::Logged(acknowledgement) => {
-                    let signature = self.shared.sign_submission((**submission).clone()).signature;
-                    match self.shared.client.get_submission_signature(acknowledgement.get_location(0)).await?
-                        == signature
-                    {
-                        true => self.shared.complete_submission(submission.sequence, Ok(acknowledgement)),
-                        // Another submitter has logged equal entries.
-                        false => unlogged_sequences.push(submission.sequence),
-                    }
+                    self.shared.complete_submission(submission.sequence, Ok(acknowledgement));
                 }
                 SubmissionLookup::Taken => unlogged_sequences.push(submission.sequence),
                 SubmissionLookup::Absent => {

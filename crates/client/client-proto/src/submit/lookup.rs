@@ -12,13 +12,14 @@ use std::sync::Arc;
 #[derive(Clone, Debug)]
 pub enum SubmissionLookup {
     Logged(Acknowledgement),
-    /// A submission with other entries has the sequence number.
+    /// A submission with other entries, or of another stream, has the sequence number.
     Taken,
     Absent,
 }
 
 impl Client {
-    /// The result accounts for every submission that was ground-final before the call.
+    /// The result accounts for every submission that was ground-final before the call. A `submission` that names no stream
+    /// matches one of any stream.
     pub async fn look_up_submission(&self, submission: &Submission) -> Result<SubmissionLookup, ClientError> {
         self.search_entries(submission, false).await
     }
@@ -41,12 +42,15 @@ impl Client {
         submission: &Submission,
         is_closed_as_planned: bool,
     ) -> Result<SubmissionLookup, ClientError> {
-        let Submission { log, client: principal, sequence, ref entries } = *submission;
+        let Submission { log, client: principal, sequence, stream, ref entries } = *submission;
         let Some((start, first_leaf)) =
             self.search_submission(log, principal, Some(sequence), is_closed_as_planned).await?
         else {
             return Ok(SubmissionLookup::Absent);
         };
+        if stream.id != 0 && first_leaf.stream_tag != stream.get_tag() {
+            return Ok(SubmissionLookup::Taken);
+        }
         let mut position = 0;
         loop {
             let location = EntryLocation { log, index: start.index + position as u64 };
@@ -65,6 +69,7 @@ impl Client {
                     log,
                     client: principal,
                     sequence,
+                    stream,
                     first_index: start.index,
                     entry_count: entries.len() as u32,
                     time: first_leaf.time,

@@ -10,11 +10,9 @@ mod driver;
 mod lookup;
 mod pipeline;
 mod relay;
-mod signer;
 
 pub(crate) use driver::Route;
 pub use lookup::SubmissionLookup;
-pub use signer::ClientKeys;
 
 use crate::machine::wait_until;
 use crate::{Client, ClientError};
@@ -24,11 +22,11 @@ use futures::channel::oneshot;
 use futures::future::{AbortHandle, abortable};
 use orbital_protocol::ledger::{ClientMessage, EntryLocation};
 use orbital_protocol::{
-    CheckpointCertificate, Entry, Hash, LogId, MissionTime, NodeId, PrincipalId, SignedSubmission, Submission,
+    CheckpointCertificate, Entry, Hash, Leaf, LogId, MissionTime, NodeId, PrincipalId, SignedSubmission, Submission,
+    SubmissionStream,
 };
 use parking_lot::{Mutex, MutexGuard};
 use pipeline::Pipeline;
-use signer::SubmissionSigner;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +36,7 @@ pub struct Acknowledgement {
     pub log: LogId,
     pub client: PrincipalId,
     pub sequence: u64,
+    pub stream: SubmissionStream,
     pub first_index: u64,
     pub entry_count: u32,
     /// The time in the entries' leaves.
@@ -49,6 +48,12 @@ pub struct Acknowledgement {
 }
 
 impl Acknowledgement {
+    /// Returns the leaf of `entry`, which the submission has at `position`.
+    pub fn create_leaf(&self, position: u16, entry: Entry) -> Leaf {
+        let stream_tag = self.stream.get_tag();
+        Leaf { time: self.time, client: self.client, sequence: self.sequence, stream_tag, position, entry }
+    }
+
     /// Returns the location of the submission's entry at `position`.
     pub fn get_location(&self, position: u32) -> EntryLocation {
         EntryLocation { log: self.log, index: self.first_index + u64::from(position) }
@@ -80,8 +85,8 @@ impl Default for SubmitLimits {
 
 /// One key's ordered pipeline to one center, over a connection of its own.
 ///
-/// Submissions are logged in the order of the calls. A key should have one submitter per center at a time: several
-/// compete for sequence numbers, and a submission that loses its number is logged after the others that were in flight.
+/// Submissions are logged in the order of the calls. Submitters that share a key compete for sequence numbers, so one
+/// that is never idle delays the others.
 /// Dropping it ends every submission that has no result.
 pub struct Submitter {
     shared: Arc<SharedState>,
@@ -91,8 +96,8 @@ pub struct Submitter {
 struct SharedState {
     client: Client,
     center: NodeId,
-    /// A relay has none, so it can neither choose a sequence number nor move a submission to another epoch.
-    signer: Option<SubmissionSigner>,
+    /// A relay does not sign, so it can neither choose a sequence number nor move a submission to another epoch.
+    is_relay: bool,
     pipeline: Mutex<Pipeline>,
     /// Wakes the driver when the pipeline stops being empty.
     work_added: Event,
@@ -107,8 +112,7 @@ impl Client {
     }
 
     pub fn open_submitter_with_limits(&self, center: NodeId, limits: SubmitLimits) -> Submitter {
-        let signer = self.0.keys.create_submission_signer(self.get_session().draw_random());
-        let shared = Arc::new(SharedState::new(self.clone(), center, Some(signer), limits));
+        let shared = Arc::new(SharedState::new(self.clone(), center, limits));
         let (task, driver_task) = abortable(driver::run_driver(shared.clone()));
         self.start_task(task.map(drop));
         Submitter { shared, driver_task }
@@ -116,8 +120,7 @@ impl Client {
 }
 
 impl Submitter {
-    /// Returns `submission` with the signature under which this submitter sends it. Validators recognize a retry through
-    /// [`Client::relay_submission`] only by that signature, which differs between submitters with one key.
+    /// Signs `submission`. With the fields of an [`Acknowledgement`], validators recognize the result as a retry.
     pub fn sign_submission(&self, submission: Submission) -> SignedSubmission {
         self.shared.sign_submission(submission)
     }
@@ -154,7 +157,7 @@ impl Submitter {
         handle_result: impl FnOnce(Result<Acknowledgement, ClientError>) + Send + 'static,
     ) -> Result<(), ClientError> {
         let log = LogId { center: self.shared.center, epoch: 0 };
-        let submission = Submission { log, client: PrincipalId(0), sequence: 0, entries };
+        let submission = Submission { log, client: PrincipalId(0), sequence: 0, stream: Default::default(), entries };
         submission.check_limits()?;
         let was_empty = self.shared.pipeline.lock().queue_submission(
             self.shared.client.get_time(),
@@ -198,19 +201,21 @@ impl Drop for Submitter {
 }
 
 impl SharedState {
-    fn new(client: Client, center: NodeId, signer: Option<SubmissionSigner>, limits: SubmitLimits) -> Self {
+    fn new(client: Client, center: NodeId, limits: SubmitLimits) -> Self {
         let (work_added, connected, last_failure) = Default::default();
-        Self { client, center, signer, pipeline: Pipeline::new(limits).into(), work_added, connected, last_failure }
-    }
-
-    fn is_relay(&self) -> bool {
-        self.signer.is_none()
+        Self {
+            client,
+            center,
+            is_relay: false,
+            pipeline: Pipeline::new(limits).into(),
+            work_added,
+            connected,
+            last_failure,
+        }
     }
 
     fn sign_submission(&self, submission: Submission) -> SignedSubmission {
-        let sign_message = self.signer.as_ref().expect("a relay has no unsigned submission");
-        let signature = sign_message(&self.client.get_session().get_context().compute_message(&submission));
-        SignedSubmission { submission, signature }
+        submission.sign(self.client.get_session().get_context(), &*self.client.0.signer)
     }
 
     /// Fills the window, signing up to `max_count` submissions. Signatures are the client's main cost, so they are made

@@ -4,7 +4,7 @@ use super::{Acknowledgement, SubmitLimits};
 use crate::ClientError;
 use crate::channel::Channel;
 use orbital_protocol::ledger::ClientMessage;
-use orbital_protocol::{LogId, PrincipalId, SignedSubmission, Submission, codec};
+use orbital_protocol::{LogId, PrincipalId, SignedSubmission, Submission, SubmissionStream, codec};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +24,8 @@ pub(super) struct Position {
     pub log: LogId,
     pub client: PrincipalId,
     pub next_sequence: u64,
+    /// New for each position, so that no submission that was signed for an earlier one can continue this stream.
+    pub stream_id: u64,
 }
 
 struct QueuedSubmission {
@@ -172,9 +174,10 @@ impl Pipeline {
         }
         let position = self.position.as_mut()?;
         let QueuedSubmission { submission, byte_count, completion, .. } = self.queued.pop_front()?;
-        let Position { log, client, next_sequence: sequence } = *position;
+        let Position { log, client, next_sequence: sequence, stream_id } = *position;
+        let stream = SubmissionStream { id: stream_id, is_continuation: stream_id != 0 && !self.signed.is_empty() };
         position.next_sequence += 1;
-        let submission = Arc::new(Submission { log, client, sequence, entries: submission.entries });
+        let submission = Arc::new(Submission { log, client, sequence, stream, entries: submission.entries });
         self.insert_submission(submission.clone(), None, byte_count, completion);
         Some(submission)
     }
@@ -312,7 +315,13 @@ mod tests {
         // Ten submissions arrive for each that leaves.
         for time_ms in 1..3_000 {
             let now = Duration::from_millis(time_ms);
-            let submission = Submission { log, client: PrincipalId(1), sequence: 0, entries: Vec::new() };
+            let submission = Submission {
+                log,
+                client: PrincipalId(1),
+                sequence: 0,
+                stream: Default::default(),
+                entries: Vec::new(),
+            };
             let _refused = pipeline.queue_submission(now, submission, Box::new(drop));
             if let Some(sent) = pipeline.queued.pop_front_if(|_| time_ms % 10 == 0) {
                 max_wait = max_wait.max(now - sent.queue_time);

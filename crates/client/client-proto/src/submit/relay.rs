@@ -19,7 +19,8 @@ impl Client {
         signed.submission.check_limits()?;
         self.get_voters(log)?;
         let validator_count = self.get_session().get_slots(log.center)?.len();
-        let shared = SharedState::new(self.clone(), log.center, None, SubmitLimits::UNLIMITED);
+        let shared =
+            SharedState { is_relay: true, ..SharedState::new(self.clone(), log.center, SubmitLimits::UNLIMITED) };
         let (sender, mut result) = oneshot::channel();
         shared.pipeline.lock().insert_relayed(signed.clone(), Box::new(|result| drop(sender.send(result))));
         let idle_route = self.0.idle_routes.lock().get_mut(&log.center).and_then(Vec::pop);

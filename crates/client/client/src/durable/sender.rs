@@ -52,7 +52,8 @@ impl SharedSubmitter {
         SequenceBound { log, sequence }: SequenceBound,
         entries: Vec<Entry>,
     ) -> Result<Option<Acknowledgement>, ClientError> {
-        let mut submission = Submission { log, client: self.client.get_principal()?, sequence, entries };
+        let mut submission =
+            Submission { log, client: self.client.get_principal()?, sequence, stream: Default::default(), entries };
         loop {
             let is_last_log = submission.log >= self.client.get_session().get_current_log(log.center)?;
             match self.client.look_up_submission(&submission).await {

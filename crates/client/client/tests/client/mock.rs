@@ -163,7 +163,7 @@ impl MockFleet {
 
     /// Appends entries of a client that no test uses.
     pub fn append_entries(&self, log: LogId, branch: u8, entries: Vec<Entry>) {
-        let submission = Submission { log, client: PrincipalId(99), sequence: 0, entries };
+        let submission = Submission { log, client: PrincipalId(99), sequence: 0, stream: Default::default(), entries };
         self.lock_world().logs.entry((log, branch)).or_default().append_submission(MissionTime::ZERO, &submission);
     }
 
@@ -250,6 +250,10 @@ impl World {
         if sequence > expected_sequence {
             return Err(Refusal::SequenceGap { expected_sequence });
         } else if sequence == expected_sequence {
+            let last_tag = find_submission(view, client, None).map(|(_, leaf)| leaf.stream_tag);
+            if submission.stream.is_continuation && last_tag != Some(submission.stream.get_tag()) {
+                return Err(Refusal::Invalid("wrong predecessor".into()));
+            }
             let index = view.append_submission(MissionTime(view.get_size()), submission);
             self.signatures.insert((EntryLocation { log, index }, validator.branch), *signature);
         }

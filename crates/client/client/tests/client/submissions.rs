@@ -370,7 +370,13 @@ async fn relay_submissions_on_one_connection_and_return_agreed_refusals() {
     let fleet = MockFleet::start_fleet();
     let (relay, keys) = (fleet.create_client(OPERATOR), create_keys(KeyOwner::Principal(OPERATOR)));
     let relay_entry = async |sequence, tag| {
-        let submission = Submission { log: LOG, client: OPERATOR, sequence, entries: create_entries([tag]) };
+        let submission = Submission {
+            log: LOG,
+            client: OPERATOR,
+            sequence,
+            stream: Default::default(),
+            entries: create_entries([tag]),
+        };
         relay.relay_submission(&submission.sign(&FLEET.context, &keys)).await
     };
     for sequence in [0, 1, 1, 2] {

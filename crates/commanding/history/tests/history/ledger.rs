@@ -107,7 +107,7 @@ impl Ledger {
             index: 900,
             time: self.now,
             client: OPERATOR,
-            sequence: 0,
+            tagged_sequence: 0,
             position: 0,
             command: self.fleet.sign_command(order.clone(), &[OPERATOR]),
             ground_proof: None,

@@ -11,7 +11,9 @@ use crate::checksum::CHECKSUM_BYTES;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{CompactRange, Hash};
 use orbital_protocol::codec::get_encoded_size;
-use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES, MAX_SUBMISSION_ENTRY_COUNT, MissionTime, PrincipalId};
+use orbital_protocol::{
+    LogId, MAX_SUBMISSION_BYTES, MAX_SUBMISSION_ENTRY_COUNT, MissionTime, PrincipalId, StreamPosition, SubmissionStream,
+};
 use std::collections::{BTreeMap, HashMap};
 
 /// A span grows by this much per known client, which keeps snapshots (12 bytes per client) under 5% of the records.
@@ -63,7 +65,8 @@ impl Position {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct LogState {
     pub position: Position,
-    pub next_sequences: BTreeMap<PrincipalId, u64>,
+    /// Each client's next sequence number, with the stream of its last submission.
+    pub next_sequences: BTreeMap<PrincipalId, StreamPosition>,
 }
 
 /// What encoding some records adds to a log.
@@ -72,8 +75,8 @@ pub(super) struct Increment {
     pub streams: [Vec<u8>; STREAM_COUNT],
     /// The completed tree nodes by level, leaves included.
     pub nodes: Vec<Vec<Hash>>,
-    /// The client and the first index of each record.
-    pub submissions: Vec<(PrincipalId, u64)>,
+    /// The client, the stream and the first index of each record.
+    pub submissions: Vec<(PrincipalId, SubmissionStream, u64)>,
 }
 
 impl Increment {
@@ -94,7 +97,11 @@ impl Increment {
 
 impl LogState {
     pub fn get_next_sequence(&self, client: PrincipalId) -> u64 {
-        self.next_sequences.get(&client).copied().unwrap_or(0)
+        self.next_sequences.get(&client).map_or(0, |next| next.sequence)
+    }
+
+    pub fn get_last_stream(&self, client: PrincipalId) -> SubmissionStream {
+        self.next_sequences.get(&client).map(|next| next.stream).unwrap_or_default()
     }
 
     /// Encodes the records in order. On an error the state is unchanged.
@@ -176,8 +183,9 @@ impl LogState {
             &mut self.position;
         let record_offset = lengths[StreamKind::Records as usize];
         increment.add_item(lengths, StreamKind::Records, &record.bytes);
-        increment.submissions.push((record.client, frontier.get_end()));
-        self.next_sequences.insert(record.client, record.sequence + 1);
+        increment.submissions.push((record.client, record.stream, frontier.get_end()));
+        self.next_sequences
+            .insert(record.client, StreamPosition { sequence: record.sequence + 1, stream: record.stream });
         *last_time = record.time;
 
         for (index, _) in &record.control_leaves {

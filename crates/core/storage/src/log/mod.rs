@@ -41,7 +41,7 @@ use encoder::{Increment, LogFormat, LogState};
 use format::StreamKind;
 use manifest::{BranchRecord, Manifest};
 use orbital_merkle::CompactRange;
-use orbital_protocol::{Checkpoint, Leaf, LogId, MissionTime, PrincipalId, SignedSubmission, codec};
+use orbital_protocol::{Checkpoint, Leaf, LogId, MissionTime, PrincipalId, SignedSubmission, SubmissionStream, codec};
 use parking_lot::Mutex;
 use std::borrow::Borrow;
 use std::sync::Arc;
@@ -160,6 +160,10 @@ impl EntryLog {
 
     pub fn get_next_sequence(&self, client: PrincipalId) -> u64 {
         self.state.get_next_sequence(client)
+    }
+
+    pub fn get_last_stream(&self, client: PrincipalId) -> SubmissionStream {
+        self.state.get_last_stream(client)
     }
 
     /// The marker of the newest append. Empty for a new log and after [`Self::detach_branch`].

@@ -3,7 +3,9 @@
 use super::format::GROUP_LEAF_COUNT;
 use borsh::BorshSerialize;
 use orbital_merkle::{Hash, HashedRange};
-use orbital_protocol::{Leaf, LogId, MissionTime, PrincipalId, SignedSubmission, Submission, codec::get_encoded_size};
+use orbital_protocol::{
+    Leaf, LogId, MissionTime, PrincipalId, SignedSubmission, Submission, SubmissionStream, codec::get_encoded_size,
+};
 
 /// The index, the time and the signature.
 const RECORD_FIELD_BYTES: usize = 8 + 8 + 64;
@@ -17,6 +19,7 @@ pub(super) struct PreparedRecord {
     pub log: LogId,
     pub client: PrincipalId,
     pub sequence: u64,
+    pub stream: SubmissionStream,
     pub entry_count: usize,
     pub submission_bytes: usize,
     /// The encoded record, without its length and checksum.
@@ -44,7 +47,7 @@ impl PreparedBatch {
 
 impl PreparedRecord {
     pub fn new(first_index: u64, time: MissionTime, signed: &SignedSubmission) -> Self {
-        let submission @ &Submission { log, client, sequence, ref entries } = &signed.submission;
+        let submission @ &Submission { log, client, sequence, stream, ref entries } = &signed.submission;
         let submission_bytes = get_encoded_size(submission);
         let mut bytes = Vec::with_capacity(submission_bytes + RECORD_FIELD_BYTES);
         (first_index, time, signed).serialize(&mut bytes).expect("writing to a Vec cannot fail");
@@ -60,6 +63,18 @@ impl PreparedRecord {
             (remaining, index) = (&remaining[leaf_count..], index + leaf_count as u64);
         }
         let entry_count = entries.len();
-        Self { first_index, time, log, client, sequence, entry_count, submission_bytes, bytes, control_leaves, ranges }
+        Self {
+            first_index,
+            time,
+            log,
+            client,
+            sequence,
+            stream,
+            entry_count,
+            submission_bytes,
+            bytes,
+            control_leaves,
+            ranges,
+        }
     }
 }

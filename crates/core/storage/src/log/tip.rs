@@ -2,7 +2,7 @@
 
 use super::encoder::{Increment, LogState, Position};
 use orbital_merkle::Hash;
-use orbital_protocol::PrincipalId;
+use orbital_protocol::{PrincipalId, StreamPosition};
 use std::collections::{BTreeMap, VecDeque};
 
 /// Submissions per client whose index stays in memory, for retries.
@@ -21,8 +21,8 @@ pub(super) struct Tip {
 
 #[derive(Default)]
 struct ClientHistory {
-    next_sequence: u64,
-    /// The first index of the submissions up to `next_sequence - 1`.
+    next: StreamPosition,
+    /// The first index of the submissions up to `next.sequence - 1`.
     recent_indexes: VecDeque<u64>,
 }
 
@@ -32,8 +32,7 @@ impl Tip {
         for (level, _, hash) in state.position.frontier.list_subtrees() {
             recent_nodes[level as usize].push_back(hash);
         }
-        let create_history =
-            |(&client, &next_sequence)| (client, ClientHistory { next_sequence, ..Default::default() });
+        let create_history = |(&client, &next)| (client, ClientHistory { next, ..Default::default() });
         let clients = state.next_sequences.iter().map(create_history).collect();
         Self { position: state.position.clone(), marker, recent_leaf_count, recent_nodes, clients }
     }
@@ -47,13 +46,13 @@ impl Tip {
             recent.reserve_exact(capacity - recent.len());
             recent.extend(added);
         }
-        for &(client, first_index) in &increment.submissions {
+        for &(client, stream, first_index) in &increment.submissions {
             let history = self.clients.entry(client).or_default();
             if history.recent_indexes.len() == RECENT_SUBMISSION_COUNT {
                 history.recent_indexes.pop_front();
             }
             history.recent_indexes.push_back(first_index);
-            history.next_sequence += 1;
+            history.next = StreamPosition { sequence: history.next.sequence + 1, stream };
         }
     }
 
@@ -63,16 +62,16 @@ impl Tip {
     }
 
     pub fn get_next_sequence(&self, client: PrincipalId) -> u64 {
-        self.clients.get(&client).map_or(0, |history| history.next_sequence)
+        self.clients.get(&client).map_or(0, |history| history.next.sequence)
     }
 
     pub fn get_recent_index(&self, client: PrincipalId, sequence: u64) -> Option<u64> {
         let history = self.clients.get(&client)?;
-        get_from_end(&history.recent_indexes, history.next_sequence.checked_sub(sequence)?)
+        get_from_end(&history.recent_indexes, history.next.sequence.checked_sub(sequence)?)
     }
 
     pub fn copy_state(&self) -> LogState {
-        let next_sequences = self.clients.iter().map(|(&client, history)| (client, history.next_sequence)).collect();
+        let next_sequences = self.clients.iter().map(|(&client, history)| (client, history.next)).collect();
         LogState { position: self.position.clone(), next_sequences }
     }
 }

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 fn create_submission(client: u32, sequence: u64, entry_count: usize) -> SignedSubmission {
     let entries = vec![Entry::Telemetry { satellite: NodeId(1), digest: Hash([sequence as u8; 32]) }; entry_count];
-    let submission = Submission { log: LOG, client: PrincipalId(client), sequence, entries };
+    let submission =
+        Submission { log: LOG, client: PrincipalId(client), sequence, stream: Default::default(), entries };
     SignedSubmission { submission, signature: Ed25519Signature([1; 64]) }
 }
 

@@ -115,7 +115,7 @@ fn resume_upload_across_parts_and_anchors() {
     let (mut model, store) = (Model::new(2), Arc::default());
     for sequence in 0..45 {
         let entries = vec![Entry::OperatorAction { bytes: vec![sequence as u8; 60_000] }; 4];
-        let submission = Submission { log: LOG, client: PrincipalId(1), sequence, entries };
+        let submission = Submission { log: LOG, client: PrincipalId(1), sequence, stream: Default::default(), entries };
         let signed = SignedSubmission { submission, signature: Ed25519Signature([0; 64]) };
         model.records.push(LogRecord { first_index: 4 * sequence, time: MissionTime::ZERO, signed });
     }

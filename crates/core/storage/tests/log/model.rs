@@ -91,7 +91,10 @@ impl Model {
             let max_entry_count = [1, 1, 1, 8, 8, 64, 64, 600][self.random.random_range(0..8)];
             let entries = (0..self.random.random_range(1..=max_entry_count)).map(|_| self.generate_entry()).collect();
             let signature = Ed25519Signature([self.random.random(); 64]);
-            let signed = SignedSubmission { submission: Submission { log: LOG, client, sequence, entries }, signature };
+            let signed = SignedSubmission {
+                submission: Submission { log: LOG, client, sequence, stream: Default::default(), entries },
+                signature,
+            };
             self.records.push(LogRecord { first_index: self.get_size(), time, signed: signed.clone() });
             batch.push(signed);
         }
@@ -111,7 +114,14 @@ impl Model {
         for LogRecord { time, signed: SignedSubmission { submission, .. }, .. } in &self.records {
             let (time, client, sequence) = (*time, submission.client, submission.sequence);
             let entries = submission.entries.iter().cloned().zip(0..);
-            leaves.extend(entries.map(|(entry, position)| Leaf { time, client, sequence, position, entry }));
+            leaves.extend(entries.map(|(entry, position)| Leaf {
+                time,
+                client,
+                sequence,
+                stream_tag: 0,
+                position,
+                entry,
+            }));
         }
         leaves
     }

@@ -7,8 +7,8 @@ use crate::{
     mempool::Origin,
     verification::{JOB_WEIGHT, Purpose, split_by_weight},
 };
-use orbital_protocol::{Hashed, Registry, ValidatorId};
-use std::time::Duration;
+use orbital_protocol::{Hashed, PrincipalId, Registry, SubmissionStream, ValidatorId};
+use std::{cmp::Ordering, time::Duration};
 
 /// Submissions that arrive while this many jobs run form the next batch. A finished job counts until the driver has
 /// handled its result, so the limit exceeds the number of verification threads.
@@ -67,6 +67,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             Err(Rejection::Overloaded)
         } else if sequence > expected_sequence {
             Err(Rejection::SequenceGap { expected_sequence })
+        } else if sequence == next_sequence && !submission.get_stream().can_follow(self.log.get_last_stream(client)) {
+            Err(Rejection::WrongPredecessor)
         } else {
             Ok(())
         }
@@ -142,7 +144,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
                 continue;
             }
             self.unverified_weights.remove_submission(origin, &submission);
-            match verdict {
+            match verdict.and_then(|()| self.check_predecessor(&submission)) {
                 Err(rejection) => {
                     if self.admission.reject_invalid(&submission, &rejection, &mut self.unverified) {
                         self.mempool.remove_rejected(submission.get_client(), submission.get_sequence());
@@ -156,9 +158,36 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         }
     }
 
+    /// Keeps each client's queue in the mempool valid as a whole. A rival of an uncommitted predecessor may still
+    /// commit, so the rejection is one that the client retries.
+    fn check_predecessor(&self, submission: &SharedSubmission) -> Result<(), Rejection> {
+        let client = submission.get_client();
+        let sequence = submission.get_sequence();
+        let predecessor = match sequence.cmp(&self.log.get_next_sequence(client)) {
+            Ordering::Less => None,
+            Ordering::Equal => Some(self.log.get_last_stream(client)),
+            Ordering::Greater => self.mempool.get_submission(client, sequence - 1).map(SharedSubmission::get_stream),
+        };
+        if predecessor.is_some_and(|predecessor| !submission.get_stream().can_follow(predecessor)) {
+            return Err(Rejection::SequenceGap { expected_sequence: sequence });
+        }
+        Ok(())
+    }
+
+    /// Drops the submissions of `client` from `sequence` on, if the first of them cannot follow `predecessor`.
+    pub(super) fn reject_displaced(&mut self, client: PrincipalId, sequence: u64, predecessor: SubmissionStream) {
+        if self.mempool.remove_displaced(client, sequence, predecessor) {
+            self.admission.reject_after_gap(client, sequence, &mut self.unverified);
+        }
+    }
+
     fn insert_verified(&mut self, origin: Origin, submission: SharedSubmission) {
         let (client, sequence) = (submission.get_client(), submission.get_sequence());
-        self.mempool.insert_submission(self.now, origin, submission, self.log.get_next_sequence(client));
+        let next_sequence = self.log.get_next_sequence(client);
+        if sequence >= next_sequence && self.mempool.get_submission(client, sequence).is_none() {
+            self.reject_displaced(client, sequence + 1, submission.get_stream());
+        }
+        self.mempool.insert_submission(self.now, origin, submission, next_sequence);
         // A forwarded submission is relayed too: otherwise a faulty peer could show it to the followers alone and turn
         // them against an honest leader.
         if origin.peer.is_none() || !origin.is_disseminated {

@@ -196,7 +196,9 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         }
         for run in list_runs(submissions) {
             let client = run[0].get_client();
-            self.mempool.remove_committed(self.now, client, self.log.get_next_sequence(client));
+            let next_sequence = self.log.get_next_sequence(client);
+            self.mempool.remove_committed(self.now, client, next_sequence);
+            self.reject_displaced(client, next_sequence, self.log.get_last_stream(client));
         }
         // Consensus commits only blocks that are durable, and only on top of a durable position.
         self.durable_size = appended.size;

@@ -73,6 +73,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             let next_sequence = self.log.get_next_sequence(client);
             self.mempool.remove_committed(self.now, client, next_sequence);
             self.admission.mark_sequences_used(client, next_sequence, appended.size);
+            self.reject_displaced(client, next_sequence, self.log.get_last_stream(client));
         }
         self.announce_append(appended);
     }

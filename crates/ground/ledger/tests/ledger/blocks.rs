@@ -4,7 +4,7 @@ use crate::network::*;
 use orbital_bft::{Authenticator, Block, CommitteeKeys, Phase, Statement, Vote};
 use orbital_ledger::*;
 use orbital_protocol::*;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 const LEADER: ValidatorId = ValidatorId(1);
 
@@ -64,6 +64,35 @@ fn refuse_block_with_forged_signature() {
         forged.submission.entries.push(forged.submission.entries[0].clone());
         SharedSubmission::new(forged)
     }));
+}
+
+#[test]
+fn refuse_block_that_continues_another_stream() {
+    for is_continuation in [false, true] {
+        let stream = SubmissionStream { id: 5, is_continuation };
+        let is_accepted = is_extra_submission_accepted(|network| network.create_stream_submission(1, stream, 2));
+        assert_eq!(is_accepted, !is_continuation);
+    }
+}
+
+#[test]
+fn commit_one_of_two_rival_streams_without_view_change() {
+    for (first_validator, second_validator) in [(1, 2), (2, 1), (2, 3), (2, 2)] {
+        let mut network = Network::start(1);
+        let view = network.get_status(ValidatorId(4)).view;
+        for (id, validator, length) in [(5, first_validator, 1), (6, second_validator, 3)] {
+            for sequence in 0..length {
+                let stream = SubmissionStream { id, is_continuation: sequence > 0 };
+                network.submit_at(ValidatorId(validator), network.create_stream_submission(id as u8, stream, sequence));
+            }
+        }
+        network.run_for(Duration::from_secs(5));
+        let status = network.get_status(ValidatorId(4));
+        let committed_count = network.replies.iter().filter(|reply| is_committed(&reply.outcome)).count() as u64;
+        let streams = network.replies.iter().filter(|reply| is_committed(&reply.outcome));
+        let streams: BTreeSet<_> = streams.map(|reply| reply.submission.get_stream().id).collect();
+        assert_eq!((network.replies.len(), streams.len(), status.view, status.size), (4, 1, view, committed_count));
+    }
 }
 
 #[test]

@@ -114,9 +114,19 @@ impl Network {
         self.disks.entry(id).and_modify(|disk| disk.wal.truncate(disk.synced_record_count));
     }
 
+    pub fn create_stream_submission(&self, byte: u8, stream: SubmissionStream, sequence: u64) -> SharedSubmission {
+        let entries = vec![Entry::OperatorAction { bytes: vec![byte] }];
+        let signer = self.fleet.create_signer(KeyOwner::Principal(CLIENTS[0]));
+        let submission = Submission { log: LOG, client: CLIENTS[0], sequence, stream, entries };
+        SharedSubmission::new(submission.sign(&self.fleet.context, &*signer))
+    }
+
     pub fn sign_submission(&self, client: PrincipalId, sequence: u64, entries: Vec<Entry>) -> SharedSubmission {
         let signer = self.fleet.create_signer(KeyOwner::Principal(client));
-        SharedSubmission::new(Submission { log: LOG, client, sequence, entries }.sign(&self.fleet.context, &*signer))
+        SharedSubmission::new(
+            Submission { log: LOG, client, sequence, stream: Default::default(), entries }
+                .sign(&self.fleet.context, &*signer),
+        )
     }
 
     /// Returns a submission of one entry of about `byte_count`.

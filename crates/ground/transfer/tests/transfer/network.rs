@@ -101,7 +101,8 @@ impl Network {
         let sign_submission = |sequence| {
             let entries = entries.to_vec();
             SharedSubmission::new(
-                Submission { log: LOG, client: CLIENT, sequence, entries }.sign(&self.fleet.context, &*signer),
+                Submission { log: LOG, client: CLIENT, sequence, stream: Default::default(), entries }
+                    .sign(&self.fleet.context, &*signer),
             )
         };
         let submissions: Vec<_> =

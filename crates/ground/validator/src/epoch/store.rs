@@ -4,7 +4,7 @@ use super::Epoch;
 use crate::node::Node;
 use orbital_ledger::{AppendedBatch, LedgerLog, Preparation, SharedSubmission};
 use orbital_merkle::SourceError;
-use orbital_protocol::{LogView, MissionTime, PrincipalId};
+use orbital_protocol::{LogView, MissionTime, PrincipalId, SubmissionStream};
 use orbital_storage::{EntryLog, LogReader, LogRecord, PreparedBatch, StorageError};
 use orbital_validator_proto::EpochLog;
 use std::{
@@ -64,6 +64,10 @@ impl LedgerLog for StoredLog {
 
     fn get_next_sequence(&self, client: PrincipalId) -> u64 {
         self.writer.get_next_sequence(client)
+    }
+
+    fn get_last_stream(&self, client: PrincipalId) -> SubmissionStream {
+        self.writer.get_last_stream(client)
     }
 
     fn prepare_batch(

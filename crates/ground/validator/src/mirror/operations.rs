@@ -71,7 +71,7 @@ mod tests {
         for (client, sequence) in (0..5000).map(|sequence| (1, sequence)).chain([(2, 9000)]) {
             let governance = SignedGovernance::create_unsigned(GovernanceOperation { sequence, actions: Vec::new() });
             let (client, entry) = (PrincipalId(client), Entry::Governance(Box::new(governance)));
-            known.add_leaf(&Leaf { time: MissionTime::ZERO, client, sequence, position: 0, entry });
+            known.add_leaf(&Leaf { time: MissionTime::ZERO, client, sequence, stream_tag: 0, position: 0, entry });
         }
         let last_operations = known.list_operations(MAX_BYTES_PER_CLIENT / MIN_OPERATION_BYTES);
         assert!(last_operations.iter().map(|logged| logged.governance.operation.sequence).eq([9000]));

@@ -78,8 +78,7 @@ impl Report {
 pub struct ReportInclusion {
     pub satellite: NodeId,
     pub key: ReportKey,
-    /// The `time`, `client`, `sequence` and `position` of the [`Leaf`].
-    pub leaf_header: (MissionTime, PrincipalId, u64, u16),
+    pub leaf_header: LeafHeader,
     pub index: u64,
     pub path: Vec<Hash>,
 }
@@ -94,11 +93,10 @@ pub struct ReportProof {
 impl ReportProof {
     /// `included` must hold `report`.
     pub fn new(report: &Report, record: Arc<RecordProof>, included: &IncludedLeaf) -> Self {
-        let Leaf { time, client, sequence, position, .. } = included.leaf;
         let inclusion = ReportInclusion {
             satellite: report.get_satellite(),
             key: report.compute_key(),
-            leaf_header: (time, client, sequence, position),
+            leaf_header: included.leaf.get_header(),
             index: included.index,
             path: included.inclusion.clone(),
         };
@@ -114,8 +112,8 @@ impl ReportProof {
     }
 
     pub fn verify(&self, verifier: &RootVerifier, report: &Report) -> Result<(), ProofError> {
-        let ReportInclusion { leaf_header: (time, client, sequence, position), index, ref path, .. } = self.inclusion;
-        let leaf = Leaf { time, client, sequence, position, entry: report.to_entry() };
+        let ReportInclusion { leaf_header, index, ref path, .. } = self.inclusion;
+        let leaf = Leaf::from_header(leaf_header, report.to_entry());
         IncludedLeaf { leaf, index, inclusion: path.clone() }.verify_root_final(verifier, &self.record)
     }
 }
