@@ -53,8 +53,7 @@ impl Client {
             mission_clock,
             ..SessionOptions::new(profile.validators.clone(), profile.gateways.clone())
         };
-        let verified_hash =
-            crate::state_file::read_saved_state(&profile.data_directory).map(|state| state.genesis_hash);
+        let verified_hash = crate::state_file::read_genesis_hash(&profile.data_directory);
         let genesis = orbital_config::read_known_genesis(&profile.genesis, verified_hash).map_err(convert_error)?;
         let session = Session::new(&genesis, options);
         session.load_state(&profile.data_directory)?;

@@ -1,56 +1,111 @@
-//! What a client remembers between runs.
+//! What a client remembers between runs, in one file that holds three checksummed copies.
 
 use crate::{ClientError, Session};
 use orbital_client_proto::SavedState;
-use orbital_protocol::codec;
+use orbital_protocol::{Hash, codec};
 use orbital_storage::durable_file::replace_file;
+use orbital_storage::{StateCopies, StoredState};
+use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const FILE_NAME: &str = "client-state";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+/// One copy without a checksum.
+const UNPROTECTED_VERSION: u8 = 1;
 
-/// Returns `None` if the file is missing or damaged. The result is not verified.
-pub(crate) fn read_saved_state(directory: &Path) -> Option<SavedState> {
-    codec::decode_versioned(FORMAT_VERSION, &std::fs::read(directory.join(FILE_NAME)).ok()?).ok()
+enum FileContent {
+    Absent,
+    /// `needs_repair`: a copy is damaged.
+    Checked {
+        state: SavedState,
+        needs_repair: bool,
+    },
+    Unprotected(SavedState),
+    Damaged,
+}
+
+fn create_error(path: &Path, reason: impl ToString) -> ClientError {
+    ClientError::StateFile { path: PathBuf::from(path), reason: reason.to_string() }
+}
+
+fn read_content(path: &Path) -> Result<FileContent, ClientError> {
+    let bytes = match std::fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(FileContent::Absent),
+        bytes => bytes.map_err(|error| create_error(path, error))?,
+    };
+    let mut copies = StateCopies::default();
+    let copy_length = bytes.len().div_ceil(copies.copies.len()).max(1);
+    for (copy, chunk) in copies.copies.iter_mut().zip(bytes.chunks(copy_length)) {
+        *copy = chunk.to_vec();
+    }
+    if let StoredState::Intact { payload, repaired_copy_count } = copies.load_state() {
+        let state = codec::decode_versioned(FORMAT_VERSION, &payload).map_err(|error| create_error(path, error))?;
+        return Ok(FileContent::Checked { state, needs_repair: repaired_copy_count > 0 });
+    }
+    Ok(codec::decode_versioned(UNPROTECTED_VERSION, &bytes).map_or(FileContent::Damaged, FileContent::Unprotected))
+}
+
+/// Returns the hash of the genesis that an earlier run has verified.
+pub(crate) fn read_genesis_hash(directory: &Path) -> Option<Hash> {
+    match read_content(&directory.join(FILE_NAME)).ok()? {
+        FileContent::Checked { state, .. } | FileContent::Unprotected(state) => Some(state.genesis_hash),
+        FileContent::Absent | FileContent::Damaged => None,
+    }
 }
 
 impl Session {
-    /// Merges the state saved in `directory`, if there is any, into this session. Fails if it has another genesis.
+    /// Merges the state saved in `directory`, if there is any, into this session, and repairs a damaged file. Fails if
+    /// the state has another genesis or a later format version.
     pub fn load_state(&self, directory: &Path) -> Result<(), ClientError> {
-        let path = directory.join(FILE_NAME);
-        let create_error = |reason: String| ClientError::StateFile { path: path.clone(), reason };
-        let bytes = match std::fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            bytes => bytes.map_err(|error| create_error(error.to_string()))?,
-        };
-        let create_damage_error = |cause: &dyn std::fmt::Display| {
-            create_error(format!("it is damaged ({cause}); delete it to start again from genesis"))
-        };
-        let state: SavedState =
-            codec::decode_versioned(FORMAT_VERSION, &bytes).map_err(|error| create_damage_error(&error))?;
-        let genesis_hash = self.get_context().genesis_hash;
-        if state.genesis_hash != genesis_hash {
-            return Err(ClientError::GenesisChanged { path, saved_hash: state.genesis_hash, genesis_hash });
+        let needs_repair = self.merge_file(&directory.join(FILE_NAME))?;
+        if needs_repair && let Err(error) = self.save_state(directory) {
+            tracing::warn!(%error, "cannot repair the client's state");
         }
-        self.merge_state(state).map_err(|error| match error {
-            ClientError::InvalidAnswer(reason) => create_damage_error(&reason),
-            error => error,
-        })
+        Ok(())
     }
 
-    /// Atomically replaces the state in `directory`, unless another process has saved a newer head there.
+    /// Atomically replaces the state in `directory`, after merging what another process has saved there.
     pub fn save_state(&self, directory: &Path) -> Result<(), ClientError> {
         let path = directory.join(FILE_NAME);
-        let create_error = |error: io::Error| ClientError::StateFile { path: path.clone(), reason: error.to_string() };
-        std::fs::create_dir_all(directory).map_err(create_error)?;
-        let lock = std::fs::File::open(directory).map_err(create_error)?;
-        lock.lock().map_err(create_error)?;
-        if let Some(saved) =
-            read_saved_state(directory).filter(|saved| saved.genesis_hash == self.get_context().genesis_hash)
-        {
-            self.merge_state(SavedState { certificates: Vec::new(), ..saved })?;
+        let convert_error = |error| create_error(&path, error);
+        std::fs::create_dir_all(directory).map_err(convert_error)?;
+        let lock = File::open(directory).map_err(convert_error)?;
+        lock.lock().map_err(convert_error)?;
+        self.merge_file(&path)?;
+        let mut copies = StateCopies::default();
+        copies.write_state(&codec::encode_versioned(FORMAT_VERSION, &self.collect_state()));
+        replace_file(&path, &copies.copies.concat()).map_err(convert_error)
+    }
+
+    /// Returns whether the file should be written again.
+    fn merge_file(&self, path: &Path) -> Result<bool, ClientError> {
+        let (state, needs_repair) = match read_content(path)? {
+            FileContent::Absent => return Ok(false),
+            FileContent::Checked { state, needs_repair } => (state, needs_repair),
+            FileContent::Unprotected(state) => (state, true),
+            FileContent::Damaged => {
+                tracing::warn!(path = %path.display(), "no copy is intact; the root head is fetched again");
+                return Ok(true);
+            }
+        };
+        let genesis_hash = self.get_context().genesis_hash;
+        // Damage changes a few bytes of an unprotected hash, and another genesis nearly all of them.
+        let changed_count =
+            genesis_hash.0.iter().zip(state.genesis_hash.0).filter(|(own, saved)| *own != saved).count();
+        if changed_count > genesis_hash.0.len() / 2 {
+            return Err(ClientError::GenesisChanged {
+                path: path.into(),
+                saved_hash: state.genesis_hash,
+                genesis_hash,
+            });
         }
-        replace_file(&path, &codec::encode_versioned(FORMAT_VERSION, &self.collect_state())).map_err(create_error)
+        match self.merge_state(state) {
+            Err(ClientError::InvalidAnswer(reason)) => {
+                tracing::warn!(path = %path.display(), reason, "the state is damaged; the root head is fetched again");
+                Ok(true)
+            }
+            result => result.map(|()| needs_repair),
+        }
     }
 }

@@ -78,7 +78,7 @@ impl Client {
         if matches!(lookup.find_order(id), Err(ClientError::CommandNotFound { .. })) {
             let location = EntryLocation { log: self.get_session().get_current_log(center)?, index: u64::MAX };
             let entry = Entry::Command(Box::new(command.clone()));
-            let leaf = Leaf { time: now, client: PrincipalId::LEDGER, sequence: 0, position: 0, entry };
+            let leaf = Leaf { time: now, client: PrincipalId::LEDGER, sequence: 0, stream_tag: 0, position: 0, entry };
             lookup.catalog.add_entry(LoggedEntry { location, status: EntryStatus::GroundFinal, leaf });
         }
         lookup.derive_reports(&[id]).await?;

@@ -204,11 +204,34 @@ async fn keep_the_newest_head_across_runs() {
     stale.get_session().save_state(directory.path()).unwrap();
     restarted.get_session().load_state(directory.path()).unwrap();
     assert_eq!(restarted.get_entry(create_location(0), None).await.unwrap().entry.status, EntryStatus::RootFinal);
+}
 
+#[tokio::test]
+async fn repair_saved_state_after_a_bit_flip_without_forgetting_the_head() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries([0]));
+    let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("client-state");
-    let mut bytes = std::fs::read(&path).unwrap();
-    bytes[100] ^= 1;
-    std::fs::write(&path, bytes).unwrap();
-    let error = fleet.create_client(OPERATOR).get_session().load_state(directory.path()).unwrap_err();
-    assert!(error.to_string().contains("damaged"), "{error}");
+    let informed = fleet.create_client(OPERATOR);
+    informed.get_session().accept_head(fleet.finalize_branch(0)).unwrap();
+    informed.get_session().save_state(directory.path()).unwrap();
+    let intact = std::fs::read(&path).unwrap();
+    let load_height = |bytes: &[u8], flipped_offset: Option<usize>| {
+        let mut bytes = bytes.to_vec();
+        flipped_offset.inspect(|offset| bytes[*offset] ^= 1);
+        std::fs::write(&path, bytes).unwrap();
+        let session = Session::new(&FLEET.genesis, SessionOptions::new(Vec::new(), Vec::new()));
+        session.load_state(directory.path()).unwrap();
+        session.get_head().head.header.height
+    };
+    for offset in (0..intact.len()).step_by(intact.len() / 20) {
+        assert_eq!(load_height(&intact, Some(offset)), 1);
+        assert_eq!(std::fs::read(&path).unwrap(), intact);
+    }
+
+    let unprotected = codec::encode_versioned(1, &informed.get_session().collect_state());
+    assert_eq!(load_height(&unprotected, None), 1);
+    assert_eq!(std::fs::read(&path).unwrap(), intact);
+    assert_eq!(load_height(&unprotected, Some(5)), 1);
+    assert_eq!(load_height(&unprotected, Some(100)), 0);
 }
