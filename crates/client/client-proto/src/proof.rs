@@ -174,6 +174,10 @@ impl Client {
         if !has_same_record || (entry.status == EntryStatus::GroundFinal && trust.get_evidence(log).is_some()) {
             self.rebase_proof(&channel, &mut proof, ground, &head).await?;
             entry = proof.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
+        } else if head.head.header.get_position() > position {
+            // Otherwise a verifier that has seen the newer head in another proof would reject this status as stale.
+            replace_head(&mut proof, &head)?;
+            entry = proof.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
         }
         Ok(ProvenEntry { entry, proof })
     }
@@ -188,8 +192,7 @@ impl Client {
         head: &RootSnapshot,
     ) -> Result<(), ClientError> {
         let tree = proof.get_checkpoint();
-        proof.root_record = head.prove_record(tree.log).ok_or(ClientError::UnknownCenter(tree.log.center))?;
-        proof.handovers = head.handovers.clone();
+        replace_head(proof, head)?;
         let anchor = proof.root_record.record.checkpoint;
         let state = &head.state.chain.logs[&tree.log];
         if proof.index < anchor.size {
@@ -227,6 +230,13 @@ impl Client {
         };
         Ok(())
     }
+}
+
+fn replace_head(proof: &mut EntryProof, head: &RootSnapshot) -> Result<(), ClientError> {
+    let log = proof.get_checkpoint().log;
+    proof.root_record = head.prove_record(log).ok_or(ClientError::UnknownCenter(log.center))?;
+    proof.handovers = head.handovers.clone();
+    Ok(())
 }
 
 /// Returns the leaf hash at `index` of `tree` and its inclusion proof, from the splits before and after that leaf.

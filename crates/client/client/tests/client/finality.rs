@@ -58,6 +58,16 @@ async fn upgrade_stale_status_from_validators_with_an_old_head() {
 }
 
 #[tokio::test]
+async fn prove_unchanged_status_under_the_newest_head() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries([0]));
+    let head = FLEET.finalize_block(&FLEET.genesis.create_snapshot(), |_| {});
+    let proven = create_informed_client(&fleet, &head).await.get_entry(create_location(0), None).await.unwrap();
+    assert_eq!(proven.entry.status, EntryStatus::GroundFinal);
+    assert_eq!(proven.proof.root_record.head.header, head.head.header);
+}
+
+#[tokio::test]
 async fn show_entries_beyond_a_closed_epoch_as_orphaned() {
     let fleet = MockFleet::start_fleet();
     fleet.append_entries(LOG, 0, create_entries([0]));
