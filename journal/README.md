@@ -50,7 +50,8 @@ were not measured with it.
 | | [link-encryption](link-encryption.md) | Nonces that survive a rollback, and peers with unknown keys |
 | | [courier-fairness](courier-fairness.md) | Fair order in the courier's and the gateway's bounded lists |
 | | [flight-integration](flight-integration.md) | An outcome for a command handler that never answers, and a run against cFS |
-| Clients | [client-trust](client-trust.md) | What a client verifies, and how many unproven answers it needs |
+| Clients | [shared-keys](shared-keys.md) | Streams, which keep the order of processes that share a key |
+| | [client-trust](client-trust.md) | What a client verifies, and how many unproven answers it needs |
 | | [client-machine](client-machine.md) | One client for processes and for the simulator |
 | | [client-latency](client-latency.md) | Slow validators, and one submission through each interface |
 | | [client-speed](client-speed.md) | Pacing, the choice of validator, and overload |

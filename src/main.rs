@@ -1,5 +1,12 @@
 //! The `orbital` binary: the command-line interface and every node role.
 
+/// Replaces the standard macro, which panics if standard error is a full disk or a closed pipe.
+macro_rules! eprintln {
+    ($($argument:tt)*) => {{
+        let _unwritable = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($argument)*)));
+    }};
+}
+
 /// Replaces the standard macro, which panics once a reader such as `head` has closed the pipe. The subcommand continues,
 /// so its exit status still reports its result.
 macro_rules! println {

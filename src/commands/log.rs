@@ -2,9 +2,14 @@
 
 use super::client_session::{ClientArguments, ClientSession};
 use super::entry_text::{format_content, format_submitter};
-use orbital_client::{ClientError, EntryLocation, Refusal};
+use orbital_client::{Client, ClientError, EntryLocation, Refusal};
 use orbital_protocol::{EpochStatus, Leaf};
 use std::io::{BufWriter, Write};
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
+
+/// The size needs a quorum, and reading does not. After this time, reading starts while the query continues.
+const SIZE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Print a center's entries in order, one per line, each verified. With --json, each line is a JSON object.
 #[derive(clap::Args)]
@@ -30,7 +35,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let mut location = EntryLocation { log: session.select_log(arguments.epoch)?, index: arguments.from };
         let mut subscription = arguments.follow.then(|| session.client.subscribe_entries(location));
         let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
-        while remaining_count > 0 {
+        let mut size_query = (!arguments.follow).then(|| tokio::spawn(find_active_size(session.client.clone(), location)));
+        let size_deadline = Instant::now() + SIZE_TIMEOUT;
+        loop {
+            if let Some(query) = &mut size_query
+                && let Ok(size) = timeout_at(size_deadline, query).await
+            {
+                remaining_count = remaining_count.min(size?.unwrap_or(u64::MAX).saturating_sub(location.index));
+                size_query = None;
+            }
+            if remaining_count == 0 {
+                break;
+            }
             let result = match &mut subscription {
                 Some(subscription) => subscription.receive_batch().await,
                 None => session.client.read_entries(location, remaining_count.try_into().unwrap_or(u32::MAX)).await,
@@ -64,6 +80,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         print_non_final_entries(session, location, remaining_count).await
     })
+}
+
+/// Returns the size of a log that is growing, but at least `location.index`.
+async fn find_active_size(client: Client, location: EntryLocation) -> Option<u64> {
+    client.get_session().get_head().state.get_active_validators(location.log)?;
+    let last_entry = client.find_last_entry(location.log, location.index).await.ok()?;
+    Some(last_entry.map_or(location.index, |proven| proven.entry.index + 1))
 }
 
 /// Returns the size of the last anchor, if the root has closed the log without a fork.

@@ -1,8 +1,20 @@
 //! `orbital submit`, `get` and `log`.
 
-use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
+use crate::{ALL_NODES, TestCluster, create_command, get_error, get_stdout};
 use orbital_protocol::{Hash, create_telecommand_packet};
 use serde_json::Value;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+
+struct KilledOnDrop(Child);
+
+impl Drop for KilledOnDrop {
+    fn drop(&mut self) {
+        let _already_exited = self.0.kill();
+        self.0.wait().unwrap();
+    }
+}
 
 #[test]
 fn take_an_entry_from_submission_to_an_offline_proof() {
@@ -28,6 +40,40 @@ fn take_an_entry_from_submission_to_an_offline_proof() {
     assert!(
         get_stdout(cluster.run_orbital("verify proof.json --genesis cluster/genesis.json")).starts_with("root-final")
     );
+}
+
+#[test]
+fn end_log_at_its_initial_size_while_entries_arrive() {
+    let cluster = TestCluster::start_cluster("validator");
+    let packets: Vec<_> =
+        (0..2_000u16).map(|count| create_telecommand_packet(5, &count.to_be_bytes()).unwrap()).collect();
+    cluster.write_file("capture.bin", packets.concat());
+    cluster.run_json("submit telemetry --satellite 2 --capture capture.bin");
+    let mut reader = create_command(cluster.directory.path(), "log --json").stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(reader.stdout.take().unwrap()).lines();
+    lines.next().unwrap().unwrap();
+    // The full pipe blocks the reader until this entry is logged.
+    cluster.run_json("submit action later");
+    assert_eq!(1 + lines.count(), 2_000);
+    assert!(reader.wait().unwrap().success());
+}
+
+#[test]
+fn keep_nodes_running_when_their_output_is_unwritable() {
+    let cluster = TestCluster::start_cluster("emulator");
+    let open_full_device = || File::options().write(true).open("/dev/full").unwrap();
+    let mut nodes = Vec::new();
+    for entry in std::fs::read_dir(cluster.directory.path().join("cluster")).unwrap() {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        if let Some((role @ ("validator" | "gateway" | "satellite"), _)) = name.split_once('-') {
+            let mut command =
+                create_command(cluster.directory.path(), &format!("{role} --config cluster/{name}/node.toml"));
+            nodes.push(KilledOnDrop(command.stdout(open_full_device()).stderr(open_full_device()).spawn().unwrap()));
+        }
+    }
+    let index = cluster.run_json("submit action note")["index"].clone();
+    assert_eq!(cluster.run_json(&format!("get {index} --wait"))["status"], "root-final");
+    assert!(nodes.iter_mut().all(|node| node.0.try_wait().unwrap().is_none()));
 }
 
 #[test]

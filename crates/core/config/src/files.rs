@@ -8,6 +8,7 @@ use orbital_storage::durable_file::replace_file;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 /// The `version` key of every configuration file. Only version 1 exists.
@@ -120,7 +121,7 @@ pub fn read_contact_plan(path: &Path) -> Result<ContactPlan, ConfigError> {
     let (plan, warnings) =
         ContactPlan::parse_with_warnings(&read_text(path)?).map_err(|error| ConfigError::from_reason(path, error))?;
     for warning in warnings {
-        eprintln!("warning: {}: {warning}", path.display());
+        let _unwritable = writeln!(std::io::stderr(), "warning: {}: {warning}", path.display());
     }
     Ok(plan)
 }
