@@ -25,6 +25,8 @@ merely in flight. Forcing by client, as three requests do, would let an origin w
 
 ## Open
 
+[One rule on progress](leader-progress.md) later closed the first two.
+
 - **A faulty leader raises its own timeout.** It sends each proposal late to two followers, and a second validator abstains. The voting
   time counts up to a block's transmission time at 100 Mbit/s, and the timeout is six times that. With 240 KB per block, the leader
   stayed through 100 blocks at a delay of 600 ms each, and was replaced at 900 ms. The bound is 1.5 s, where it was 150 ms without

@@ -9,7 +9,8 @@ pub struct Arguments {
     /// The validator's node.toml.
     #[arg(long)]
     config: PathBuf,
-    /// The validator misbehaves while this file exists, and is honest otherwise.
+    /// The validator misbehaves while this file exists, and is honest otherwise. The file is empty, or holds a strategy of
+    /// docs/workloads.md in double quotes.
     #[arg(long)]
     trigger_file: PathBuf,
 }

@@ -1,14 +1,19 @@
 //! A Byzantine validator for tests: an unmodified validator whose every connection passes through a relay that holds
-//! the same key. While a trigger file exists, the relays
+//! the same key. While a trigger file exists, the relays follow the [`Strategy`] that it names. By default they
 //!
 //! - **equivocate:** some peers get a conflicting, valid chain of blocks, with matching votes in both phases;
 //! - **censor:** the submissions of half the clients never reach the validator;
-//! - **lie to peers:** false checkpoint signatures, hidden locks, constant complaints and corrupt catch-up data;
+//! - **lie to peers:** false checkpoint signatures, hidden locks and constant complaints;
+//! - **starve transfers:** one record per chunk, and half of them corrupt;
 //! - **lie to clients:** altered entries and times, self-signed trees, and false refusals.
+//!
+//! The other strategies send nothing that is provably false.
 
 mod client_faults;
 mod peer_faults;
 mod relay;
+mod strategy;
+mod transfer_faults;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
@@ -18,6 +23,9 @@ use orbital_config::ValidatorConfig;
 use orbital_net::Endpoint;
 use orbital_protocol::{CryptoContext, NodeId, Registry, Signer, StandardScheme, ValidatorId};
 use parking_lot::Mutex;
+
+use strategy::ActiveFault;
+pub use strategy::Strategy;
 
 const TRIGGER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -29,14 +37,18 @@ struct Adversary {
     registry: Registry,
     center: NodeId,
     own_id: ValidatorId,
-    /// When the trigger file appeared, while it exists.
-    triggered_at: Mutex<Option<Instant>>,
+    /// When the trigger file appeared and what it names, while it exists.
+    trigger: Mutex<Option<(Instant, Strategy)>>,
 }
 
 impl Adversary {
-    /// Returns for how long the validator has misbehaved, or `None` while it is honest.
-    fn get_fault_duration(&self) -> Option<Duration> {
-        self.triggered_at.lock().map(|time| time.elapsed())
+    /// Returns `None` while the validator is honest.
+    fn get_fault(&self) -> Option<ActiveFault> {
+        self.trigger.lock().map(|(time, strategy)| ActiveFault { strategy, duration: time.elapsed() })
+    }
+
+    fn get_strategy(&self) -> Option<Strategy> {
+        self.get_fault().map(|fault| fault.strategy)
     }
 }
 
@@ -52,7 +64,7 @@ pub fn run_byzantine_validator(config: ValidatorConfig, trigger_file: PathBuf) -
         registry: Registry::clone(&genesis.registry),
         center: config.center,
         own_id: config.number,
-        triggered_at: Mutex::new(None),
+        trigger: Mutex::new(None),
     });
     let watched_adversary = Arc::downgrade(&adversary);
     std::thread::spawn(move || watch_trigger(&watched_adversary, &trigger_file));
@@ -63,10 +75,14 @@ pub fn run_byzantine_validator(config: ValidatorConfig, trigger_file: PathBuf) -
 
 fn watch_trigger(adversary: &Weak<Adversary>, trigger_file: &std::path::Path) {
     while let Some(adversary) = adversary.upgrade() {
-        let is_triggered = trigger_file.exists();
-        if is_triggered != adversary.get_fault_duration().is_some() {
-            tracing::warn!(is_triggered, "the test validator changes its behavior");
-            *adversary.triggered_at.lock() = is_triggered.then(Instant::now);
+        let text = std::fs::read_to_string(trigger_file).ok();
+        let strategy = text.map(|text| match text.trim() {
+            "" => Strategy::default(),
+            text => serde_json::from_str(text).expect("the trigger file is empty or names a strategy"),
+        });
+        if strategy != adversary.get_strategy() {
+            tracing::warn!(?strategy, "the test validator changes its behavior");
+            *adversary.trigger.lock() = strategy.map(|strategy| (Instant::now(), strategy));
         }
         std::thread::sleep(TRIGGER_POLL_INTERVAL);
     }
@@ -81,6 +97,6 @@ fn create_test_adversary(fleet: &orbital_fixtures::TestFleet, fault_duration: Du
         registry: Registry::clone(&fleet.genesis.registry),
         center: log.center,
         own_id,
-        triggered_at: Mutex::new(Instant::now().checked_sub(fault_duration)),
+        trigger: Mutex::new(Instant::now().checked_sub(fault_duration).map(|time| (time, Strategy::Lie))),
     })
 }

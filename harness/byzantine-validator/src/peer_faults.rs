@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use orbital_bft::{self as bft, Authenticator, Block, BlockId, Phase, Statement, Vote};
 use orbital_ledger::{Batch, Message};
 use orbital_protocol::{Checkpoint, Ed25519PublicKey, Hash, LogId};
 use orbital_validator::PeerMessage;
 
-use crate::Adversary;
-use crate::relay::is_censored;
+use crate::{Adversary, Strategy};
 
 /// At first only as many peers are deceived as a quorum can spare, so that the chain advances and the leader stays
 /// long enough to censor. After this time half of them are, so that neither chain has a quorum.
@@ -28,6 +27,8 @@ pub(crate) struct PeerFaults {
     peer_rank: usize,
     /// The conflicting counterpart of each recent block that the validator proposed.
     forged_blocks: BTreeMap<BlockId, BlockId>,
+    /// When the peer's newest submissions reach the validator.
+    submissions_due_at: Instant,
 }
 
 impl PeerFaults {
@@ -47,36 +48,45 @@ impl PeerFaults {
             },
             peer_rank: peer.get_index() - usize::from(peer > adversary.own_id),
             forged_blocks: BTreeMap::new(),
+            submissions_due_at: Instant::now(),
             adversary,
         })
     }
 
-    /// Removes the censored submissions that the peer sends.
-    pub fn filter_incoming(&self, mut message: PeerMessage) -> PeerMessage {
+    /// Removes the censored submissions that the peer sends, and returns the message with its delay.
+    pub fn filter_incoming(&mut self, mut message: PeerMessage) -> (Duration, PeerMessage) {
+        let mut delay = Duration::ZERO;
         if let PeerMessage::Ledger(Message::Forward(submissions) | Message::Disseminate(submissions)) = &mut message
-            && self.adversary.get_fault_duration().is_some()
+            && let Some(fault) = self.adversary.get_fault()
         {
-            submissions.retain(|submission| !is_censored(submission.get_client()));
+            submissions.retain(|submission| !fault.strategy.is_censored(submission.get_client()));
+            let now = Instant::now();
+            delay = fault
+                .compute_submission_delay(submissions.len(), self.submissions_due_at.saturating_duration_since(now));
+            self.submissions_due_at = now + delay;
         }
-        message
+        (delay, message)
     }
 
-    /// Returns what the peer receives in place of `message`.
-    pub fn rewrite_outgoing(&mut self, message: PeerMessage) -> Vec<PeerMessage> {
-        match message {
-            PeerMessage::Ledger(message) if self.is_peer_deceived() => {
-                self.falsify_message(message).into_iter().map(PeerMessage::Ledger).collect()
+    /// Returns what the peer receives in place of `message`, and after which delay.
+    pub fn rewrite_outgoing(&mut self, message: PeerMessage) -> Vec<(Duration, PeerMessage)> {
+        let messages = match (self.adversary.get_fault(), message) {
+            (Some(fault), PeerMessage::Ledger(message)) if fault.strategy != Strategy::Lie => {
+                // The last peers by number, so that the leader of the next view is not among them.
+                fault.schedule_message(message, self.peer_rank + 1 >= self.config.get_quorum_size())
             }
-            message => vec![message],
-        }
+            (Some(fault), PeerMessage::Ledger(message)) if self.is_peer_deceived(fault.duration) => {
+                self.falsify_message(message).into_iter().map(|message| (Duration::ZERO, message)).collect()
+            }
+            (_, message) => return vec![(Duration::ZERO, message)],
+        };
+        messages.into_iter().map(|(delay, message)| (delay, PeerMessage::Ledger(message))).collect()
     }
 
-    fn is_peer_deceived(&self) -> bool {
+    fn is_peer_deceived(&self, fault_duration: Duration) -> bool {
         let member_count = usize::from(self.config.member_count);
-        self.adversary.get_fault_duration().is_some_and(|duration| {
-            let spare_count = member_count - self.config.get_quorum_size();
-            self.peer_rank < if duration < EVEN_SPLIT_DELAY { spare_count } else { member_count / 2 }
-        })
+        let spare_count = member_count - self.config.get_quorum_size();
+        self.peer_rank < if fault_duration < EVEN_SPLIT_DELAY { spare_count } else { member_count / 2 }
     }
 
     fn falsify_message(&mut self, mut message: Message) -> Vec<Message> {
@@ -155,7 +165,8 @@ mod tests {
                 let real_vote = Vote { phase: Phase::Prepare, view: 1, block: block.compute_id() };
                 let proposal = bft::Message::Proposal { view: 1, block, signature: faults.sign_vote(real_vote) };
                 let sent = faults.rewrite_outgoing(PeerMessage::Ledger(Message::Consensus(proposal)));
-                let PeerMessage::Ledger(Message::Consensus(bft::Message::Proposal { block, signature, .. })) = &sent[0]
+                let PeerMessage::Ledger(Message::Consensus(bft::Message::Proposal { block, signature, .. })) =
+                    &sent[0].1
                 else {
                     panic!("expected a proposal, got {sent:?}");
                 };

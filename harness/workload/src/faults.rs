@@ -133,7 +133,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn apply_step(&mut self, step: Step, fault_index: usize, validator: Validator) -> anyhow::Result<()> {
-        let Fault { kind, delay_ms, .. } = self.workload.faults[fault_index];
+        let Fault { kind, delay_ms, strategy, .. } = self.workload.faults[fault_index];
         let (id, delay) = (get_process_id(validator), Duration::from_secs_f64(delay_ms.unwrap_or(0.0) / 1e3));
         tracing::info!(?kind, %id, ?step, "fault");
         match (kind, step) {
@@ -169,7 +169,10 @@ impl<'a> FaultInjector<'a> {
                 let flipped = flip_stored_bit(&self.cluster.get_data_directory(id), &mut self.rng)?;
                 tracing::info!(?flipped, "flipped a bit");
             }
-            (FaultKind::Byzantine, Step::Start) => std::fs::write(self.get_trigger_path(validator), "")?,
+            (FaultKind::Byzantine, Step::Start) => {
+                let text = serde_json::to_string(&strategy.unwrap_or_default())?;
+                orbital_config::write_text(&self.get_trigger_path(validator), &text)?;
+            }
             (FaultKind::Byzantine, Step::End) if self.get_trigger_path(validator).exists() => {
                 std::fs::remove_file(self.get_trigger_path(validator))?
             }

@@ -118,6 +118,8 @@ pub struct Fault {
     pub end_s: Option<f64>,
     /// What [`FaultKind::Delay`] adds to all that its validators send.
     pub delay_ms: Option<f64>,
+    /// How the validators of [`FaultKind::Byzantine`] misbehave.
+    pub strategy: Option<orbital_byzantine_validator::Strategy>,
 }
 
 impl Fault {
@@ -282,6 +284,7 @@ impl Workload {
             (FaultKind::Delay, None) => anyhow::bail!("kind = \"delay\" needs delay_ms"),
             (_, delay_ms) => ensure!(delay_ms.is_none(), "delay_ms needs kind = \"delay\""),
         }
+        ensure!(fault.strategy.is_none() || fault.kind == FaultKind::Byzantine, "strategy needs kind = \"byzantine\"");
         self.check_interval(fault.start_s, fault.end_s.unwrap_or(self.duration_s))
     }
 
