@@ -62,6 +62,7 @@ were not measured with it.
 | | [server-freshness](server-freshness.md) | The HTTP server confirms its state before it answers |
 | | [operator-console](operator-console.md) | Paging on the server, the age of all data, and signing decoded bytes |
 | | [command-dictionary](command-dictionary.md) | Which dictionary decodes a packet, the comparison with Yamcs, and the meaning of UTC |
+| | [verified-input](verified-input.md) | Packets that decode to what was typed, tables that drop nothing, and stale plans |
 | | [campaigns](campaigns.md) | One approval for many orders, and what lowered the forecast's error |
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
 | | [observer](observer.md) | How the observer judges executions, and which mutant each scenario catches |

@@ -282,14 +282,17 @@ fn change_plan_as_planner_until_revocation() {
     fixture.start_processes(|_| true);
     let directory = fixture.cluster.get_directory().to_owned();
     let utc = orbital_config::UtcScale::new(fixture.cluster.read_clock().unwrap().get_origin_unix_ms());
-    let [start, end] = [400_000, 400_480].map(|time_s| utc.format_time(MissionTime::from_seconds(time_s)));
-    let format_rows = |satellites: &[&str]| {
-        let rows: String = satellites.iter().map(|satellite| format!("{satellite},Kiruna,{start},{end}\n")).collect();
-        format!("satellite,station,AOS,LOS\n{rows}")
+    let format_rows = |satellites: &[&str], interval_s: u64| {
+        let format_row = |(satellite, index): (&&str, u64)| {
+            let times = [400_000, 400_480].map(|time_s| MissionTime::from_seconds(time_s + index * interval_s));
+            format!("{satellite},Kiruna,{}\n", times.map(|time| utc.format_time(time)).join(","))
+        };
+        format!("satellite,station,AOS,LOS\n{}", String::from_iter(satellites.iter().zip(0..).map(format_row)))
     };
     std::fs::write(directory.join("names.csv"), "node,name\n1,Dove 1\n1001,Kiruna\n").unwrap();
-    std::fs::write(directory.join("added.csv"), format_rows(&["Dove 1", "2", "3", "4"])).unwrap();
-    std::fs::write(directory.join("cancelled.csv"), format_rows(&["Dove 1"])).unwrap();
+    std::fs::write(directory.join("added.csv"), format_rows(&["Dove 1", "2", "3", "4"], 480)).unwrap();
+    std::fs::write(directory.join("overlapping.csv"), format_rows(&["2", "3"], 479)).unwrap();
+    std::fs::write(directory.join("cancelled.csv"), format_rows(&["Dove 1"], 0)).unwrap();
     let read_status = |fixture: &Fixture| {
         let status: serde_json::Value =
             serde_json::from_str(&fixture.run_orbital("plan status --json --timeout 120s").ok()?).unwrap();
@@ -303,7 +306,16 @@ fn change_plan_as_planner_until_revocation() {
     assert!(
         update_plan("added.csv --from +1d --dry-run").unwrap().starts_with("Not logged: 4 passes added and 0 removed")
     );
+    assert!(update_plan("--add overlapping.csv --dry-run").unwrap_err().contains("1001 has passes with both 2 and 3"));
+    assert!(update_plan("--add overlapping.csv --dry-run --allow-overlaps").unwrap().contains("2 passes added"));
+    fixture.run_orbital("plan status --output older.csv --timeout 120s").unwrap();
     update_plan("--add added.csv --as planner").unwrap();
+    for options in ["", " --revert-changes 3"] {
+        let message = update_plan(&format!("older.csv --as planner{options}")).unwrap_err();
+        assert!(message.contains("removes 4 passes"), "{message}");
+    }
+    assert!(update_plan("older.csv --dry-run --revert-changes 4").unwrap().contains("0 passes added and 4 removed"));
+    assert!(update_plan("older.csv --as planner --keep-changes").unwrap().contains("already has this plan"));
     assert_eq!(read_status(&fixture), Some((12, false)));
     assert!(
         update_plan("--cancel cancelled.csv --as planner --center 1002")

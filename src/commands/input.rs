@@ -32,7 +32,7 @@ pub fn parse_role(text: &str) -> Result<Role, serde_json::Error> {
 }
 
 pub fn parse_timeout(text: &str) -> Result<Duration, String> {
-    let timeout = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let timeout = orbital_contact_plan::parse_duration(text)?;
     let range = Duration::from_millis(1)..=Duration::from_secs(7 * 86_400);
     if range.contains(&timeout) { Ok(timeout) } else { Err("expected a duration from 1ms to 7d".to_owned()) }
 }

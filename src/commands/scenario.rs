@@ -146,15 +146,16 @@ fn run_on_cluster(scenario: &Scenario, arguments: &RunArguments) -> anyhow::Resu
 }
 
 fn write_generated_scenario(arguments: &GenerateArguments) -> anyhow::Result<()> {
-    let scenario = generate_scenario(&GeneratorOptions {
+    let options = GeneratorOptions {
         shape: arguments.shape,
         fleet: FleetSize { satellite_count: arguments.satellite_count, center_count: arguments.center_count },
         duration_s: f64::from(arguments.days) * 86_400.0,
         command_count: arguments.command_count.into(),
         has_wan: !arguments.no_wan,
         seed: arguments.seed.into(),
-    });
-    println!("{}", scenario.write_directory(&arguments.output_directory)?.display());
+    };
+    options.check_size().map_err(anyhow::Error::msg)?;
+    println!("{}", generate_scenario(&options).write_directory(&arguments.output_directory)?.display());
     Ok(())
 }
 

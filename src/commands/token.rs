@@ -8,7 +8,7 @@ use std::time::Duration;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// How long the token is valid, in wall time.
-    #[arg(long, default_value = "12h", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "12h", value_name = "DURATION", value_parser = orbital_contact_plan::parse_duration)]
     valid_for: Duration,
     #[command(flatten)]
     client: ClientArguments,

@@ -647,7 +647,10 @@ components:
         result: { enum: [decoded, ambiguous, undecodable] }
         text: { type: string, description: One line with control characters escaped. }
         name: { type: string }
-        arguments: { type: array, items: { type: object, required: [name, value, unit, text] } }
+        arguments:
+          type: array
+          description: "`raw` is the number in the packet if a calibrator or a time scale converts it, and otherwise null."
+          items: { type: object, required: [name, value, unit, raw, text] }
         warnings: { type: array, items: { type: string } }
         candidates: { type: array, items: { type: string } }
         reason: { type: string, description: Why the packet is undecodable. }

@@ -2,12 +2,17 @@
 
 use crate::FleetSize;
 use crate::scenario::validate_seconds;
-use orbital_contact_plan::table::{Column, Row, Table, parse_integer};
+use orbital_contact_plan::table::{Column, Qualifier, Row, Table, parse_integer};
 use orbital_protocol::{MissionTime, NodeId};
 use std::fmt;
 
 const COLUMNS: [&str; 4] = ["submit_s", "center", "satellite", "kind"];
 const OPTIONAL_COLUMNS: [&str; 2] = ["execute_s", "cancel_s"];
+const OTHER_TIME_UNIT: Qualifier = Qualifier {
+    words: &["execute", "cancel"],
+    neutral_values: &[],
+    remedy: "give seconds in a column execute_s or cancel_s",
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CommandKind {
@@ -57,13 +62,14 @@ impl ScenarioCommand {
 /// Parses the rows of `commands.csv`, a [`Table`]. Other columns are ignored.
 pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioCommand>, String> {
     let add_expectation = |reason: &str| format!("{reason}; expected the header {}", COLUMNS.join(","));
-    let table = Table::parse(text, &COLUMNS[..1]).ok_or_else(|| {
+    let table = Table::parse(text, &COLUMNS[..1])?.ok_or_else(|| {
         add_expectation(if text.trim().is_empty() { "the file is empty" } else { "the header has no column submit_s" })
     })?;
     let [submit_s, center, satellite, kind] =
         COLUMNS.map(|name| table.require_column(&[name]).map_err(|reason| add_expectation(&reason)));
     let [execute_s, cancel_s] = OPTIONAL_COLUMNS.map(|name| table.find_column(&[name]));
     let columns = [submit_s?, center?, satellite?, kind?, execute_s?, cancel_s?];
+    table.reject_qualifiers(&columns, &[OTHER_TIME_UNIT])?;
     table.parse_rows(|row| parse_command(row, columns, fleet))
 }
 

@@ -117,6 +117,9 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
         let centers = Vec::from_iter((NodeId::FIRST_CENTER.0..).take(center_count.into()).map(NodeId));
         plan.check_usability(&satellites, &centers, !no_wan, MissionClock::new(clock, 0).get_time())
             .map_err(|error| anyhow::Error::msg(error.format_message(utc)))?;
+        if let Some(overlap) = crate::commands::plan::update::describe_overlap(&plan, &plan, utc) {
+            eprintln!("warning: {overlap}");
+        }
     }
     let plan_hours = plan.get_last_end().unwrap_or_default().to_fractional_seconds() / 3600.0;
     let mut options = ClusterOptions {
@@ -184,6 +187,7 @@ fn generate_plan(arguments: &InitArguments) -> anyhow::Result<ContactPlan> {
         has_wan: !arguments.no_wan,
         seed: 1,
     };
+    options.check_size().map_err(anyhow::Error::msg)?;
     Ok(generate_scenario(&options).plan)
 }
 

@@ -51,7 +51,7 @@ pub struct IssueArguments {
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     not_before: Option<TimeArgument>,
     /// The length of the validity window, in mission time [default: 48h].
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = orbital_contact_plan::parse_duration)]
     valid_for: Option<Duration>,
     /// The end of the validity window, in the format of --not-before.
     #[arg(long, conflicts_with = "valid_for", value_name = "TIME", value_parser = parse_time)]
@@ -60,7 +60,7 @@ pub struct IssueArguments {
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     execute_at: Option<TimeArgument>,
     /// How long after --execute-at the command may still start; later it ends as missed [default: 60s].
-    #[arg(long, requires = "execute_at", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, requires = "execute_at", value_name = "DURATION", value_parser = orbital_contact_plan::parse_duration)]
     tolerance: Option<Duration>,
     /// Execute only after this command has been executed.
     #[arg(long, value_name = "ID", value_parser = parse_hash)]

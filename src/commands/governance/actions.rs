@@ -167,6 +167,9 @@ async fn upload_plan(
     let centers: Vec<_> = registry.centers.keys().copied().collect();
     plan.check_usability(&satellites, &centers, registry.parameters.has_wan, session.get_time()?)
         .map_err(|error| anyhow::Error::msg(error.format_message(session.utc)))?;
+    if let Some(overlap) = crate::commands::plan::update::describe_overlap(plan, plan, session.utc) {
+        eprintln!("warning: {overlap}");
+    }
     let bytes = plan.encode_compact();
     anyhow::ensure!(
         bytes.len() <= MAX_BLOB_BYTES as usize,

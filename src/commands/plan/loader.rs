@@ -2,8 +2,9 @@
 
 use anyhow::{Context, bail, ensure};
 use jiff::Timestamp;
-use orbital_config::{read_text, write_text};
+use orbital_config::read_text;
 use orbital_contact_plan::{ContactPlan, MissionTime, NodeNames, PlanContext, PlanFile, UtcScale, parse_timestamp};
+use orbital_storage::durable_file::replace_file_with;
 use std::path::{Path, PathBuf};
 
 const DAY_MS: u64 = 86_400_000;
@@ -115,8 +116,8 @@ impl PlanLoader {
     /// Writes a pass list if `path` ends in `.csv`, and otherwise `ionrc` with relative times.
     pub fn write_plan(&self, path: &Path, plan: &ContactPlan) -> anyhow::Result<()> {
         let is_csv = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
-        let text =
-            if is_csv { plan.format_pass_list(&self.context) } else { plan.format_ionrc_in_context(&self.context) };
-        Ok(write_text(path, &text)?)
+        let write_format = if is_csv { ContactPlan::write_pass_list } else { ContactPlan::write_ionrc };
+        replace_file_with(path, &|output| write_format(plan, &self.context, output))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -8,7 +8,7 @@ mod optimize;
 mod planning_options;
 mod predict;
 mod status;
-mod update;
+pub mod update;
 mod wait_plot;
 
 /// Predict, optimize, inspect and change contact plans.

@@ -6,8 +6,8 @@ use jiff::Timestamp;
 use orbital_config::{format_duration, read_text, write_text};
 use orbital_contact_plan::{MissionTime, NodeNames, PlanContext, parse_timestamp};
 use orbital_orbits::{
-    GroundPasses, OpportunityOptions, Predictor, Satellite, Station, convert_passes, number_satellites, parse_elements,
-    parse_stations,
+    GroundPasses, OpportunityOptions, Predictor, Satellite, Station, convert_passes, number_satellites,
+    parse_selected_elements, parse_stations,
 };
 use std::path::PathBuf;
 use std::time::Duration;
@@ -30,7 +30,7 @@ pub struct Arguments {
     #[arg(long, value_name = "UTC", value_parser = parse_timestamp)]
     start: Timestamp,
     /// The length of the period, as in 96h or 7d.
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = orbital_contact_plan::parse_duration)]
     duration: Duration,
     /// Write every ground pass: CSV if FILE ends in .csv, and otherwise ionrc.
     #[arg(long, value_name = "FILE", group = "outputs")]
@@ -47,7 +47,7 @@ pub struct Arguments {
     #[command(flatten)]
     name_options: NameOptions,
     /// Refuse an element set whose epoch is further than this from --start.
-    #[arg(long, default_value = "180d", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "180d", value_parser = orbital_contact_plan::parse_duration)]
     max_element_age: Duration,
     /// The rate of every pass.
     #[arg(long, default_value_t = DEFAULTS.bytes_per_s, value_parser = clap::value_parser!(u32).range(1..))]
@@ -83,7 +83,7 @@ fn parse_distance(text: &str) -> Result<f64, &'static str> {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { start, duration, bytes_per_s, .. } = arguments;
     let mut names = arguments.name_options.read_names()?;
-    let satellites = parse_elements(&read_text(&arguments.elements)?)
+    let satellites = parse_selected_elements(&read_text(&arguments.elements)?, &names)
         .and_then(|element_sets| number_satellites(element_sets, &names, start))
         .map_err(|reason| anyhow!("{}: {reason}", arguments.elements.display()))?;
     let stations = parse_stations(&read_text(&arguments.stations)?, &names)

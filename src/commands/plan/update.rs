@@ -1,13 +1,14 @@
 //! `orbital plan update`.
 
-use super::loader::NameOptions;
+use super::loader::{NameOptions, PlanLoader};
 use super::status::describe_plan_end;
 use crate::commands::client_session::{ClientArguments, ClientSession};
-use anyhow::{bail, ensure};
-use orbital_contact_plan::{Contact, ContactPlan};
+use anyhow::{Context, bail, ensure};
+use orbital_contact_plan::{Contact, ContactPlan, FleetPlan, RevertedChanges, UtcScale};
 use orbital_orders::{TimeArgument, parse_time};
+use orbital_planner::{Violation, check_added_passes, list_passes};
 use orbital_protocol::{MissionTime, Role};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// A file that starts this much later than the fleet's next pass is probably meant to continue the plan.
 const MAX_IMPLICIT_GAP_MS: u64 = 3_600_000;
@@ -22,6 +23,15 @@ pub struct Arguments {
     /// Replace only the passes that start at or after this time.
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "file")]
     from: Option<TimeArgument>,
+    /// Keep the passes that planners have added and FILE lacks, and leave out those that they have cancelled.
+    #[arg(long, requires = "file", conflicts_with = "revert_changes")]
+    keep_changes: bool,
+    /// Let FILE revert the planners' changes, if they concern exactly this many passes.
+    #[arg(long, value_name = "PASS_COUNT", requires = "file")]
+    revert_changes: Option<usize>,
+    /// Add passes even if they overlap others on one radio, as for a station with several antennas.
+    #[arg(long)]
+    allow_overlaps: bool,
     /// Remove the passes that overlap one of this file between the same nodes.
     #[arg(long, value_name = "FILE", group = "changes")]
     cancel: Option<PathBuf>,
@@ -45,7 +55,7 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     let (client, now) = (&session.client, session.get_time()?);
     let (plan, registry) = (client.get_fleet_plan().await?, &client.get_session().get_head().state.registry);
     let previous = plan.current.select_unfinished_contacts(now);
-    let target = read_target(session, arguments, &previous, now)?.select_unfinished_contacts(now);
+    let target = read_target(arguments, &plan, session.utc, now)?.select_unfinished_contacts(now);
     // The plan may still have passes of a retired satellite, but a change adds none.
     let is_registered = |contact: &Contact| {
         [contact.sender, contact.receiver].iter().all(|&node| registry.get_node_keys(node).is_some())
@@ -58,6 +68,11 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
         .merge_plan(&added)
         .check_usability(&satellites, &centers, registry.parameters.has_wan, now)
         .map_err(|error| anyhow::Error::msg(error.format_message(session.utc)))?;
+    if !arguments.allow_overlaps
+        && let Some(overlap) = describe_overlap(&target, &added, session.utc)
+    {
+        bail!("{overlap}; cancel one of them, or pass --allow-overlaps if the node has several radios");
+    }
 
     let changes = if arguments.dry_run {
         plan.draft_changes(&target, client.get_principal()?, now)?
@@ -81,53 +96,119 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     session.print_result(&result, format!("{effect}\n{}", describe_plan_end(session.utc, ends_at, now)))
 }
 
+/// Describes a pass of `added` that overlaps another pass of `plan` on one radio.
+pub fn describe_overlap(plan: &ContactPlan, added: &ContactPlan, utc: UtcScale) -> Option<String> {
+    let Err(Violation::RadioConflict { radio, first, second }) = check_added_passes(plan, added) else { return None };
+    let [first_peer, second_peer] =
+        [first, second].map(|pass| if pass.peer == radio.node { pass.satellite } else { pass.peer });
+    Some(format!("{radio} has passes with both {first_peer} and {second_peer} at {}", utc.format_time(second.start)))
+}
+
 fn read_target(
-    session: &ClientSession,
     arguments: &Arguments,
-    previous: &ContactPlan,
+    plan: &FleetPlan,
+    utc: UtcScale,
     now: MissionTime,
 ) -> anyhow::Result<ContactPlan> {
-    let utc = session.utc;
-    let mut loader = arguments.name_options.create_fleet_loader(session.utc)?;
-    let mut target = previous.clone();
+    let mut loader = arguments.name_options.create_fleet_loader(utc)?;
+    let mut target = plan.current.select_unfinished_contacts(now);
     if let Some(path) = &arguments.file {
-        target = loader.read_plan(path)?;
-        let find_next_start = |plan: &ContactPlan| {
-            plan.get_contacts().iter().find(|contact| contact.end > now).map(|contact| contact.start.max(now))
-        };
-        if let Some(from) = arguments.from {
-            let from = from.resolve_time(session.utc, now).map_err(anyhow::Error::msg)?;
-            target = previous
-                .filter_contacts(|contact| contact.start < from)
-                .merge_plan(&target.filter_contacts(|contact| contact.start >= from));
-        } else if let (Some(new_start), Some(old_start)) = (find_next_start(&target), find_next_start(previous))
-            && new_start.get_ms_since(old_start) > MAX_IMPLICIT_GAP_MS
-        {
-            let start = utc.format_time(new_start);
-            bail!(
-                "{} has no pass before {start}; pass --from {start} to keep the passes until then, or --from now to cancel them",
-                path.display()
-            );
-        }
+        let replacement = loader.read_plan(path)?.select_unfinished_contacts(now);
+        target = replace_passes(&target, replacement, arguments.from, utc, now)
+            .and_then(|target| {
+                resolve_reverted_changes(arguments, plan.find_reverted_changes(&target, now), target, utc)
+            })
+            .with_context(|| path.display().to_string())?;
     }
     if let Some(path) = &arguments.cancel {
-        let mut matches = Vec::new();
-        for cancelled in loader.read_plan(path)?.select_unfinished_contacts(now).get_contacts() {
-            let (Contact { start, end, sender, receiver, .. }, previous_count) = (*cancelled, matches.len());
-            matches.extend(target.get_contacts().iter().filter(|contact| {
-                (contact.sender, contact.receiver) == (sender, receiver) && contact.start < end && start < contact.end
-            }));
-            ensure!(
-                matches.len() > previous_count,
+        let cancelled = select_unfinished_passes(&read_cancellations(&mut loader, path)?, path, now)?;
+        if let Some(Contact { start, sender, receiver, .. }) =
+            cancelled.subtract_overlapping(&target).get_contacts().first()
+        {
+            bail!(
                 "{}: the plan has no contact from {sender} to {receiver} at {}",
                 path.display(),
-                utc.format_time(start)
+                utc.format_time(*start)
             );
         }
-        target = target.subtract_plan(&ContactPlan::new(matches));
+        target = target.subtract_overlapping(&cancelled);
     }
     if let Some(path) = &arguments.add {
-        target = target.merge_plan(&loader.read_plan(path)?);
+        target = target.merge_plan(&select_unfinished_passes(&loader.read_plan(path)?, path, now)?);
     }
     Ok(target)
+}
+
+fn replace_passes(
+    previous: &ContactPlan,
+    replacement: ContactPlan,
+    from: Option<TimeArgument>,
+    utc: UtcScale,
+    now: MissionTime,
+) -> anyhow::Result<ContactPlan> {
+    if let Some(from) = from {
+        let from = from.resolve_time(utc, now).map_err(anyhow::Error::msg)?;
+        let replacement = replacement.filter_contacts(|contact| contact.start >= from);
+        ensure!(
+            !replacement.get_contacts().is_empty(),
+            "the file has no pass from {} on",
+            utc.format_time(from.max(now))
+        );
+        return Ok(previous.filter_contacts(|contact| contact.start < from).merge_plan(&replacement));
+    }
+    let find_next_start = |plan: &ContactPlan| plan.get_contacts().first().map(|contact| contact.start.max(now));
+    if let Some((new_start, old_start)) = find_next_start(&replacement).zip(find_next_start(previous))
+        && new_start.get_ms_since(old_start) > MAX_IMPLICIT_GAP_MS
+    {
+        let start = utc.format_time(new_start);
+        bail!(
+            "the file has no pass before {start}; pass --from {start} to keep the passes until then, or --from now to \
+             cancel them"
+        );
+    }
+    Ok(replacement)
+}
+
+/// A file does not tell which changes its author knew, so one that reverts a change needs an explicit choice.
+fn resolve_reverted_changes(
+    arguments: &Arguments,
+    reverted: RevertedChanges,
+    target: ContactPlan,
+    utc: UtcScale,
+) -> anyhow::Result<ContactPlan> {
+    if arguments.keep_changes {
+        return Ok(target.merge_plan(&reverted.bookings).subtract_plan(&reverted.cancellations));
+    }
+    let [bookings, cancellations] = [&reverted.bookings, &reverted.cancellations].map(list_passes);
+    let Some(first) = bookings.iter().chain(&cancellations).min() else { return Ok(target) };
+    let pass_count = bookings.len() + cancellations.len();
+    ensure!(
+        arguments.revert_changes == Some(pass_count),
+        "the file may be older than the fleet's plan: it removes {} passes that planners have added, and restores {} \
+         that they have cancelled, first that of nodes {} and {} at {}; pass --keep-changes or --revert-changes \
+         {pass_count}",
+        bookings.len(),
+        cancellations.len(),
+        first.satellite,
+        first.peer,
+        utc.format_time(first.start)
+    );
+    Ok(target)
+}
+
+/// A station's list of lost passes may mark every row as cancelled, or none.
+fn read_cancellations(loader: &mut PlanLoader, path: &Path) -> anyhow::Result<ContactPlan> {
+    let mut file = loader.read_file(path)?;
+    ensure!(
+        file.contacts.is_empty() || file.cancelled_contacts.is_empty(),
+        "{} has both scheduled and cancelled passes; list only those to cancel",
+        path.display()
+    );
+    file.contacts.append(&mut file.cancelled_contacts);
+    ContactPlan::from_file(&file).with_context(|| path.display().to_string())
+}
+
+fn select_unfinished_passes(plan: &ContactPlan, path: &Path, now: MissionTime) -> anyhow::Result<ContactPlan> {
+    ensure!(plan.get_last_end().is_none_or(|end| end > now), "{}: every pass has already ended", path.display());
+    Ok(plan.select_unfinished_contacts(now))
 }

@@ -1,8 +1,10 @@
 //! The TOML or CSV file of a campaign.
 
+use crate::campaign_table::{RowArguments, split_row};
 use crate::{Dictionaries, DraftContext, OrderError, Schedule, check_packet, parse_time};
 use itertools::Itertools;
-use orbital_contact_plan::table::{Row, Table, normalize_name, parse_integer};
+use orbital_contact_plan::parse_duration;
+use orbital_contact_plan::table::{Row, Table, parse_integer};
 use orbital_protocol::*;
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -42,9 +44,9 @@ struct Step {
     /// Whether the step runs even if the satellite's previous step has not been executed.
     #[serde(default)]
     independent: bool,
-    /// For a row of a table, the columns that were read as the fields above.
+    /// For a row of a table, this replaces `arguments`.
     #[serde(skip)]
-    field_columns: Option<Vec<String>>,
+    row_arguments: Option<RowArguments>,
 }
 
 impl CampaignFile {
@@ -52,13 +54,13 @@ impl CampaignFile {
         toml::from_str(text).map_err(|error| error.to_string().trim_end().to_owned().into())
     }
 
-    /// Parses a `file_name` that ends in `.csv` as a table with one step in each row, and any other as TOML.
+    /// Parses a `file_name` that ends in `.csv` or `.tsv` as a table with one step in each row, and any other as TOML.
     pub fn parse_named(file_name: &str, text: &str) -> Result<Self, OrderError> {
-        let Some((name, _)) = file_name.rsplit_once('.').filter(|(_, extension)| extension.eq_ignore_ascii_case("csv"))
-        else {
+        let (name, extension) = file_name.rsplit_once('.').unwrap_or_default();
+        if !["csv", "tsv"].contains(&extension.to_lowercase().as_str()) {
             return Self::parse_toml(text);
-        };
-        let table = Table::parse(text, &["satellite", "satellites"]);
+        }
+        let table = Table::parse(text, &["satellite", "satellites"])?;
         let table = table.ok_or_else(|| "expected a header with the columns satellite and command".to_owned())?;
         let steps = table.parse_rows(|row| Step::from_row(&table, row))?;
         Ok(Self { name: name.into(), steps, ..Self::default() })
@@ -117,7 +119,7 @@ impl CampaignFile {
             value.map(format_plain).map(parse_text).transpose()
         };
         let parse_duration_field = |name, text: &Option<String>| {
-            text.as_deref().map(humantime::parse_duration).transpose().map_err(|error| format!("{name}: {error}"))
+            text.as_deref().map(parse_duration).transpose().map_err(|error| format!("{name}: {error}"))
         };
         let schedule = Schedule {
             not_before: parse_time_field("not_before", step.not_before.as_ref().or(self.not_before.as_ref()))?,
@@ -138,74 +140,20 @@ impl CampaignFile {
 }
 
 impl Step {
-    /// A column that is not a field of a step is an argument. So is any column with the prefix `arguments.`.
     fn from_row(table: &Table, row: &Row) -> Result<Self, String> {
-        const FIELDS: [&str; 11] = [
-            "satellites",
-            "command",
-            "packet",
-            "image",
-            "reason",
-            "not_before",
-            "not_after",
-            "valid_for",
-            "execute_at",
-            "tolerance",
-            "independent",
-        ];
-        let (mut fields, mut arguments) = (toml::Table::new(), toml::Table::new());
-        for (column, text) in table.list_fields(row).filter(|(_, text)| !text.is_empty()) {
-            let key = Some(normalize_name(column)).filter(|key| key != "satellite").unwrap_or(FIELDS[0].into());
-            let earlier = match FIELDS.into_iter().find(|field| normalize_name(field) == key) {
-                Some(field @ "independent") => {
-                    let flag = text.to_lowercase().parse().map_err(|error| format!("{field}: {error}"))?;
-                    fields.insert(field.into(), Value::Boolean(flag))
-                }
-                Some(field) => fields.insert(field.into(), text.into()),
-                None => {
-                    row.check_unambiguous(column, text)?;
-                    arguments.insert(column.trim_start_matches("arguments.").into(), text.into())
-                }
-            };
-            if earlier.is_some() {
-                return Err(format!("the header has the column {column:?} twice"));
-            }
-        }
+        let (fields, arguments) = split_row(table, row)?;
         if !fields.contains_key("satellites")
             || !["command", "packet", "image"].iter().any(|key| fields.contains_key(*key))
         {
             return Err("a row needs a satellite, and a command, packet or image".into());
         }
         parse_satellites(&format_plain(&fields["satellites"]), Vec::new())?;
-        let field_columns = Some(fields.keys().cloned().collect());
-        fields.extend((!arguments.is_empty()).then(|| ("arguments".into(), Value::Table(arguments))));
-        Ok(Self { field_columns, ..fields.try_into().map_err(|error| error.to_string())? })
-    }
-
-    /// Returns the arguments. A table's columns match `names` whatever their case and punctuation.
-    fn collect_arguments(&self, names: &[&str]) -> Result<crate::Arguments, String> {
-        const COMMENT_COLUMNS: [&str; 3] = ["comment", "note", "remark"];
-        let given = self.arguments.as_ref().map(convert_table).unwrap_or_default();
-        let Some(field_columns) = &self.field_columns else { return Ok(given) };
-        let find_name = |column: &str| {
-            names.iter().copied().filter(|name| normalize_name(name) == normalize_name(column)).exactly_one().ok()
-        };
-        let mut arguments = crate::Arguments::new();
-        for (column, value) in &given {
-            let name = find_name(column).unwrap_or(column);
-            if arguments.contains_key(name) {
-                return Err(format!("two columns give the argument {name:?}"));
-            } else if names.contains(&name) || !COMMENT_COLUMNS.contains(&normalize_name(column).trim_end_matches('s'))
-            {
-                arguments.insert(name.into(), value.clone());
-            }
+        if !fields.contains_key("command")
+            && let Some(name) = arguments.match_definitions(&[])?.keys().next()
+        {
+            return Err(format!("the column {name:?} is an argument, but the row has no command"));
         }
-        match field_columns.iter().filter_map(|column| find_name(column)).find(|name| !arguments.contains_key(*name)) {
-            Some(name) => {
-                Err(format!("{name:?} is both a field and an argument; give the argument in a column arguments.{name}"))
-            }
-            None => Ok(arguments),
-        }
+        Ok(Self { row_arguments: Some(arguments), ..fields.try_into().map_err(|error| error.to_string())? })
     }
 
     fn create_action(
@@ -217,9 +165,10 @@ impl Step {
         match (&self.command, &self.arguments, &self.packet, &self.image) {
             (Some(name), _, None, None) => {
                 let dictionary = dictionaries.get_current(registry)?;
-                let defined = dictionary.list_arguments(name)?;
-                let arguments =
-                    self.collect_arguments(&defined.iter().map(|argument| &*argument.name).collect_vec())?;
+                let arguments = match &self.row_arguments {
+                    Some(arguments) => arguments.match_definitions(&dictionary.list_arguments(name)?)?,
+                    None => self.arguments.as_ref().map(convert_table).unwrap_or_default(),
+                };
                 Ok(CommandAction::Packet { bytes: dictionary.encode_packet(name, &arguments)? })
             }
             (None, None, Some(digits), None) => {
@@ -255,6 +204,7 @@ struct Sequence {
     command_count: usize,
     /// The earliest time at which the last step can run.
     earliest_time: MissionTime,
+    timed_actions: Vec<(MissionTime, CommandAction)>,
 }
 
 impl Sequence {
@@ -270,6 +220,14 @@ impl Sequence {
         self.command_count += 1;
         if self.command_count > MAX_COMMANDS_PER_SATELLITE {
             return Err(format!("satellite {satellite} gets more than {MAX_COMMANDS_PER_SATELLITE} commands").into());
+        }
+        if let Some(time) = order.execute_at {
+            let timed_action = (time, order.action.clone());
+            if self.timed_actions.contains(&timed_action) {
+                let time = context.utc.format_time(time);
+                return Err(format!("an earlier step gives satellite {satellite} the same command at {time}").into());
+            }
+            self.timed_actions.push(timed_action);
         }
         if order.get_start_deadline() < ready_time {
             let [deadline, ready_time] =

@@ -2,6 +2,7 @@
 //! command line, the HTTP server and the Python module share it.
 
 mod campaign_file;
+mod campaign_table;
 mod dictionaries;
 mod draft;
 mod time_argument;

@@ -1,6 +1,6 @@
 //! Times that operators write: mission seconds, RFC 3339, or a duration before or after now.
 
-use orbital_contact_plan::UtcScale;
+use orbital_contact_plan::{UtcScale, parse_duration};
 use orbital_protocol::MissionTime;
 use std::time::Duration;
 
@@ -35,13 +35,12 @@ impl TimeArgument {
 
 pub fn parse_time(text: &str) -> Result<TimeArgument, String> {
     let text = text.trim();
-    let parse_duration = |text: &str| humantime::parse_duration(text.trim()).ok();
     let time = if text == "now" {
         Some(TimeArgument::FromNow(Duration::ZERO))
     } else if let Some(delay) = text.strip_prefix('+') {
-        parse_duration(delay).map(TimeArgument::FromNow)
+        Some(TimeArgument::FromNow(parse_duration(delay)?))
     } else if let Some(age) = text.strip_prefix('-').or(text.strip_suffix("ago")) {
-        parse_duration(age).map(TimeArgument::Ago)
+        Some(TimeArgument::Ago(parse_duration(age)?))
     } else if let Ok(seconds) = text.trim_start_matches("T+").trim_end_matches('s').parse() {
         (0.0..1e15).contains(&seconds).then(|| TimeArgument::Mission(MissionTime::from_fractional_seconds(seconds)))
     } else {

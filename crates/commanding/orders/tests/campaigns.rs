@@ -149,9 +149,37 @@ fn read_one_step_from_each_row_of_a_table() {
 #[test]
 fn reject_column_that_is_both_a_field_and_an_argument() {
     let mut fixture = Fixture::new();
-    fixture.set_dictionary(&DICTIONARY.replace("\"state\"", "\"reason\" initialValue=\"OFF\""));
+    let text = DICTIONARY.replace("name=\"state\"", "name=\"state\" initialValue=\"OFF\"");
+    fixture.set_dictionary(&text.replace("\"state\"", "\"reason\""));
     let error = fixture.draft_file("a.csv", "satellite,command,reason\n1,set_heater,ON").unwrap_err();
     assert!(error.to_string().contains("both a field and an argument"));
     let orders = fixture.draft_file("a.csv", "satellite,command,arguments.reason\n1,set_heater,ON").unwrap();
     assert_eq!(fixture.decode_order(&orders[0]), "/fleet/set_heater(reason = ON)");
+}
+
+#[test]
+fn read_units_decimal_commas_and_times_of_a_table_or_name_the_ambiguity() {
+    let fixture = Fixture::new();
+    let header = "satellite;command;Delta V (m/s);direction;Execute at (UTC);tolerance;note\n";
+    let row = "1;burn;0,25;PROGRADE;T+46396s;5min;first\n";
+    let table = [header, row].concat();
+    let order = fixture.draft_file("raise.csv", &table).unwrap().remove(0);
+    assert_eq!(fixture.decode_order(&order), "/fleet/burn(delta_v = 0.25 m/s, direction = PROGRADE)");
+    assert_eq!(order.execute_at, Some(MissionTime::from_seconds(46_396)));
+    assert_eq!(order.extensions.tolerance_ms, Some(300_000));
+    for (old, new, expected) in [
+        ("(m/s)", "[cm/s]", "gives delta_v in \"cm/s\", but the dictionary has the unit \"m/s\""),
+        ("(m/s)", "%", "\"Delta V %\" is not one of"),
+        ("(UTC)", "(CET)", "gives execute_at in \"CET\""),
+        ("0,25", "+1,250", "`+1,250` is ambiguous"),
+        ("T+46396s", "46396.75", "serial date"),
+        ("T+46396s", "+1M", "write min or months"),
+        ("5min", "5M", "write min or months"),
+        ("5min", "1 30s", "has no unit"),
+        ("first", "\"first", "line 2: a quote is not closed"),
+        (row, &row.repeat(2), "step 2: an earlier step gives satellite 1 the same command"),
+    ] {
+        let message = fixture.draft_file("raise.csv", &table.replace(old, new)).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
 }

@@ -9,6 +9,7 @@ use itertools::Itertools;
 use orbital_protocol::escape_text;
 use serde_json::Value;
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Encoder<'a> {
@@ -282,7 +283,21 @@ fn parse_bytes(data_type: &DataType, value: &Value) -> Result<Vec<u8>, String> {
     orbital_protocol::parse_hex_bytes(text).map(Vec::from)
 }
 
+/// JSON in which no object has a member twice. [`Value`] would keep only the last.
+#[derive(serde::Deserialize)]
+#[serde(untagged)]
+#[expect(dead_code, reason = "only the success of parsing is used")]
+enum UniqueMembers {
+    Object(#[serde(with = "serde_with::rust::maps_duplicate_key_is_error")] BTreeMap<String, Self>),
+    Array(Vec<Self>),
+    String(String),
+    Number(f64),
+    Literal(Option<bool>),
+}
+
 fn parse_json(value: &Value) -> Result<Cow<'_, Value>, String> {
     let Some(text) = value.as_str() else { return Ok(Cow::Borrowed(value)) };
-    serde_json::from_str(text).map(Cow::Owned).map_err(|error| format!("expected JSON: {error}"))
+    let parsed = serde_json::from_str(text).map_err(|error| format!("expected JSON: {error}"))?;
+    serde_json::from_str::<UniqueMembers>(text).map_err(|_| "a member is given twice")?;
+    Ok(Cow::Owned(parsed))
 }

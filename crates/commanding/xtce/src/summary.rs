@@ -24,6 +24,7 @@ pub struct ArgumentSummary {
     pub values: String,
     pub unit: Option<String>,
     pub default: Option<String>,
+    pub is_number: bool,
 }
 
 impl CommandSummary {
@@ -33,6 +34,10 @@ impl CommandSummary {
             values: field.data_type.describe_values(),
             unit: field.data_type.unit.clone(),
             default: field.default.as_ref().map(format_plain),
+            is_number: matches!(
+                field.data_type.kind,
+                TypeKind::Scalar(Scalar { meaning: Meaning::Number | Meaning::Calibrated(..), .. })
+            ),
         };
         let unsupported = command.find_unsupported_construct();
         let arguments = command.list_free_arguments().map(summarize_argument).collect();

@@ -8,8 +8,11 @@ use orbital_storage::durable_file::replace_file;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs;
-use std::io::Write;
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+
+/// Twice the size of a plan of 10 million passes.
+const MAX_TEXT_BYTES: u64 = 2 << 30;
 
 /// The `version` key of every configuration file. Only version 1 exists.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,12 +73,25 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
 /// Reads a text file as editors and spreadsheets save it: UTF-8 with or without a byte order mark, or UTF-16 with
 /// one. CRLF and CR line endings become LF.
 pub fn read_text(path: &Path) -> Result<String, ConfigError> {
-    let bytes = fs::read(path).map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
+    let bytes = read_bounded(path).map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
     let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(&bytes);
     if has_errors {
         return Err(ConfigError::from_reason(path, format!("the file is not valid {} text", encoding.name())));
     }
-    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
+    Ok(if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n") } else { text.into_owned() })
+}
+
+fn read_bounded(path: &Path) -> io::Result<Vec<u8>> {
+    let check_size = |size: u64| match size {
+        0..=MAX_TEXT_BYTES => Ok(size as usize),
+        _ => Err(io::Error::other(format!("the file has more than {MAX_TEXT_BYTES} bytes"))),
+    };
+    let file = fs::File::open(path)?;
+    let mut bytes = Vec::with_capacity(check_size(file.metadata()?.len())?);
+    // A pipe has no size.
+    file.take(MAX_TEXT_BYTES + 1).read_to_end(&mut bytes)?;
+    check_size(bytes.len() as u64)?;
+    Ok(bytes)
 }
 
 /// Writes a text file atomically and durably, and creates its directory if necessary.
@@ -158,6 +174,13 @@ mod tests {
         let reader = fs::File::open(&file).unwrap();
         write_text(file.path(), "new").unwrap();
         assert_eq!([std::io::read_to_string(reader).unwrap(), read_text(file.path()).unwrap()], ["old", "new"]);
+    }
+
+    #[test]
+    fn reject_oversized_file() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(MAX_TEXT_BYTES + 1).unwrap();
+        assert!(read_text(file.path()).unwrap_err().to_string().contains("more than 2147483648 bytes"));
     }
 
     #[test]

@@ -20,6 +20,15 @@ pub struct FleetPlan {
     pub current: ContactPlan,
 }
 
+/// The part of the planners' changes that another plan would revert. A pass that only shifts is not reverted.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct RevertedChanges {
+    /// Contacts that a planner has added, and that the other plan lacks.
+    pub bookings: ContactPlan,
+    /// Contacts of the other plan that a planner has removed.
+    pub cancellations: ContactPlan,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DraftError {
     #[error(
@@ -70,6 +79,25 @@ impl FleetPlan {
         if is_complete { Ok(changes) } else { Err(DraftError::TooLarge(self.changes.get_share())) }
     }
 
+    /// Returns what `target` would revert of the changes to contacts that end after `now`.
+    pub fn find_reverted_changes(&self, target: &ContactPlan, now: MissionTime) -> RevertedChanges {
+        let booked = self.current.subtract_plan(&self.base.0).select_unfinished_contacts(now);
+        let cancelled = self.collect_known_contacts().subtract_plan(&self.current);
+        let added = target.select_unfinished_contacts(now).subtract_overlapping(&self.current);
+        RevertedChanges {
+            bookings: booked.subtract_overlapping(target),
+            cancellations: added.subtract_plan(&added.subtract_overlapping(&cancelled)),
+        }
+    }
+
+    /// Returns the base plan with every contact that a change has added, even if a later one has removed it.
+    fn collect_known_contacts(&self) -> ContactPlan {
+        let differences =
+            self.changes.list_changes().flat_map(|(_, signed)| PlanDifference::decode(&signed.change.difference));
+        let added = ContactPlan::new(differences.flat_map(|difference| difference.added.get_contacts().to_vec()));
+        self.base.0.merge_plan(&added)
+    }
+
     /// The first difference gets the greatest sequence number, so nodes send it first and apply it last.
     fn wrap_differences(
         &self,
@@ -80,12 +108,7 @@ impl FleetPlan {
         let newest = self.changes.list_changes().next_back().map(|(_, signed)| &signed.change);
         let (last_sequence, last_planner) = newest.map_or((0, planner), |change| (change.sequence, change.planner));
         // A difference must outlive every contact that it clears, even one that an evictable change has removed.
-        let earlier =
-            self.changes.list_changes().flat_map(|(_, signed)| PlanDifference::decode(&signed.change.difference));
-        let known = self
-            .base
-            .0
-            .merge_plan(&ContactPlan::new(earlier.flat_map(|difference| difference.added.get_contacts().to_vec())));
+        let known = self.collect_known_contacts();
         let wrap_difference = |(difference, offset): (PlanDifference, u64)| {
             let cleared = select_starts(&known, &difference.cleared_starts);
             let contacts = [cleared, difference.removed.get_contacts(), difference.added.get_contacts()];

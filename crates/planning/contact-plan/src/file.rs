@@ -49,6 +49,8 @@ pub struct PlanFile {
     pub contacts: Vec<ScheduledContact>,
     /// Those of `contacts` that a pass list marks as fixed.
     pub fixed_contacts: Vec<ScheduledContact>,
+    /// The contacts whose status in a pass list says that they do not occur. They are not among `contacts`.
+    pub cancelled_contacts: Vec<ScheduledContact>,
     /// The UTC time of time 0: that of the [`PlanContext`], or else the one that the file declares.
     pub epoch: Option<Timestamp>,
     /// The names that a pass list gives beside node numbers.
@@ -82,8 +84,16 @@ impl From<serde_json::Error> for ParseError {
 
 impl PlanFile {
     pub(crate) fn new(format: PlanFormat, epoch: Option<Timestamp>) -> Self {
-        let (contacts, fixed_contacts, names, warnings) = Default::default();
-        Self { format, contacts, fixed_contacts, epoch, names, has_unpinned_times: false, warnings }
+        Self {
+            format,
+            contacts: Vec::new(),
+            fixed_contacts: Vec::new(),
+            cancelled_contacts: Vec::new(),
+            epoch,
+            names: NodeNames::default(),
+            has_unpinned_times: false,
+            warnings: Vec::new(),
+        }
     }
 
     /// Does what [`Self::parse_in_context`] does, without names. `epoch_unix_s` is the UTC time of mission time 0.
@@ -100,7 +110,10 @@ impl PlanFile {
         }
         // A comment of an `ionrc` file may look like a header.
         let has_contact_command = text.lines().any(|line| line.split_whitespace().take(2).eq(["a", "contact"]));
-        match (!has_contact_command).then(|| pass_list::find_table(text)).flatten() {
+        if has_contact_command {
+            return ionrc::parse(text, context);
+        }
+        match pass_list::find_table(text).map_err(ParseError::PassList)? {
             Some(table) => pass_list::parse_table(&table, context).map_err(ParseError::PassList),
             None => ionrc::parse(text, context),
         }
@@ -125,6 +138,13 @@ pub(crate) enum FileTime {
     /// Milliseconds from the epoch that the file declares, or else from mission time 0.
     Relative(i64),
     Utc(Timestamp),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Booking {
+    Scheduled,
+    Fixed,
+    Cancelled,
 }
 
 /// Converts the times of a file to mission time, and collects its contacts.
@@ -162,7 +182,7 @@ impl PlanBuilder {
         [start_ms, end_ms]: [i64; 2],
         [sender, receiver]: [u64; 2],
         bytes_per_s: f64,
-        is_fixed: bool,
+        booking: Booking,
     ) -> Result<(), String> {
         check_interval(start_ms, end_ms)?;
         if start_ms < 0 && end_ms <= 0 {
@@ -171,8 +191,14 @@ impl PlanBuilder {
         }
         let [start_ms, end_ms] = [start_ms, end_ms].map(|time_ms| time_ms.max(0).cast_unsigned());
         let contact = ScheduledContact { start_ms, end_ms, sender, receiver, bytes_per_s }.validate_rate()?;
-        self.file.contacts.push(contact);
-        self.file.fixed_contacts.extend(is_fixed.then_some(contact));
+        match booking {
+            Booking::Scheduled => self.file.contacts.push(contact),
+            Booking::Fixed => {
+                self.file.contacts.push(contact);
+                self.file.fixed_contacts.push(contact);
+            }
+            Booking::Cancelled => self.file.cancelled_contacts.push(contact),
+        }
         Ok(())
     }
 
@@ -180,6 +206,9 @@ impl PlanBuilder {
         if self.expired_count > 0 {
             let (count, epoch) = (self.expired_count, self.file.epoch.unwrap_or_default());
             self.file.warnings.push(format!("{count} contacts are left out: they end before the epoch, {epoch}"));
+        }
+        if let count @ 1.. = self.file.cancelled_contacts.len() {
+            self.file.warnings.push(format!("{count} contacts are cancelled according to their status"));
         }
         self.file
     }

@@ -3,7 +3,7 @@
 //! Several tools read this format with different rules. Input that they would read differently is refused.
 
 use crate::file::{
-    FileTime, MAX_TIME_MS, ParseError, PlanBuilder, PlanContext, PlanFile, PlanFormat, check_interval,
+    Booking, FileTime, MAX_TIME_MS, ParseError, PlanBuilder, PlanContext, PlanFile, PlanFormat, check_interval,
     convert_to_milliseconds,
 };
 use crate::{NodeNames, parse_timestamp};
@@ -40,7 +40,7 @@ pub(crate) fn parse(text: &str, context: &PlanContext) -> Result<PlanFile, Parse
     let mut contacts = Vec::from_iter(parser.contacts);
     contacts.sort_unstable_by_key(|((.., line_number), _)| *line_number);
     for ((sender, receiver, start_ms, line_number), (end_ms, bytes_per_s)) in contacts {
-        (parser.builder.add_contact([start_ms, end_ms], [sender, receiver], bytes_per_s, false))
+        (parser.builder.add_contact([start_ms, end_ms], [sender, receiver], bytes_per_s, Booking::Scheduled))
             .map_err(|reason| ParseError::Line { line_number, reason })?;
     }
     Ok(parser.builder.finish_file())

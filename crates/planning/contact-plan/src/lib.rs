@@ -7,6 +7,7 @@
 
 mod difference;
 mod draft;
+mod duration;
 mod estimate;
 mod file;
 mod ground_passes;
@@ -14,6 +15,7 @@ mod hdtn;
 mod ionrc;
 mod names;
 mod pass_list;
+mod pass_list_writer;
 mod plan;
 pub mod table;
 mod timestamp;
@@ -22,7 +24,8 @@ mod usability;
 mod utc;
 
 pub use difference::{MAX_ADDED_CONTACTS_PER_HOUR, MAX_DIFFERENCE_CONTACT_COUNT, PlanDifference};
-pub use draft::{DraftError, FleetPlan};
+pub use draft::{DraftError, FleetPlan, RevertedChanges};
+pub use duration::parse_duration;
 pub use estimate::{FinalityEstimate, WaitSummary, estimate_finality};
 pub use file::{ParseError, PlanContext, PlanFile, PlanFormat, ScheduledContact};
 pub use ground_passes::GroundPass;

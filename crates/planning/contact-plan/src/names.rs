@@ -17,7 +17,7 @@ pub struct NodeNames {
 impl NodeNames {
     /// Parses a CSV table with the columns `name` and one of `node`, `satellite` and `center`.
     pub fn parse_table(text: &str) -> Result<Self, String> {
-        let table = Table::parse(text, &NODE_COLUMNS)
+        let table = Table::parse(text, &NODE_COLUMNS)?
             .ok_or("expected CSV with the header node,name, as `orbital plan predict --names-output` writes it")?;
         let (node, name) = (table.require_column(&NODE_COLUMNS)?, table.require_column(&["name", "station"])?);
         let rows = table.parse_rows(|row| {

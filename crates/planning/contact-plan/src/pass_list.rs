@@ -1,8 +1,8 @@
-//! Pass lists in CSV: one row for both directions of a pass.
+//! Reads pass lists in CSV: one row for both directions of a pass.
 
-use crate::file::{FileTime, PlanBuilder, PlanContext, PlanFile, PlanFormat, convert_to_milliseconds};
-use crate::table::{Column, Row, Table, TableWriter, escape_formula};
-use crate::{Contact, ContactPlan, MissionTime, NodeId, NodeNames, parse_timestamp};
+use crate::file::{Booking, FileTime, PlanBuilder, PlanContext, PlanFile, PlanFormat, convert_to_milliseconds};
+use crate::table::{Column, Qualifier, Row, Table, normalize_name, parse_flag};
+use crate::{NodeId, NodeNames, parse_timestamp};
 use jiff::{SignedDuration, Timestamp};
 
 /// The rate of a pass whose row names none: 16 kbit/s.
@@ -36,6 +36,59 @@ const END_UTC: [&str; 13] = [
 ];
 /// A row's two notations of one time may differ by the rounding to seconds.
 const MAX_EPOCH_DIFFERENCE: SignedDuration = SignedDuration::from_secs(1);
+const STATUS: [&str; 6] = ["status", "contact_status", "pass_status", "booking_status", "reservation_status", "state"];
+const TIME_ZONE: [&str; 6] = ["time_zone", "tz", "utc_offset", "time_system", "time_scale", "zone"];
+const UTC_NAMES: [&str; 10] = ["", "utc", "utcg", "etcperutc", "gmt", "z", "zulu", "0", "00", "0000"];
+/// In a title, these words state that times are not in UTC.
+const LOCAL_TIME_WORDS: &str = "Local local LOCAL TAI EST EDT CST CDT MST MDT PST PDT CET CEST BST IST JST AEST AEDT";
+const SCHEDULED_STATUSES: [&str; 15] = [
+    "scheduled",
+    "confirmed",
+    "booked",
+    "reserved",
+    "planned",
+    "accepted",
+    "approved",
+    "committed",
+    "active",
+    "ok",
+    "prepass",
+    "pass",
+    "postpass",
+    "complete",
+    "completed",
+];
+const CANCELLED_STATUSES: [&str; 12] = [
+    "cancelled",
+    "canceled",
+    "cancelling",
+    "awscancelled",
+    "rejected",
+    "declined",
+    "denied",
+    "deleted",
+    "aborted",
+    "failed",
+    "awsfailed",
+    "failedtoschedule",
+];
+const QUALIFIERS: [Qualifier; 3] = [
+    Qualifier {
+        words: &["status", "cancel", "cancelled", "canceled", "deleted"],
+        neutral_values: &["false", "no", "n", "0"],
+        remedy: "name it status if it tells whether the pass occurs, and otherwise remove it",
+    },
+    Qualifier {
+        words: &["zone", "timezone", "tz"],
+        neutral_values: &UTC_NAMES,
+        remedy: "write the times in UTC or with an offset, and remove the column",
+    },
+    Qualifier {
+        words: &["rate", "datarate", "bitrate", "bps", "kbps", "mbps", "kbit", "mbit", "baud"],
+        neutral_values: &[],
+        remedy: "give a rate in a column bytes_per_s or bits_per_s, and remove this one",
+    },
+];
 
 struct Columns {
     /// Seconds and UTC, for the start and for the end.
@@ -46,6 +99,10 @@ struct Columns {
     bits_per_s: Column,
     direction: Column,
     fixed: Column,
+    status: Column,
+    time_zone: Column,
+    /// A time zone other than UTC that a title row names.
+    title_time_zone: Option<String>,
 }
 
 struct Pass {
@@ -56,10 +113,10 @@ struct Pass {
     bytes_per_s: f64,
     /// Whether the satellite sends, and whether it receives.
     directions: [bool; 2],
-    is_fixed: bool,
+    booking: Booking,
 }
 
-pub(crate) fn find_table(text: &str) -> Option<Table> {
+pub(crate) fn find_table(text: &str) -> Result<Option<Table>, String> {
     Table::parse(text, &[&["start_s"], &START_UTC[..]].concat())
 }
 
@@ -82,7 +139,7 @@ fn add_pass(builder: &mut PlanBuilder, pass: &Pass, row: &Row) -> Result<(), Str
     let [satellite, peer] = pass.nodes.map(|(node, _)| u64::from(node.0));
     for (nodes, is_open) in [[satellite, peer], [peer, satellite]].into_iter().zip(pass.directions) {
         if is_open {
-            builder.add_contact(interval_ms, nodes, pass.bytes_per_s, pass.is_fixed)?;
+            builder.add_contact(interval_ms, nodes, pass.bytes_per_s, pass.booking)?;
         }
     }
     Ok(())
@@ -114,17 +171,64 @@ impl Columns {
         if let Some((first, second)) = [times[1], nodes[0], other_end].into_iter().find(|pair| !is_present(pair)) {
             return Err(format!("the header has no column {} or {}", first.name, second.name));
         }
-        if table.find_column(&["rate", "data_rate"])?.is_present() {
-            return Err("the unit of the rate column is unknown; name it bytes_per_s or bits_per_s".to_owned());
-        }
-        let (bytes_per_s, bits_per_s) = find_pair(&["bytes_per_s"], &["bits_per_s"])?;
+        let (bytes_per_s, bits_per_s) =
+            find_pair(&["bytes_per_s", "rate_bytes_per_s"], &["bits_per_s", "rate_bits_per_s", "rate_bit_per_s"])?;
         let (direction, fixed) = find_pair(&["link_direction"], &["fixed"])?;
-        Ok(Self { times, nodes, bytes_per_s, bits_per_s, direction, fixed })
+        let (status, time_zone) = find_pair(&STATUS, &TIME_ZONE)?;
+        table.reject_qualifiers(&[bytes_per_s, bits_per_s, status, time_zone], &QUALIFIERS)?;
+        let title_time_zone = table.title_rows.iter().flat_map(Row::list_fields).find_map(find_local_time_zone);
+        Ok(Self { times, nodes, bytes_per_s, bits_per_s, direction, fixed, status, time_zone, title_time_zone })
+    }
+
+    /// Refuses a time without an offset if the row or a title states another time zone than UTC.
+    fn check_time_zone(&self, row: &Row) -> Result<(), String> {
+        let zone = match row.get_field(self.time_zone) {
+            "" => self.title_time_zone.as_deref().unwrap_or_default(),
+            zone => zone,
+        };
+        if UTC_NAMES.contains(&normalize_name(zone).as_str()) {
+            return Ok(());
+        }
+        let mut times = self.times.iter().map(|(_, utc)| row.get_field(*utc));
+        match times.find(|time| !time.is_empty() && time.parse::<Timestamp>().is_err()) {
+            Some(time) => Err(format!(
+                "the file states the time zone `{zone:.40}` for `{time:.40}`; write the time in UTC or with its offset, \
+                 as in 2031-05-04T08:00:00-04:00"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    fn parse_booking(&self, row: &Row) -> Result<Booking, String> {
+        let is_fixed = parse_flag(self.fixed.name, row.get_field(self.fixed))?;
+        let field = row.get_field(self.status);
+        match normalize_name(field).as_str() {
+            status if CANCELLED_STATUSES.contains(&status) => Ok(Booking::Cancelled),
+            status if SCHEDULED_STATUSES.contains(&status) || field.is_empty() => {
+                Ok(if is_fixed { Booking::Fixed } else { Booking::Scheduled })
+            }
+            _ => {
+                Err(format!("status `{field:.40}` does not tell whether the pass occurs; write scheduled or cancelled"))
+            }
+        }
+    }
+
+    fn parse_bytes_per_s(&self, row: &Row) -> Result<f64, String> {
+        let parse_rate = |column| (!row.get_field(column).is_empty()).then(|| row.parse_number(column)).transpose();
+        match (parse_rate(self.bytes_per_s)?, parse_rate(self.bits_per_s)?) {
+            (Some(bytes), Some(bits)) if bits != 8.0 * bytes => {
+                Err(format!("bytes_per_s {bytes} and bits_per_s {bits} disagree"))
+            }
+            (Some(bytes), _) => Ok(bytes),
+            (None, Some(bits)) => Ok(bits / 8.0),
+            (None, None) => Ok(DEFAULT_BYTES_PER_S.into()),
+        }
     }
 
     fn parse_pass(&self, row: &Row, names: &NodeNames) -> Result<Pass, String> {
-        let ((start, start_epoch), (end, end_epoch)) =
-            (parse_time(row, self.times[0])?, parse_time(row, self.times[1])?);
+        self.check_time_zone(row)?;
+        let (start, start_epoch) = parse_time(row, self.times[0])?;
+        let (end, end_epoch) = parse_time(row, self.times[1])?;
         check_epochs(start_epoch, end_epoch)?;
         let [satellite, center, peer] = self.nodes.map(|columns| parse_node(row, columns, names));
         let nodes = match (satellite?, center?, peer?) {
@@ -139,24 +243,24 @@ impl Columns {
             (Some(satellite), Some(other), None) | (Some(satellite), None, Some(other)) => [satellite, other],
             _ => return Err("expected either a center or a peer".to_owned()),
         };
-        let bytes_per_s = match [self.bytes_per_s, self.bits_per_s].map(|column| row.get_field(column).is_empty()) {
-            [false, _] => row.parse_number(self.bytes_per_s)?,
-            [true, false] => row.parse_number(self.bits_per_s)? / 8.0,
-            [true, true] => DEFAULT_BYTES_PER_S.into(),
-        };
+        let bytes_per_s = self.parse_bytes_per_s(row)?;
         let directions = match row.get_field(self.direction).to_lowercase().as_str() {
             "" | "both" => [true, true],
             "send" => [true, false],
             "receive" => [false, true],
             other => return Err(format!("link_direction `{other:.40}` is not both, send or receive")),
         };
-        let is_fixed = match row.get_field(self.fixed).to_lowercase().as_str() {
-            "" | "false" | "no" | "n" | "0" | "0.0" => false,
-            "true" | "yes" | "y" | "x" | "1" | "1.0" => true,
-            other => return Err(format!("fixed `{other:.40}` is neither true nor false")),
-        };
-        Ok(Pass { times: [start, end], epoch: start_epoch.or(end_epoch), nodes, bytes_per_s, directions, is_fixed })
+        let booking = self.parse_booking(row)?;
+        Ok(Pass { times: [start, end], epoch: start_epoch.or(end_epoch), nodes, bytes_per_s, directions, booking })
     }
+}
+
+fn find_local_time_zone(title: &str) -> Option<String> {
+    let is_local = |word: &&str| {
+        let offset = word.strip_prefix("UTC").or(word.strip_prefix("GMT")).unwrap_or_default();
+        offset.parse::<i16>().is_ok_and(|offset| offset != 0) || LOCAL_TIME_WORDS.split(' ').any(|known| known == *word)
+    };
+    title.split(|letter: char| !letter.is_alphanumeric() && !"+-".contains(letter)).find(is_local).map(str::to_owned)
 }
 
 /// Returns the time, and the epoch if the row has both notations.
@@ -185,62 +289,5 @@ fn parse_node(row: &Row, columns: (Column, Column), names: &NodeNames) -> Result
             Err(format!("{} is {node}, but {} `{name}` is node {named_node}", columns.0.name, columns.1.name))
         }
         _ => Ok(Some((node, columns.1))),
-    }
-}
-
-/// One row of a written pass list.
-struct PassRow {
-    contact: Contact,
-    /// The satellite, the center and the peer.
-    nodes: [Option<NodeId>; 3],
-    /// Empty for both directions.
-    direction: &'static str,
-}
-
-impl ContactPlan {
-    /// Formats the plan as a CSV pass list that reads back to an equal plan. Optional columns without values are left out.
-    pub fn format_pass_list(&self, context: &PlanContext) -> String {
-        let rows = self.list_pass_rows();
-        let format_seconds = |time: MissionTime| time.to_fractional_seconds().to_string();
-        let format_node = |node: Option<NodeId>| node.map(|node| node.0.to_string()).unwrap_or_default();
-        let get_name = |node: Option<NodeId>| context.names.get_name(node?);
-        let format_name = |node| escape_formula(get_name(node).unwrap_or_default().to_owned());
-        let has_names = |index: usize| rows.iter().any(|row| get_name(row.nodes[index]).is_some());
-        type FormatField<'a> = &'a dyn Fn(&PassRow) -> String;
-        let columns: [(&str, bool, FormatField); _] = [
-            ("start_s", true, &|row| format_seconds(row.contact.start)),
-            ("end_s", true, &|row| format_seconds(row.contact.end)),
-            ("satellite", true, &|row| format_node(row.nodes[0])),
-            ("center", true, &|row| format_node(row.nodes[1])),
-            ("peer", rows.iter().any(|row| row.nodes[2].is_some()), &|row| format_node(row.nodes[2])),
-            ("start_utc", context.epoch.is_some(), &|row| context.format_utc(row.contact.start).unwrap_or_default()),
-            ("end_utc", context.epoch.is_some(), &|row| context.format_utc(row.contact.end).unwrap_or_default()),
-            ("satellite_name", has_names(0), &|row| format_name(row.nodes[0])),
-            ("center_name", has_names(1), &|row| format_name(row.nodes[1])),
-            ("peer_name", has_names(2), &|row| format_name(row.nodes[2])),
-            ("bytes_per_s", true, &|row| row.contact.bytes_per_s.to_string()),
-            ("link_direction", rows.iter().any(|row| !row.direction.is_empty()), &|row| row.direction.to_owned()),
-        ];
-        let columns: Vec<_> = columns.into_iter().filter(|(_, is_used, _)| *is_used).collect();
-        let mut writer = TableWriter::default();
-        writer.write_row(columns.iter().map(|(name, ..)| name));
-        for row in &rows {
-            writer.write_row(columns.iter().map(|(.., format_field)| format_field(row)));
-        }
-        writer.into_text()
-    }
-
-    fn list_pass_rows(&self) -> Vec<PassRow> {
-        let convert_pass = |(contact, is_two_way): (Contact, bool)| {
-            let (satellite, other) = (contact.sender.min(contact.receiver), contact.sender.max(contact.receiver));
-            let direction = match (is_two_way, contact.sender == satellite) {
-                (true, _) => "",
-                (false, true) => "send",
-                (false, false) => "receive",
-            };
-            let nodes = [Some(satellite), other.is_center().then_some(other), (!other.is_center()).then_some(other)];
-            PassRow { contact, nodes, direction }
-        };
-        self.list_passes().map(convert_pass).collect()
     }
 }

@@ -5,7 +5,9 @@ use crate::{MissionTime, NodeId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::Hash;
 use orbital_protocol::codec::{self, DecodeError};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
 
 const FORMAT_VERSION: u8 = 1;
 const COMPACT_FORMAT_VERSION: u8 = 2;
@@ -27,9 +29,11 @@ pub struct Contact {
 }
 
 /// Contacts that can carry data, sorted by start and without duplicates. Contacts of one pair may overlap.
+///
+/// A clone shares the contacts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ContactPlan {
-    contacts: Vec<Contact>,
+    contacts: Arc<Vec<Contact>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +53,11 @@ pub enum PlanError {
 impl Contact {
     pub fn reverse_direction(self) -> Self {
         Self { sender: self.receiver, receiver: self.sender, ..self }
+    }
+
+    fn format_ionrc_line(&self) -> String {
+        let [start_s, end_s] = [self.start, self.end].map(MissionTime::to_fractional_seconds);
+        format!("a contact +{start_s} +{end_s} {} {} {}\n", self.sender.0, self.receiver.0, self.bytes_per_s)
     }
 
     fn can_carry_data(&self) -> bool {
@@ -75,10 +84,12 @@ impl TryFrom<&ScheduledContact> for Contact {
 impl ContactPlan {
     /// Drops loopback contacts and those without duration or rate.
     pub fn new(contacts: impl IntoIterator<Item = Contact>) -> Self {
-        let mut contacts: Vec<Contact> = contacts.into_iter().filter(Contact::can_carry_data).collect();
+        // Filtering afterwards keeps the size hint, so that a large plan is allocated once.
+        let mut contacts = Vec::from_iter(contacts);
+        contacts.retain(Contact::can_carry_data);
         contacts.sort_unstable();
         contacts.dedup();
-        Self { contacts }
+        Self { contacts: Arc::new(contacts) }
     }
 
     /// Parses a plan file whose times are relative to the mission start.
@@ -106,23 +117,20 @@ impl ContactPlan {
 
     /// Formats the plan as `ionrc` text that [`Self::parse`] reads back to an equal plan.
     pub fn format_ionrc(&self) -> String {
-        let format_contact = |contact: &Contact| {
-            let [start_s, end_s] = [contact.start, contact.end].map(MissionTime::to_fractional_seconds);
-            let Contact { sender, receiver, bytes_per_s, .. } = contact;
-            format!("a contact +{start_s} +{end_s} {} {} {bytes_per_s}\n", sender.0, receiver.0)
-        };
-        self.contacts.iter().map(format_contact).collect()
+        self.contacts.iter().map(Contact::format_ionrc_line).collect()
     }
 
-    /// Does what [`Self::format_ionrc`] does, and declares the epoch of `context`, if any, in a comment.
-    pub fn format_ionrc_in_context(&self, context: &PlanContext) -> String {
-        let comment = context.epoch.map(|epoch| format!("{} {epoch}\n", crate::ionrc::EPOCH_COMMENT));
-        comment.unwrap_or_default() + &self.format_ionrc()
+    /// Writes the text of [`Self::format_ionrc`], and declares the epoch of `context`, if any, in a comment.
+    pub fn write_ionrc(&self, context: &PlanContext, output: &mut dyn io::Write) -> io::Result<()> {
+        if let Some(epoch) = context.epoch {
+            writeln!(output, "{} {epoch}", crate::ionrc::EPOCH_COMMENT)?;
+        }
+        self.contacts.iter().try_for_each(|contact| output.write_all(contact.format_ionrc_line().as_bytes()))
     }
 
     /// Returns the canonical encoding: a version byte and the borsh list of contacts.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_versioned(FORMAT_VERSION, &self.contacts)
+        codec::encode_versioned(FORMAT_VERSION, &*self.contacts)
     }
 
     /// Returns the encoding in which a new plan travels to the satellites: a version byte and variable-length integers.
@@ -157,7 +165,7 @@ impl ContactPlan {
         }
         let contacts: Vec<Contact> = codec::decode_versioned(FORMAT_VERSION, bytes)?;
         let is_canonical = contacts.is_sorted_by(|a, b| a < b) && contacts.iter().all(Contact::can_carry_data);
-        if is_canonical { Ok(Self { contacts }) } else { Err(PlanError::NotCanonical) }
+        if is_canonical { Ok(Self { contacts: Arc::new(contacts) }) } else { Err(PlanError::NotCanonical) }
     }
 
     /// Returns the SHA-256 digest of the canonical encoding.
@@ -191,7 +199,7 @@ impl ContactPlan {
     }
 
     pub fn filter_contacts(&self, is_kept: impl Fn(&Contact) -> bool) -> Self {
-        Self { contacts: self.contacts.iter().copied().filter(is_kept).collect() }
+        Self { contacts: Arc::new(self.contacts.iter().copied().filter(is_kept).collect()) }
     }
 
     /// Returns the contacts that `other` lacks.
@@ -199,9 +207,25 @@ impl ContactPlan {
         self.filter_contacts(|contact| other.contacts.binary_search(contact).is_err())
     }
 
+    /// Returns the contacts that overlap no contact of `other` with the same sender and receiver.
+    pub fn subtract_overlapping(&self, other: &Self) -> Self {
+        // For each pair, the starts in ascending order, each with the latest end so far.
+        let mut intervals: BTreeMap<_, Vec<(MissionTime, MissionTime)>> = BTreeMap::new();
+        for contact in other.get_contacts() {
+            let earlier = intervals.entry((contact.sender, contact.receiver)).or_default();
+            let latest_end = earlier.last().map_or(contact.end, |(_, end)| contact.end.max(*end));
+            earlier.push((contact.start, latest_end));
+        }
+        self.filter_contacts(|contact| {
+            let Some(intervals) = intervals.get(&(contact.sender, contact.receiver)) else { return true };
+            let started = &intervals[..intervals.partition_point(|(start, _)| *start < contact.end)];
+            started.last().is_none_or(|(_, latest_end)| *latest_end <= contact.start)
+        })
+    }
+
     /// Returns the contacts of both plans.
     pub fn merge_plan(&self, other: &Self) -> Self {
-        Self::new(self.contacts.iter().chain(&other.contacts).copied())
+        Self::new(self.contacts.iter().chain(other.get_contacts()).copied())
     }
 
     pub fn get_last_end(&self) -> Option<MissionTime> {

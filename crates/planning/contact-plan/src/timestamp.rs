@@ -2,9 +2,20 @@
 
 use jiff::{Timestamp, civil::DateTime, tz::Offset};
 
-/// ION, the day-of-year code of CCSDS 301.0, and the reports of STK and GMAT.
-const FORMATS: [&str; 5] =
-    ["%Y/%m/%d-%H:%M:%S%.f", "%Y/%m/%d %H:%M:%S%.f", "%Y-%jT%H:%M:%S%.f", "%Y-%j %H:%M:%S%.f", "%d %b %Y %H:%M:%S%.f"];
+/// ION, spreadsheets, the day-of-year codes of CCSDS 301.0 and of station schedules, and the reports of STK and GMAT.
+const FORMATS: [&str; 11] = [
+    "%Y/%m/%d-%H:%M:%S%.f",
+    "%Y/%m/%d %H:%M:%S%.f",
+    "%Y/%m/%d %H:%M",
+    "%Y-%jT%H:%M:%S%.f",
+    "%Y-%j %H:%M:%S%.f",
+    "%Y-%j/%H:%M:%S%.f",
+    "%Y/%j %H:%M:%S%.f",
+    "%Y/%j-%H:%M:%S%.f",
+    "%Y:%j:%H:%M:%S%.f",
+    "%d %b %Y %H:%M:%S%.f",
+    "%d-%b-%Y %H:%M:%S%.f",
+];
 /// An earlier year is an abbreviation, or the day of a date in another order.
 const MIN_YEAR: i16 = 1000;
 

@@ -3,10 +3,12 @@
 //! Every query floods forward from its start and stops at its answer, so its cost is proportional to the
 //! contacts in that interval, not to the length of the plan.
 
-use crate::{ContactPlan, MissionTime, NodeId};
+use crate::{Contact, ContactPlan, MissionTime, NodeId};
 use fixedbitset::FixedBitSet;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+
+const CONTACTS_PER_CHUNK: usize = 64;
 
 /// The earliest time for each node that is ever reached.
 pub type NodeTimes = BTreeMap<NodeId, MissionTime>;
@@ -15,12 +17,13 @@ pub type NodeTimes = BTreeMap<NodeId, MissionTime>;
 #[derive(Clone, Debug)]
 pub struct Topology {
     nodes: Vec<NodeId>,
-    indexes: BTreeMap<NodeId, usize>,
+    /// The index in `nodes`, by node number.
+    indexes: Vec<Option<usize>>,
     /// Nodes with an index below this value vote.
     satellite_count: usize,
-    /// Sorted by start.
-    edges: Vec<Edge>,
-    /// `latest_ends[i]` is the greatest end among `edges[..=i]`.
+    /// Shared, not copied: a simulation has a topology for each satellite.
+    plan: ContactPlan,
+    /// `latest_ends[i]` is the greatest end in the first `i + 1` chunks of the plan's contacts.
     latest_ends: Vec<MissionTime>,
     /// Permanent edges, from the first center to each other center and back.
     wan_edges: Vec<Edge>,
@@ -46,16 +49,13 @@ impl Topology {
         let mut nodes: Vec<NodeId> = satellites.into_iter().collect();
         let satellite_count = nodes.len();
         nodes.extend(centers);
-        let indexes: BTreeMap<NodeId, usize> = nodes.iter().copied().zip(0..).collect();
-        let edges: Vec<Edge> = (plan.get_contacts().iter())
-            .filter_map(|contact| {
-                let (sender, receiver) = (*indexes.get(&contact.sender)?, *indexes.get(&contact.receiver)?);
-                Some(Edge { start: contact.start, end: contact.end, sender, receiver })
-            })
-            .collect();
-        let latest_ends = (edges.iter())
-            .scan(MissionTime(0), |latest_end, edge| {
-                *latest_end = edge.end.max(*latest_end);
+        let mut indexes = vec![None; nodes.iter().max().map_or(0, |node| usize::from(node.0) + 1)];
+        for (index, node) in nodes.iter().enumerate() {
+            indexes[usize::from(node.0)] = Some(index);
+        }
+        let latest_ends = (plan.get_contacts().chunks(CONTACTS_PER_CHUNK))
+            .scan(MissionTime(0), |latest_end, chunk| {
+                *latest_end = chunk.iter().map(|contact| contact.end).fold(*latest_end, MissionTime::max);
                 Some(*latest_end)
             })
             .collect();
@@ -64,7 +64,20 @@ impl Topology {
             .flat_map(|center| [(satellite_count, center), (center, satellite_count)])
             .map(|(sender, receiver)| Edge { start: MissionTime(0), end: MissionTime(u64::MAX), sender, receiver })
             .collect();
-        Self { nodes, indexes, satellite_count, edges, latest_ends, wan_edges }
+        Self { nodes, indexes, satellite_count, plan: plan.clone(), latest_ends, wan_edges }
+    }
+
+    fn get_index(&self, node: NodeId) -> Option<usize> {
+        *self.indexes.get(usize::from(node.0))?
+    }
+
+    /// Lists by start the edges that end after `time`.
+    fn list_edges_after(&self, time: MissionTime) -> impl Iterator<Item = Edge> {
+        let first_index = CONTACTS_PER_CHUNK * self.latest_ends.partition_point(|&end| end <= time);
+        let contacts = self.plan.get_contacts().iter().skip(first_index).filter(move |contact| contact.end > time);
+        contacts.filter_map(|&Contact { start, end, sender, receiver, .. }| {
+            Some(Edge { start, end, sender: self.get_index(sender)?, receiver: self.get_index(receiver)? })
+        })
     }
 
     /// Returns when news that `origin` has at `start` can reach each node.
@@ -104,7 +117,7 @@ impl Topology {
         quorum_size: usize,
         phase_count: usize,
     ) -> Option<MissionTime> {
-        let observer = *self.indexes.get(&observer)?;
+        let observer = self.get_index(observer)?;
         self.run_flood(origin, start, quorum_size, phase_count, |node, time| {
             if node == observer { ControlFlow::Break(time) } else { ControlFlow::Continue(()) }
         })
@@ -149,7 +162,7 @@ impl Topology {
         phase_count: usize,
         mut visit_node: impl FnMut(usize, MissionTime) -> ControlFlow<MissionTime>,
     ) -> Option<MissionTime> {
-        let origin = *self.indexes.get(&origin)?;
+        let origin = self.get_index(origin)?;
         let mut flood = Flood::new(self, quorum_size, phase_count);
         let news_bit = flood.get_news_bit();
         flood.knowledge[origin].insert(news_bit);
@@ -157,12 +170,11 @@ impl Topology {
         for edge in &self.wan_edges {
             flood.open_edge(edge);
         }
-        let first_index = self.latest_ends.partition_point(|&end| end <= start);
-        let mut edges = self.edges[first_index..].iter().filter(|edge| edge.end > start).peekable();
+        let mut edges = self.list_edges_after(start).peekable();
         let mut now = start;
         loop {
             while let Some(edge) = edges.next_if(|edge| edge.start <= now) {
-                flood.open_edge(edge);
+                flood.open_edge(&edge);
             }
             while let Some(node) = flood.changed_nodes.pop() {
                 if flood.add_own_votes(node)

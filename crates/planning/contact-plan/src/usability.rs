@@ -3,8 +3,8 @@
 use crate::{ContactPlan, MissionTime, NodeId, Topology, UtcScale};
 use orbital_protocol::{Committee, compute_quorum_size};
 
-/// Unix times, read as seconds from the mission's start, are more than 50 years ahead.
-const MAX_IDLE_MS: u64 = 10 * 365 * 86_400_000;
+/// A plan on which nothing can become root-final within this many days is for another period or another epoch.
+const MAX_IDLE_DAY_COUNT: u64 = 14;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnusablePlan {
@@ -13,8 +13,8 @@ pub enum UnusablePlan {
     #[error("the contact plan has no contact after the present, {0}")]
     NoContact(MissionTime),
     #[error(
-        "the contact plan's next contact is at {0}, more than 10 years ahead; times are seconds from the mission's \
-         start, not Unix times"
+        "on the contact plan, nothing can become root-final before {0}, more than {MAX_IDLE_DAY_COUNT} days ahead; \
+         check its dates and the mission's start, from which relative times count"
     )]
     TooFarAhead(MissionTime),
     #[error(
@@ -25,10 +25,12 @@ pub enum UnusablePlan {
 }
 
 impl UnusablePlan {
-    /// Returns the message with the present in UTC.
+    /// Returns the message with its time in UTC.
     pub fn format_message(self, utc: UtcScale) -> String {
         match self {
-            Self::NoContact(now) => self.to_string().replace(&now.to_string(), &utc.format_time(now)),
+            Self::NoContact(time) | Self::TooFarAhead(time) => {
+                self.to_string().replace(&time.to_string(), &utc.format_time(time))
+            }
             _ => self.to_string(),
         }
     }
@@ -59,15 +61,18 @@ impl ContactPlan {
         if let Some(node) = self.collect_nodes().into_iter().find(is_unknown) {
             return Err(UnusablePlan::UnknownNode(node));
         }
-        let next = self.get_contacts().iter().find(|contact| contact.end > now).ok_or(UnusablePlan::NoContact(now))?;
-        if next.start.get_ms_since(now) > MAX_IDLE_MS {
-            return Err(UnusablePlan::TooFarAhead(next.start));
+        if self.get_last_end().is_none_or(|end| end <= now) {
+            return Err(UnusablePlan::NoContact(now));
         }
         let topology = Topology::new(self, satellites.iter().copied(), centers.iter().copied(), has_wan);
         let quorum_size = compute_quorum_size(satellites.len());
-        if centers.iter().all(|&center| topology.compute_quorum_time(center, center, now, quorum_size, 2).is_none()) {
-            return Err(UnusablePlan::NoQuorum { quorum_size, satellite_count: satellites.len() });
+        let compute_finality_time = |&center| topology.compute_quorum_time(center, center, now, quorum_size, 2);
+        match centers.iter().filter_map(compute_finality_time).min() {
+            None => Err(UnusablePlan::NoQuorum { quorum_size, satellite_count: satellites.len() }),
+            Some(time) if time.get_ms_since(now) > MAX_IDLE_DAY_COUNT * 86_400_000 => {
+                Err(UnusablePlan::TooFarAhead(time))
+            }
+            Some(_) => Ok(()),
         }
-        Ok(())
     }
 }

@@ -162,6 +162,8 @@ fn refuse_plan_on_which_nothing_becomes_final() {
     let pass = ["1 1001", "1001 1"];
     assert_eq!(check_plan(0, &pass, 5), Ok(()));
     assert!(matches!(check_plan(0, &pass, 9), Err(UnusablePlan::NoContact(_))));
+    assert_eq!(check_plan(14 * 86_400, &pass, 0), Ok(()));
+    assert!(matches!(check_plan(15 * 86_400, &pass, 0), Err(UnusablePlan::TooFarAhead(_))));
     assert!(matches!(check_plan(1_799_366_400, &pass, 0), Err(UnusablePlan::TooFarAhead(_))));
     assert!(matches!(check_plan(0, &pass[1..], 0), Err(UnusablePlan::NoQuorum { .. })));
     assert_eq!(check_plan(0, &["2 1001"], 0), Err(UnusablePlan::UnknownNode(NodeId(2))));

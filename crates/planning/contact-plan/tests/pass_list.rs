@@ -2,6 +2,7 @@ use orbital_contact_plan::{
     Contact, ContactPlan, MissionTime, NodeId, NodeNames, PlanContext, PlanFile, parse_timestamp,
 };
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 const PASS: &str = "a contact +60 +540 7 1001 2000\na contact +60 +540 1001 7 2000\n";
 
@@ -15,6 +16,59 @@ fn convert_to_ionrc(text: &str) -> Result<String, String> {
     result.map(|(plan, _)| plan.format_ionrc()).map_err(|error| error.to_string())
 }
 
+/// Returns the plan as a pass list and as `ionrc`.
+fn format_plan(plan: &ContactPlan, context: &PlanContext) -> [String; 2] {
+    [ContactPlan::write_pass_list, ContactPlan::write_ionrc].map(|write_format| {
+        let mut bytes = Vec::new();
+        write_format(plan, context, &mut bytes).unwrap();
+        String::from_utf8(bytes).unwrap()
+    })
+}
+
+/// Reads the pass of [`PASS`] with one more column.
+fn convert_with_column(name: &str, field: &str) -> Result<String, String> {
+    convert_to_ionrc(&format!(
+        "start,end,satellite,center,{name}\n2027-03-01 00:01:00,2027-03-01 00:09:00,7,1001,{field}"
+    ))
+}
+
+#[test]
+fn apply_or_refuse_each_column_that_qualifies_a_pass() {
+    for (name, field) in
+        [("Status", "Booked"), ("TZ", "UTC"), ("Cancelled?", "no"), ("bits/s", "16000"), ("note", "\"a,\nb\"")]
+    {
+        assert_eq!(convert_with_column(name, field).as_deref(), Ok(PASS), "{name}");
+    }
+    assert_eq!(convert_with_column("contactStatus", "CANCELLED").as_deref(), Ok(""));
+    for (name, field, expected) in [
+        ("status", "tentative", "does not tell whether the pass occurs"),
+        ("isCancelled", "TRUE", "`isCancelled` has `TRUE`, but is not read"),
+        ("time_zone", "America/New_York", "states the time zone `America/New_York`"),
+        ("Time system", "TAI", "states the time zone `TAI`"),
+        ("Rate (kbps)", "9.6", "bytes_per_s or bits_per_s"),
+        ("bytes_per_s,bits_per_s", "2000,2000", "disagree"),
+    ] {
+        let message = convert_with_column(name, field).unwrap_err();
+        assert!(message.starts_with("line 2: ") && message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn refuse_local_times_that_a_title_announces() {
+    let text = "All times UTC+2\nstart,end,satellite,center\n2027-03-01T02:01:00+02,2027-03-01T02:09:00+02,7,1001";
+    assert_eq!(convert_to_ionrc(text).as_deref(), Ok(PASS));
+    assert!(convert_to_ionrc(&text.replace("+02", "")).unwrap_err().contains("time zone `UTC+2`"));
+}
+
+#[test]
+fn refuse_stray_quote_that_would_drop_rows() {
+    for field in ["\"low", "\"low\nROW,high\n", "\"low\nROW,\"high\"\n", "\"low\nROW,high\"\n"] {
+        let message = convert_with_column("note", &field.replace("ROW", "2027-060T02:00:00,2027-060T02:08:00,7,1001"))
+            .unwrap_err();
+        assert!(message.starts_with("line 2: ") && message.contains("quote"), "{message}");
+    }
+}
+
 #[test]
 fn parse_each_utc_notation() {
     for text in [
@@ -24,6 +78,8 @@ fn parse_each_utc_notation() {
         "2027-03-01 00:01:00.5 UTC",
         "2027/03/01-00:01:00.5",
         "2027-060T00:01:00.500000Z",
+        "2027/060 00:01:00.5",
+        "2027:060:00:01:00.5",
         "1 Mar 2027 00:01:00.500",
     ] {
         assert_eq!(parse_timestamp(text).unwrap().as_millisecond(), 1_803_859_260_500, "{text}");
@@ -87,7 +143,7 @@ fn write_names_as_text() {
     let plan = ContactPlan::parse(&PASS.replace(" 7 ", " 8 ")).unwrap();
     let expected = "start_s,end_s,satellite,center,start_utc,end_utc,satellite_name,center_name,bytes_per_s\n\
         60,540,8,1001,2027-03-01T00:01:00Z,2027-03-01T00:09:00Z,'=SUM(A1),\"Tromsø, Norway\",2000\n";
-    assert_eq!(plan.format_pass_list(&create_context("2027-03-01T00:00:00Z")), expected);
+    assert_eq!(format_plan(&plan, &create_context("2027-03-01T00:00:00Z"))[0], expected);
 }
 
 fn generate_contact() -> impl Strategy<Value = Contact> {
@@ -101,15 +157,35 @@ fn generate_contact() -> impl Strategy<Value = Contact> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
+    #![proptest_config(ProptestConfig { failure_persistence: None, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
     fn read_written_plan_back(contacts in prop::collection::vec(generate_contact(), 0..80)) {
         let (plan, context) = (ContactPlan::new(contacts), create_context("2027-03-01T00:00:00.123Z"));
-        for text in [plan.format_pass_list(&context), plan.format_ionrc_in_context(&context)] {
+        for text in format_plan(&plan, &context) {
             prop_assert_eq!(&ContactPlan::parse_in_context(&text, &context).unwrap().0, &plan);
             prop_assert_eq!(&ContactPlan::parse(&text).unwrap(), &plan);
         }
+    }
+
+    #[test]
+    fn read_same_pass_from_any_spreadsheet_dialect(
+        delimiter in "[,;\t]",
+        line_end in "\n|\r\n|\r",
+        prefix in "\u{feff}?(Week 9\n\n)?",
+        note in "[a-z\"é;, ]{0,8}(\nmore)?",
+        order in Just(vec![0, 1, 2, 3, 4]).prop_shuffle(),
+        is_uppercase: bool,
+        is_quoted: bool,
+    ) {
+        let rows = [["Start (s)", "end_s", "satellite", "station", "note"], [""; 5], ["60", "540", "7", "tro", &note]];
+        let format_field = |field: &str, index| {
+            if is_quoted || index == 4 { format!("\"{}\"", field.replace('"', "\"\"")) } else { field.to_owned() }
+        };
+        let lines = rows.map(|row| Vec::from_iter(order.iter().map(|&index| format_field(row[index], index))));
+        let text = prefix + &lines.map(|fields| fields.join(&delimiter)).join(&line_end);
+        let text = if is_uppercase { text.to_uppercase() } else { text };
+        prop_assert_eq!(convert_to_ionrc(&text), Ok(PASS.to_owned()));
     }
 
     #[test]

@@ -262,3 +262,20 @@ fn measure_cost_of_largest_forged_plan() {
         println!("{name}: {contact_count} contacts, update {update_time:?}, route {query_time:?}");
     }
 }
+
+#[test]
+fn find_bookings_and_cancellations_that_an_older_plan_reverts() {
+    let base = create_plan(8, 3600, 0);
+    let bookings = ContactPlan::new(create_pass(5000, 1));
+    let cancellations = ContactPlan::new(create_pass(7200, 3));
+    let mut fixture = Fixture::new(base.clone(), 1);
+    let changed = base.merge_plan(&bookings).subtract_plan(&cancellations);
+    fixture.update_plan(&changed, PLANNERS[0], MissionTime::ZERO).unwrap();
+    let find_reverted =
+        |target, now_s| fixture.get_plan().find_reverted_changes(target, MissionTime::from_seconds(now_s));
+    assert_eq!(find_reverted(&base, 0), RevertedChanges { bookings, cancellations });
+    assert_eq!(find_reverted(&base, 8000), RevertedChanges::default());
+    let delay_start = |contact: &Contact| Contact { start: contact.start.add_ms(2000), ..*contact };
+    let shifted = ContactPlan::new(changed.get_contacts().iter().map(delay_start));
+    assert_eq!(find_reverted(&shifted, 0), RevertedChanges::default());
+}

@@ -16,7 +16,7 @@ mod station;
 mod tle;
 mod walker;
 
-pub use elements::{ElementSet, Satellite, number_satellites, parse_elements};
+pub use elements::{ElementSet, Satellite, number_satellites, parse_elements, parse_selected_elements};
 pub use predictor::{GroundPasses, OpportunityOptions, Pass, PredictionError, Predictor, convert_passes};
 pub use station::{Station, parse_stations};
 pub use walker::WalkerFleet;

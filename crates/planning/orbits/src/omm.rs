@@ -1,9 +1,9 @@
 //! Orbit mean-elements messages: KVN and XML as in CCSDS 502.0-B-3, and the JSON and CSV of CelesTrak and Space-Track.
 
 use crate::ElementSet;
-use crate::elements::check_ephemeris_type;
+use crate::elements::{InvalidElementSet, ParsedElementSet, check_ephemeris_type};
 use orbital_contact_plan::parse_timestamp;
-use orbital_contact_plan::table::{Table, normalize_name, parse_integer};
+use orbital_contact_plan::table::{MINUS_SIGN, Table, normalize_name, parse_integer, split_unit};
 use serde_json::Value;
 use std::collections::BTreeMap;
 
@@ -19,7 +19,7 @@ const METADATA: [(&str, &[&str]); 4] = [
 type Fields = Vec<(String, String)>;
 
 /// Returns `None` if `text` is in none of the four encodings.
-pub(crate) fn parse_messages(text: &str) -> Result<Option<Vec<ElementSet>>, String> {
+pub(crate) fn parse_messages(text: &str) -> Result<Option<Vec<ParsedElementSet>>, String> {
     let messages = if text.lines().any(crate::tle::is_element_line) {
         return Ok(None);
     } else if text.trim_start().starts_with('<') {
@@ -28,15 +28,29 @@ pub(crate) fn parse_messages(text: &str) -> Result<Option<Vec<ElementSet>>, Stri
         split_json(text)?
     } else if text.lines().filter_map(split_kvn_line).any(|(keyword, _)| keyword == "MEAN_ANOMALY") {
         split_kvn(text)
-    } else if let Some(table) = Table::parse(text, &["MEAN_ANOMALY"]) {
-        let copy_field = |(keyword, value): (&str, &str)| (keyword.to_owned(), value.to_owned());
-        return table.parse_rows(|row| convert_message(table.list_fields(row).map(copy_field).collect())).map(Some);
+    } else if let Some(table) = Table::parse(text, &["MEAN_ANOMALY"])? {
+        return parse_table(&table).map(Some);
     } else {
         return Ok(None);
     };
-    (messages.into_iter().zip(1..))
-        .map(|(fields, number)| convert_message(fields).map(Some).map_err(|reason| format!("OMM {number}: {reason}")))
-        .collect()
+    let parse_message = |(fields, number)| Message::new(fields).parse_elements(&format!("OMM {number}"));
+    Ok(Some(messages.into_iter().zip(1..).map(parse_message).collect()))
+}
+
+fn parse_table(table: &Table) -> Result<Vec<ParsedElementSet>, String> {
+    // A unit in the header moves to the value, as KVN has it.
+    let convert_field = |(column, value): (&str, &str)| match split_unit(column) {
+        (keyword, Some(unit)) if unit != "UTC" => {
+            (keyword.to_owned(), format!("{value}[{}]", unit.replace('°', "deg")))
+        }
+        (keyword, _) => (keyword.to_owned(), value.to_owned()),
+    };
+    table.parse_rows(|row| {
+        let message = Message::new(table.list_fields(row).map(convert_field).collect());
+        // This tells a message from a title row.
+        parse_timestamp(message.get_value("EPOCH")?)?;
+        Ok(message.parse_elements(&format!("line {}", row.line_number)))
+    })
 }
 
 fn split_kvn_line(line: &str) -> Option<(&str, &str)> {
@@ -107,6 +121,22 @@ fn split_json(text: &str) -> Result<Vec<Fields>, String> {
 struct Message(BTreeMap<String, Vec<String>>);
 
 impl Message {
+    fn new(fields: Fields) -> Self {
+        let mut values: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (keyword, value) in fields.iter().filter(|(_, value)| !value.trim().is_empty()) {
+            values.entry(normalize_name(keyword)).or_default().push(value.trim().to_owned());
+        }
+        Self(values)
+    }
+
+    fn parse_elements(&self, location: &str) -> ParsedElementSet {
+        convert_message(self).map_err(|reason| InvalidElementSet {
+            name: self.get_value("OBJECT_NAME").ok().map(str::to_owned),
+            catalog_numbers: Vec::from_iter(self.find_integer("NORAD_CAT_ID").unwrap_or_default()),
+            reason: format!("{location}: {reason}"),
+        })
+    }
+
     fn find_value(&self, keyword: &str) -> Result<Option<&str>, String> {
         match self.0.get(&normalize_name(keyword)).map(Vec::as_slice) {
             None => Ok(None),
@@ -127,7 +157,8 @@ impl Message {
         if !stated_unit.trim().eq_ignore_ascii_case(unit) {
             return Err(format!("{keyword} has the unit `{stated_unit:.40}`; expected {unit}"));
         }
-        number.trim().replace(',', ".").parse().map_err(|_| format!("{keyword} `{value:.40}` is not a number"))
+        let digits = number.trim().replace(',', ".").replace(MINUS_SIGN, "-");
+        digits.parse().map_err(|_| format!("{keyword} `{value:.40}` is not a number"))
     }
 
     fn find_integer<T: std::str::FromStr>(&self, keyword: &str) -> Result<Option<T>, String> {
@@ -137,11 +168,7 @@ impl Message {
     }
 }
 
-fn convert_message(fields: Fields) -> Result<ElementSet, String> {
-    let mut message = Message(BTreeMap::new());
-    for (keyword, value) in fields.iter().filter(|(_, value)| !value.trim().is_empty()) {
-        message.0.entry(normalize_name(keyword)).or_default().push(value.trim().to_owned());
-    }
+fn convert_message(message: &Message) -> Result<ElementSet, String> {
     for (keyword, expected) in METADATA {
         if let Some(value) = message.find_value(keyword)?
             && !expected.contains(&value.to_uppercase().as_str())

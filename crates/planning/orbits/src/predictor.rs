@@ -15,7 +15,7 @@ const DAY_S: u64 = 86_400;
 const MAX_DURATION_S: u64 = 366 * DAY_S;
 /// The positions of this many satellite-days take 1.4 GB.
 const MAX_SATELLITE_DAY_COUNT: u64 = 40_000;
-/// This many passes take about 1 GB as text.
+/// This many passes take 0.6 GB as a plan, and about 1 GB in a file.
 const MAX_PASS_COUNT: usize = 10_000_000;
 /// A pass that the period cuts counts if this much of it remains, as for a geostationary satellite.
 const MIN_CUT_PASS_S: u32 = 3600;
@@ -142,12 +142,12 @@ impl Predictor {
 
     /// Finds every period of a second or more in which a satellite is above a station's least elevation.
     pub fn find_ground_passes(&self) -> Result<GroundPasses, PredictionError> {
-        let passes = self.collect_passes(|index| self.list_station_passes(index))?;
+        let mut passes = self.collect_passes(|index| self.list_station_passes(index))?;
         let is_cut = |pass: &Pass| {
             (pass.start_s == 0 || f64::from(pass.end_s) == self.duration_s)
                 && f64::from(pass.get_duration_s()) < f64::from(MIN_CUT_PASS_S).min(self.duration_s)
         };
-        let (cut_passes, passes) = passes.into_iter().partition(is_cut);
+        let cut_passes = passes.extract_if(.., |pass| is_cut(pass)).collect();
         Ok(GroundPasses { passes, cut_passes })
     }
 

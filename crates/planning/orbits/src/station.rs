@@ -2,7 +2,7 @@
 
 use crate::elements::check_range;
 use glam::DVec3;
-use orbital_contact_plan::table::{Column, Table, parse_integer};
+use orbital_contact_plan::table::{Column, Qualifier, Row, Table, parse_integer};
 use orbital_contact_plan::{NodeId, NodeNames};
 use std::collections::BTreeSet;
 
@@ -11,6 +11,31 @@ pub(crate) const EARTH_RADIUS_KM: f64 = 6378.137;
 const FLATTENING: f64 = 1.0 / 298.257_223_563;
 const MAX_STATION_COUNT: usize = 1000;
 const LATITUDE: [&str; 4] = ["latitude_deg", "latitude", "lat_deg", "lat"];
+const LONGITUDE: [&str; 8] = ["longitude_deg", "longitude", "lon_deg", "lon", "lng_deg", "lng", "long_deg", "long"];
+const NORTH_SOUTH: [&str; 5] = ["N/S", "ns", "lat_dir", "lat_hemisphere", "latitude_hemisphere"];
+const EAST_WEST: [&str; 5] = ["E/W", "ew", "lon_dir", "lon_hemisphere", "longitude_hemisphere"];
+const ALTITUDE: [&str; 4] = ["altitude_m", "alt_m", "height_m", "elevation_m"];
+const MIN_ELEVATION: [&str; 7] = [
+    "min_elevation_deg",
+    "min_elevation",
+    "elevation_mask_deg",
+    "elevation_mask",
+    "mask_deg",
+    "min_horizon_deg",
+    "min_horizon",
+];
+const QUALIFIERS: [Qualifier; 2] = [
+    Qualifier {
+        words: &["unit", "units", "datum"],
+        neutral_values: &["deg", "degrees", "m", "meters", "metres", "wgs84"],
+        remedy: "give degrees and meters on WGS 84, and remove the column",
+    },
+    Qualifier {
+        words: &["hemisphere", "hem", "lat", "latitude", "lon", "lng", "longitude", "south", "west"],
+        neutral_values: &["n", "north", "e", "east"],
+        remedy: "give decimal degrees, negative for south and west, and remove the column",
+    },
+];
 
 /// The antenna of one center, in geodetic coordinates on WGS 84.
 #[derive(Clone, Debug, PartialEq)]
@@ -27,7 +52,7 @@ pub struct Station {
 /// Parses a CSV table of stations. A station without a center number takes it from `names`. If no station has one,
 /// they are numbered from 1001 in file order.
 pub fn parse_stations(text: &str, names: &NodeNames) -> Result<Vec<Station>, String> {
-    let table = Table::parse(text, &LATITUDE)
+    let table = Table::parse(text, &LATITUDE)?
         .ok_or("expected CSV with the header center,name,latitude_deg,longitude_deg,altitude_m,min_elevation_deg")?;
     if !(1..=MAX_STATION_COUNT).contains(&table.rows.len()) {
         return Err(format!("the file has {} stations; expected 1 to {MAX_STATION_COUNT}", table.rows.len()));
@@ -35,21 +60,26 @@ pub fn parse_stations(text: &str, names: &NodeNames) -> Result<Vec<Station>, Str
     let center = table.find_column(&["center", "node"])?;
     let name = table.find_column(&["name", "center_name", "station_name", "station"])?;
     let latitude = table.require_column(&LATITUDE)?;
-    let longitude = table.require_column(&["longitude_deg", "longitude", "lon_deg", "lon"])?;
-    let altitude = table.require_column(&["altitude_m", "alt_m", "height_m"])?;
-    let min_elevation = table.require_column(&["min_elevation_deg", "min_elevation", "elevation_mask_deg"])?;
+    let longitude = table.require_column(&LONGITUDE)?;
+    let north_south = table.find_column(&NORTH_SOUTH)?;
+    let east_west = table.find_column(&EAST_WEST)?;
+    let altitude = table.require_column(&ALTITUDE)?;
+    let min_elevation = table.require_column(&MIN_ELEVATION)?;
+    table.reject_qualifiers(&[latitude, longitude, north_south, east_west], &QUALIFIERS)?;
     let rows = table.parse_rows(|row| {
-        let parse_angle = |column: Column, range| check_range(column.name, row.parse_small_number(column)?, range);
+        let latitude_deg = parse_coordinate(row, latitude, north_south, ["north", "south"])?;
+        let longitude_deg = parse_coordinate(row, longitude, east_west, ["east", "west"])?;
+        let min_elevation_deg = parse_degrees(row, min_elevation, row.get_field(min_elevation))?;
         let number = parse_integer(row.get_field(center)).map(NodeId);
         let name = [Some(row.get_field(name)), number.is_none().then(|| row.get_field(center))];
         let name = name.into_iter().flatten().find(|name| !name.is_empty());
         let station = Station {
             center: NodeId::FIRST_CENTER,
             name: name.map(str::to_owned),
-            latitude_deg: parse_angle(latitude, -90.0..=90.0)?,
-            longitude_deg: parse_angle(longitude, -180.0..=360.0)?,
+            latitude_deg: check_range(latitude.name, latitude_deg, -90.0..=90.0)?,
+            longitude_deg: check_range(longitude.name, longitude_deg, -180.0..=360.0)?,
             altitude_m: check_range(altitude.name, row.parse_number(altitude)?, -500.0..=9000.0)?,
-            min_elevation_deg: parse_angle(min_elevation, -5.0..=90.0)?,
+            min_elevation_deg: check_range(min_elevation.name, min_elevation_deg, -5.0..=90.0)?,
         };
         let field = row.get_field(center);
         match number {
@@ -74,6 +104,38 @@ pub fn parse_stations(text: &str, names: &NodeNames) -> Result<Vec<Station>, Str
         stations.push(Station { center, ..station });
     }
     Ok(stations)
+}
+
+/// Parses `digits`, which is a part of the field of `column`.
+fn parse_degrees(row: &Row, column: Column, digits: &str) -> Result<f64, String> {
+    let number = row.normalize_number(digits.trim().trim_end_matches(['°', ' '])).parse();
+    number.map_err(|_| format!("{} `{:.40}` is not a number of decimal degrees", column.name, row.get_field(column)))
+}
+
+/// The hemisphere may precede or follow the number, or have its own column. `hemispheres` are the positive and the
+/// negative one.
+fn parse_coordinate(
+    row: &Row,
+    column: Column,
+    hemisphere_column: Column,
+    hemispheres: [&str; 2],
+) -> Result<f64, String> {
+    let field = row.get_field(column);
+    let digits = field.trim_matches(|letter: char| letter.is_ascii_alphabetic());
+    let degrees = parse_degrees(row, column, digits)?;
+    let hemisphere = field.replacen(digits, "", 1) + row.get_field(hemisphere_column);
+    let is_named = |name: &&str| [name, &name[..1]].iter().any(|form| form.eq_ignore_ascii_case(&hemisphere));
+    match hemispheres.iter().position(is_named) {
+        None if hemisphere.is_empty() => Ok(degrees),
+        None => {
+            Err(format!("{} has the hemisphere `{hemisphere:.40}`; expected {}", column.name, hemispheres.join(" or ")))
+        }
+        Some(_) if degrees < 0.0 => {
+            Err(format!("{} {degrees} has both a sign and the hemisphere {hemisphere}", column.name))
+        }
+        Some(0) => Ok(degrees),
+        Some(_) => Ok(-degrees),
+    }
 }
 
 impl Station {

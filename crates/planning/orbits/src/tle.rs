@@ -1,18 +1,30 @@
 //! Two-line element sets, each with or without a name line.
+//!
+//! Only the fields that SGP4 needs are read. Catalogs leave others blank, which the parser of the `sgp4` crate refuses.
 
 use crate::ElementSet;
-use crate::elements::check_ephemeris_type;
-use jiff::Timestamp;
+use crate::elements::{InvalidElementSet, ParsedElementSet, check_ephemeris_type, check_range};
+use jiff::SignedDuration;
+use jiff::tz::Offset;
+use std::ops::Range;
 
 const LINE_LENGTH: usize = 69;
 /// A longer line that starts like an element line is one, and no name.
 const MAX_NAME_LENGTH: usize = 24;
+const CATALOG_NUMBER: Range<usize> = 2..7;
+/// The indexes of the spaces between the fields of each line.
+const SEPARATOR_INDEXES: [&[usize]; 2] = [&[1, 8, 17, 32, 43, 52, 61, 63], &[1, 7, 16, 25, 33, 42, 51]];
+/// The first digit of an Alpha-5 catalog number. The letters I and O are not used.
+const ALPHA_5_DIGITS: &str = "0123456789ABCDEFGHJKLMNPQRSTUVWXYZ";
+
+/// The text of a line and its number in the file.
+type Line<'a> = (&'a str, usize);
 
 pub(crate) fn is_element_line(line: &str) -> bool {
     line.len() > MAX_NAME_LENGTH && (line.starts_with("1 ") || line.starts_with("2 "))
 }
 
-pub(crate) fn parse_lines(text: &str) -> Result<Vec<ElementSet>, String> {
+pub(crate) fn parse_lines(text: &str) -> Result<Vec<ParsedElementSet>, String> {
     // Web pages keep the columns with no-break spaces.
     let text = text.replace('\u{a0}', " ");
     let mut lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
@@ -20,48 +32,109 @@ pub(crate) fn parse_lines(text: &str) -> Result<Vec<ElementSet>, String> {
     while let Some((line, line_number)) = lines.next() {
         let name = (!is_element_line(line)).then(|| line.strip_prefix("0 ").unwrap_or(line).trim().to_owned());
         let first = if name.is_some() { lines.next() } else { Some((line, line_number)) };
-        let first = check_line(first, '1', line_number)?;
-        let second = check_line(lines.next(), '2', first.1)?;
-        let elements = sgp4::Elements::from_tle(name, first.0.as_bytes(), second.0.as_bytes());
-        let elements = elements.map_err(|error| error.to_string()).and_then(convert_elements);
-        element_sets.push(elements.map_err(|reason| format!("lines {} and {}: {reason}", first.1, second.1))?);
+        let first = expect_line(first, '1', line_number)?;
+        let second = expect_line(lines.next(), '2', first.1)?;
+        element_sets.push(parse_element_set(name.clone(), first, second).map_err(|reason| {
+            let catalog_numbers = [first, second].iter().filter_map(|(text, _)| parse_catalog_number(text)).collect();
+            InvalidElementSet { name, catalog_numbers, reason }
+        }));
     }
     Ok(element_sets)
 }
 
-fn check_line(line: Option<(&str, usize)>, digit: char, previous_number: usize) -> Result<(&str, usize), String> {
+/// Returns the five characters with which a TLE prints `number`, if it can.
+pub(crate) fn format_catalog_number(number: u64) -> Option<String> {
+    let first_digit = ALPHA_5_DIGITS.chars().nth((number / 10_000).try_into().ok()?)?;
+    Some(format!("{first_digit}{:04}", number % 10_000))
+}
+
+fn parse_catalog_number(line: &str) -> Option<u64> {
+    let field = line.get(CATALOG_NUMBER)?;
+    let parse_alpha_5 = || {
+        let (letter, digits) = field.split_at_checked(1)?;
+        Some(ALPHA_5_DIGITS.find(letter)? as u64 * 10_000 + digits.parse::<u64>().ok()?)
+    };
+    field.trim_start().parse().ok().or_else(parse_alpha_5)
+}
+
+fn expect_line(line: Option<Line<'_>>, digit: char, previous_number: usize) -> Result<Line<'_>, String> {
     let (text, number) =
         line.ok_or_else(|| format!("line {previous_number}: the file ends before line {digit} of a TLE"))?;
     if !text.starts_with(digit) {
         return Err(format!("line {number}: expected line {digit} of a TLE, or an OMM file; found `{text:.40}`"));
     }
-    if text.len() != LINE_LENGTH || !text.is_ascii() {
-        return Err(format!(
-            "line {number}: a TLE line has {LINE_LENGTH} ASCII characters; this has {} bytes",
-            text.len()
-        ));
-    }
-    // The `sgp4` crate subtracts from this byte without a check, which panics under overflow checks.
-    if !text.ends_with(|letter: char| letter.is_ascii_digit()) {
-        return Err(format!("line {number}: the checksum is not a digit"));
-    }
     Ok((text, number))
 }
 
-fn convert_elements(elements: sgp4::Elements) -> Result<ElementSet, String> {
-    check_ephemeris_type(elements.ephemeris_type)?;
-    let epoch = Timestamp::from_microsecond(elements.datetime.and_utc().timestamp_micros());
+fn check_layout(text: &str, separator_indexes: &[usize]) -> Result<(), String> {
+    if text.len() != LINE_LENGTH || !text.is_ascii() {
+        return Err(format!("a TLE line has {LINE_LENGTH} ASCII characters; this has {} bytes", text.len()));
+    }
+    let (fields, checksum) = text.split_at(LINE_LENGTH - 1);
+    let checksum: u32 = checksum.parse().map_err(|_| "the checksum is not a digit")?;
+    let sum: u32 = fields.chars().map(|letter| letter.to_digit(10).unwrap_or((letter == '-').into())).sum();
+    if sum % 10 != checksum {
+        return Err(format!("the checksum is {checksum}, expected {}", sum % 10));
+    }
+    match separator_indexes.iter().find(|&&index| text.as_bytes()[index] != b' ') {
+        Some(index) => Err(format!("column {} is not a space", index + 1)),
+        None => Ok(()),
+    }
+}
+
+fn parse_element_set(name: Option<String>, first: Line, second: Line) -> Result<ElementSet, String> {
+    for ((text, number), separator_indexes) in [first, second].into_iter().zip(SEPARATOR_INDEXES) {
+        check_layout(text, separator_indexes).map_err(|reason| format!("line {number}: {reason}"))?;
+    }
+    parse_fields(name, first.0, second.0).map_err(|reason| format!("lines {} and {}: {reason}", first.1, second.1))
+}
+
+fn parse_fields(name: Option<String>, first: &str, second: &str) -> Result<ElementSet, String> {
+    let catalog_number = parse_catalog_number(first);
+    if catalog_number.is_none() || catalog_number != parse_catalog_number(second) {
+        let [first, second] = [first, second].map(|line| &line[CATALOG_NUMBER]);
+        return Err(format!("expected the same catalog number in both lines, found `{first}` and `{second}`"));
+    }
+    check_ephemeris_type(parse_field("ephemeris type", &first[62..63].replace(' ', "0"))?)?;
     ElementSet {
-        name: elements.object_name,
-        catalog_number: Some(elements.norad_id),
-        epoch: epoch.map_err(|error| error.to_string())?,
-        revolutions_per_day: elements.mean_motion,
-        eccentricity: elements.eccentricity,
-        inclination_deg: elements.inclination,
-        right_ascension_deg: elements.right_ascension,
-        argument_of_perigee_deg: elements.argument_of_perigee,
-        mean_anomaly_deg: elements.mean_anomaly,
-        drag_term: elements.drag_term,
+        name,
+        catalog_number,
+        epoch: parse_epoch(&first[18..32])?,
+        drag_term: parse_drag_term(&first[53..61])?,
+        inclination_deg: parse_field("inclination", &second[8..16])?,
+        right_ascension_deg: parse_field("right ascension", &second[17..25])?,
+        eccentricity: f64::from(parse_field::<u32>("eccentricity", &second[26..33].replace(' ', "0"))?) / 1e7,
+        argument_of_perigee_deg: parse_field("argument of perigee", &second[34..42])?,
+        mean_anomaly_deg: parse_field("mean anomaly", &second[43..51])?,
+        revolutions_per_day: parse_field("mean motion", &second[52..63])?,
     }
     .validate_ranges()
+}
+
+fn parse_field<T: std::str::FromStr>(name: &str, field: &str) -> Result<T, String> {
+    field.trim().parse().map_err(|_| format!("{name} `{field}` is not a number"))
+}
+
+/// The field has two digits of a year from 1957 to 2056, and the day of the year with its fraction.
+fn parse_epoch(field: &str) -> Result<jiff::Timestamp, String> {
+    let year = i16::from(parse_field::<u8>("epoch year", &field[..2])?);
+    let year = year + if year < 57 { 2000 } else { 1900 };
+    let day = check_range("epoch day", parse_field("epoch day", &field[2..])?, 0.0..=367.0)?;
+    let elapsed = SignedDuration::from_micros(((day - 1.0) * 86_400e6).round() as i64);
+    let time = jiff::civil::date(year, 1, 1).at(0, 0, 0, 0) + elapsed;
+    Offset::UTC.to_timestamp(time).map_err(|error| error.to_string())
+}
+
+/// `-12345-6` is -0.12345e-6. An exponent of two digits takes the column of the sign, and a blank field is 0.
+fn parse_drag_term(field: &str) -> Result<f64, String> {
+    let text = field.trim();
+    let digits = text.strip_prefix(['+', '-']).unwrap_or(text);
+    if digits.bytes().all(|digit| digit == b'0') {
+        return Ok(0.0);
+    }
+    let sign = &text[..text.len() - digits.len()];
+    let parts = digits.rfind(['+', '-', ' ']).map(|index| digits.split_at(index));
+    let number =
+        parts.and_then(|(mantissa, exponent)| format!("{sign}0.{mantissa:0>5}e{}", exponent.trim()).parse().ok());
+    number.ok_or_else(|| format!("B* `{field}` is not a number such as 12345-4"))
 }

@@ -1,6 +1,7 @@
 use orbital_contact_plan::{NodeId, NodeNames};
-use orbital_orbits::{ElementSet, number_satellites, parse_elements, parse_stations};
+use orbital_orbits::{ElementSet, number_satellites, parse_elements, parse_selected_elements, parse_stations};
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 const LINES: [&str; 2] = [
     "1 A0001U 27001A   27060.50000000 +.00000073  00000-0 -16389-4 0  999",
@@ -161,8 +162,100 @@ fn number_stations_by_column_names_or_file_order() {
     assert!(list_centers("1,001", "1,002", "").unwrap_err().contains("neither a node number nor a name"));
 }
 
+#[test]
+fn read_tle_with_blank_fields_or_a_long_exponent() {
+    let expected = parse_elements(&format_tle("", "")).unwrap();
+    for (old, new) in [("-4 0  999", "-4       "), ("U 27001A", "        "), ("00000-0", "       ")] {
+        assert_eq!(parse_elements(&format_tle(old, new)).unwrap(), expected, "{old}");
+    }
+    for (field, expected) in [("87000-10", 0.87e-10), ("        ", 0.0), (" 00000 0", 0.0), ("+12345+1", 1.2345)] {
+        assert_eq!(parse_elements(&format_tle("-16389-4", field)).unwrap()[0].drag_term, expected);
+    }
+}
+
+#[test]
+fn skip_invalid_elements_only_of_unselected_objects() {
+    let other = format_tle("A0001", "00005").replace("97.5", "97.6");
+    let other_message = format_kvn().replace("100001", "5").replace("SGP/SGP4", "SGP4-XP");
+    for text in [format_tle("", "") + &other, format_kvn() + &other_message] {
+        let count_satellites = |names: &str| {
+            let names = NodeNames::parse_table(&format!("node,name\n{names}")).unwrap();
+            let element_sets = parse_selected_elements(&text, &names)?;
+            number_satellites(element_sets, &names, Default::default()).map(|satellites| satellites.len())
+        };
+        assert_eq!(count_satellites("1,A0001"), Ok(1));
+        assert_eq!(count_satellites("1,A0001\n2,00005"), Err(parse_elements(&text).unwrap_err()));
+    }
+}
+
+#[test]
+fn count_each_object_once() {
+    let count_satellites = |second_name, old, new| {
+        let text = format!("DOVE\n{}{second_name}\n{}", format_tle("", ""), format_tle(old, new));
+        number_satellites(parse_elements(&text).unwrap(), &NodeNames::default(), Default::default())
+            .map(|list| list.len())
+    };
+    assert_eq!(count_satellites("DOVE", "337.3366", "337.3367"), Ok(1));
+    assert_eq!(count_satellites("DOVE 2", "337.3366", "157.3366"), Ok(2));
+    assert!(count_satellites("DOVE (OSCAR)", "", "").unwrap_err().contains("100001 has several names"));
+    assert!(count_satellites("DOVE", "A0001", "99999").unwrap_err().contains("temporary number"));
+}
+
+#[test]
+fn apply_hemispheres_of_stations() {
+    let parse_position = |header, row| {
+        let stations = parse_stations(&format!("{header},alt_m,min_horizon\n{row},1600,5"), &NodeNames::default())?;
+        Ok::<_, String>([stations[0].latitude_deg, stations[0].longitude_deg])
+    };
+    for (header, row) in [
+        ("lat,lng,band", "-40,-105,S"),
+        ("lat,N/S,lon,E/W", "40,S,105,West"),
+        ("Latitude (°),Longitude (°)", "40.0° S,W105"),
+    ] {
+        assert_eq!(parse_position(header, row), Ok([-40.0, -105.0]), "{header}");
+    }
+    for (header, row, expected) in [
+        ("lat,lon,E/W", "40,-105,W", "both a sign and the hemisphere"),
+        ("lat,lon", "40W,105", "expected north or south"),
+        ("lat,lon,Hemisphere", "40,105,W", "`Hemisphere` has `W`"),
+        ("lat,lon,units", "0.7,1.8,rad", "`units` has `rad`"),
+        ("lat_deg,lat_min,lon", "40,30,105", "`lat_min` has `30`"),
+    ] {
+        let message = parse_position(header, row).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
 proptest! {
-    #![proptest_config(ProptestConfig { failure_persistence: None, cases: 2000, ..Default::default() })]
+    #![proptest_config(ProptestConfig {
+        failure_persistence: None, cases: 2000, rng_seed: RngSeed::Fixed(1), ..Default::default()
+    })]
+
+    #[test]
+    fn read_tle_as_the_sgp4_crate_does(
+        number in "[0-9A-HJ-NP-Z][0-9]{4}",
+        epoch in "[0-9]{2}[0-2][0-9][1-9][.][0-9]{8}",
+        drag_term in "[ +-][0-9]{5}[+-][0-8]",
+        orbit in "([ 1][0-7][0-9][.][0-9]{4} ){2}[0-9]{7} ([ 12][0-9]{2}[.][0-9]{4} ){2}[ 1][1-9][.][0-9]{8}",
+    ) {
+        let first = append_checksum(&format!("1 {number}U 27001A   {epoch} +.00000073  00000-0 {drag_term} 0  999"));
+        let second = append_checksum(&format!("2 {number} {orbit}    1"));
+        let expected = sgp4::Elements::from_tle(None, first.trim().as_bytes(), second.trim().as_bytes()).unwrap();
+        let actual = parse_elements(&(first + &second)).unwrap().remove(0);
+        prop_assert!(actual.epoch.as_microsecond().abs_diff(expected.datetime.and_utc().timestamp_micros()) <= 1);
+        prop_assert!((actual.drag_term - expected.drag_term).abs() <= 1e-14 * expected.drag_term.abs());
+        let expected = ElementSet {
+            catalog_number: Some(expected.norad_id),
+            revolutions_per_day: expected.mean_motion,
+            eccentricity: expected.eccentricity,
+            inclination_deg: expected.inclination,
+            right_ascension_deg: expected.right_ascension,
+            argument_of_perigee_deg: expected.argument_of_perigee,
+            mean_anomaly_deg: expected.mean_anomaly,
+            ..actual.clone()
+        };
+        prop_assert_eq!(actual, expected);
+    }
 
     #[test]
     fn predict_from_damaged_tle_without_panic(line_index in 0..2usize, offset in 2..62usize, patch in "[0-9 +.eA-]{1,6}") {

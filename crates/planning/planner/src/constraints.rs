@@ -1,7 +1,8 @@
 //! What makes a schedule feasible, and a checker that is independent of the search.
 
-use crate::pass::{Pass, Radio, group_by_radio};
+use crate::pass::{Pass, Radio, group_by_radio, list_passes};
 use itertools::Itertools;
+use orbital_contact_plan::ContactPlan;
 use orbital_protocol::MissionTime;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -42,6 +43,23 @@ pub enum Violation {
     WrongPassCount { radio: Radio, pass_count: usize, budget: usize },
     #[error("{radio} has {interval_ms} ms between two passes, and a limit of {limit_ms} ms")]
     LongInterval { radio: Radio, interval_ms: u64, limit_ms: u64 },
+}
+
+/// Checks that no pass of `added` needs a radio while `plan`, which includes `added`, points it at another node.
+pub fn check_added_passes(plan: &ContactPlan, added: &ContactPlan) -> Result<(), Violation> {
+    let added = list_passes(added);
+    let is_added = |pass: &Pass| added.binary_search(pass).is_ok();
+    for (radio, passes) in group_by_radio(&list_passes(plan)) {
+        for (index, &first) in passes.iter().enumerate() {
+            for &second in passes[index + 1..].iter().take_while(|second| second.start < first.end) {
+                let has_same_nodes = first.get_radios() == second.get_radios();
+                if !has_same_nodes && (is_added(&first) || is_added(&second)) {
+                    return Err(Violation::RadioConflict { radio, first, second });
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The budget of one satellite radio. A ground radio must use all of its passes.

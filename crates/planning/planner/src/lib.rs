@@ -15,7 +15,7 @@ mod pass;
 mod waits;
 
 pub use baseline::create_baseline;
-pub use constraints::{BookingRules, Violation};
+pub use constraints::{BookingRules, Violation, check_added_passes};
 pub use expedite::{
     Booking, DeliveryEstimate, ExpediteError, ExpediteOptions, ExpediteReport, WaitingCommand, expedite_command,
 };

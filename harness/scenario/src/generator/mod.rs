@@ -45,6 +45,22 @@ pub struct GeneratorOptions {
     pub seed: u64,
 }
 
+impl GeneratorOptions {
+    /// A plan has about 20 contacts for each satellite and day.
+    const MAX_SATELLITE_DAY_COUNT: f64 = 400_000.0;
+
+    pub fn check_size(&self) -> Result<(), String> {
+        let count = f64::from(self.fleet.satellite_count) * self.duration_s / 86_400.0;
+        if count > Self::MAX_SATELLITE_DAY_COUNT {
+            return Err(format!(
+                "the plan covers {count} satellite-days; the limit is {}",
+                Self::MAX_SATELLITE_DAY_COUNT
+            ));
+        }
+        Ok(())
+    }
+}
+
 /// The share of planned passes that do not occur, in every shape.
 const MISS_PROBABILITY: f64 = 0.05;
 

@@ -67,7 +67,7 @@ pub(super) fn plan_passes(
         for (name, plan) in
             [("opportunities.csv", &opportunities), ("baseline.csv", &baseline), ("plan.csv", &report.plan)]
         {
-            write_text(&directory.join(name), &plan.format_pass_list(&context))?;
+            plan.write_pass_list(&context, &mut std::fs::File::create(directory.join(name))?)?;
         }
     }
     Ok(DemoPasses { opportunities: Arc::new(opportunities), plan: report.plan })

@@ -78,6 +78,15 @@ fn refuse_value_that_its_field_would_change() {
 }
 
 #[test]
+fn refuse_member_that_is_given_twice() {
+    let members = "<MemberList><Member name='a' typeRef='byte'/></MemberList>";
+    let aggregate = format!("<AggregateArgumentType name='level'>{members}</AggregateArgumentType>");
+    let text = create_dictionary(&(BYTE_TYPE.replace("level", "byte") + &aggregate));
+    assert_eq!(encode_level(&text, r#"{"a": 1}"#), "01");
+    assert_contains(&encode_level(&text, r#"{"a": 1, "a": 2}"#), "given twice");
+}
+
+#[test]
 fn refuse_fixed_value_under_the_length_field() {
     let create_with_length = |digits| create_dictionary(BYTE_TYPE).replace("c0000000", &format!("c000{digits}"));
     assert_eq!(encode_level(&create_with_length("0001"), 9), "09");
