@@ -100,7 +100,8 @@ impl Fixture {
     fn restore_provisioned_disk(&mut self, seed: u64) {
         self.disk = FaultyDisk::new(seed);
         let (mut records, _) = RecordDirectory::open(self.open_directory().unwrap()).unwrap();
-        records.queue_writes([create_provisioning_write()]);
+        let counter = self.counter.as_ref().map(|counter| counter.load(Ordering::Relaxed));
+        records.queue_writes([create_provisioning_write(counter)]);
         records.flush_critical_records().unwrap();
     }
 
@@ -188,9 +189,10 @@ impl Fixture {
     }
 
     fn submit_order(&self, gateway: &mut GatewayNode, now: MissionTime, order: CommandOrder) {
+        let time = order.extensions.issued_at.unwrap_or_default();
         let entry = Entry::Command(Box::new(self.keys.sign_command(order, &[FleetSpec::FIRST_OPERATOR])));
         let mut log = self.log.borrow_mut();
-        let index = log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, entry));
+        let index = log.append_leaf(TestFleet::create_leaf(time, entry));
         let receipt = self.keys.sign_receipt(Checkpoint::read(&*log, TestFleet::LOG, index + 1).unwrap(), 1..=5);
         let bundle = TestFleet::create_bundle(&*log, index, CommandFinality::GroundFinal(receipt));
         gateway.handle_validator_message(now, TestFleet::LOG, ValidatorId(1), ToGateway::Command(Box::new(bundle)));
@@ -199,6 +201,7 @@ impl Fixture {
     /// Injects a fault at each successive step until a pass completes. After each, the satellite loses power.
     fn check_every_fault_step(&mut self, schedule_fault: impl Fn(&FaultyDisk, u64), expected_error: &str) {
         let mut outcomes = Vec::new();
+        self.counter = Some(Arc::default());
         for step in 0.. {
             self.reset_satellite(step);
             schedule_fault(&self.disk, step);
@@ -206,7 +209,9 @@ impl Fixture {
             let Some(error) = first_run.error else { break };
             assert!(error.contains(expected_error), "step {step}: {error}");
             self.disk.cycle_power();
-            let outcome = self.run_pass(|_| false).outcome.unwrap();
+            let second_run = self.run_pass(|_| false);
+            assert!(!second_run.was_held, "step {step}: the power loss was taken for a rollback");
+            let outcome = second_run.outcome.unwrap();
             assert!(first_run.outcome.is_none_or(|kind| kind == outcome), "step {step}: the outcome changed");
             assert_eq!(self.count_executions(), usize::from(outcome == OutcomeKind::Executed), "step {step}");
             outcomes.push(outcome);
@@ -265,15 +270,21 @@ fn execute_nothing_that_full_disk_has_delayed_past_its_tolerance() {
 
 #[test]
 fn hold_command_after_restart_only_without_counter() {
-    for counter in [None, Some(Arc::new(AtomicU64::new(5)))] {
+    for (has_device, counter) in [(false, None), (true, None), (false, Some(Arc::new(AtomicU64::new(5))))] {
         let mut fixture = Fixture { counter, ..Fixture::new(0) };
+        if !has_device {
+            std::fs::remove_file(fixture.read_config().get_counter().path).unwrap();
+        }
         fixture.run_pass(|_| false);
         fixture.order.extensions.issued_at =
             Some(read_executions(&fixture.read_config().node.log_directory).unwrap()[0].time);
         let clock = fixture.read_config().node.read_clock().unwrap();
         std::thread::sleep(clock.get_wall_delay(clock.get_time().add_ms(1000)));
         let run = fixture.run_pass(|_| false);
-        assert_eq!((run.outcome, run.was_held), (Some(OutcomeKind::Executed), fixture.counter.is_none()));
+        assert_eq!(
+            (run.outcome, run.was_held),
+            (Some(OutcomeKind::Executed), !has_device && fixture.counter.is_none())
+        );
         assert!(fixture.counter.is_none_or(|counter| counter.load(Ordering::Relaxed) > 5));
     }
 }
@@ -311,7 +322,7 @@ fn repair_flipped_bits_and_run_nothing_from_corrupt_disk() {
 fn refuse_second_process_and_second_provisioning() {
     let fixture = Fixture::new(0);
     let config = fixture.read_config();
-    let message = provision_directory(&config.node.data_directory).unwrap_err().to_string();
+    let message = provision_satellite(&config).unwrap_err().to_string();
     assert!(message.contains("not empty"), "{message}");
     let _lock = DirectoryLock::acquire(&config.node.data_directory).unwrap();
     let message =

@@ -82,6 +82,7 @@ fn confirm_held_commands_with_signers_of_their_class() {
     cluster.run_json(&format!("command approve {burn} --as operator-2"));
     assert!(get_error(cluster.run_client(&format!("command confirm {burn}"))).contains("only a held command"));
     get_stdout(cluster.run_orbital("cluster down"));
+    get_stdout(cluster.run_orbital("satellite --config cluster/satellite-3/node.toml --initialize-counter"));
     get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
     let start = Instant::now();
     while [&burn, &routine].iter().any(|id| cluster.run_json(&format!("command status {id}"))["stage"] != "held") {

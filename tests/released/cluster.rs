@@ -90,6 +90,11 @@ fn continue_released_cluster_without_loss_or_repeat() {
     let issued = data.run_json("command issue --satellite 4 --apid 16 --data 09 --as operator-2 --timeout 120s");
     std::fs::write(data.get_path("commands/new"), issued["id"].as_str().unwrap()).unwrap();
 
+    // No counter proves these disks current.
+    wait_for_stage("timed-load", "held");
+    for operator in ["operator-1", "operator-2"] {
+        run_client(&format!("command confirm {} --as {operator}", get_id("timed-load")));
+    }
     let executed = ["routine", "burn", "second-burn", "unlogged-outcome", "unapproved", "timed-load", "new"];
     executed.iter().for_each(|name| wait_for_stage(name, "executed"));
     wait_for_stage("cancelled", "cancelled");

@@ -117,10 +117,6 @@ impl GatewayMachine for ColludingGateway {
         self.strategy.handle_validator_message(&mut self.node, now, log, validator, message);
     }
 
-    fn close_validator_session(&mut self, log: LogId, validator: ValidatorId) {
-        self.node.close_validator_session(log, validator);
-    }
-
     fn handle_entry_logged(&mut self, id: u64) {
         self.node.handle_entry_logged(id);
     }

@@ -123,8 +123,6 @@ impl GatewayMachine for ByzantineGateway {
         }
     }
 
-    fn close_validator_session(&mut self, _log: LogId, _validator: ValidatorId) {}
-
     fn handle_entry_logged(&mut self, _id: u64) {}
 
     /// Acknowledges the blob and discards it.

@@ -39,7 +39,7 @@ pub struct SimulationOptions {
     /// The rate at which each center's log grows. At 0 it has no filler, and its operators subscribe to it.
     pub entries_per_s: u64,
     pub byzantine_behavior: ByzantineBehavior,
-    /// Whether the flight software has a counter that survives the loss of the disk.
+    /// Whether each satellite has a working counter. Without one, every start finds an old disk.
     pub has_monotonic_counter: bool,
     pub fork: ForkOptions,
     /// The probability that a message between validators is lost.
@@ -62,7 +62,7 @@ impl Default for SimulationOptions {
             entries_per_s: 20_000,
             disseminates_submissions: false,
             byzantine_behavior: ByzantineBehavior::Hostile,
-            has_monotonic_counter: false,
+            has_monotonic_counter: true,
             fork: ForkOptions::default(),
             validator_message_loss: 0.0,
             validator_jitter_ms: 0,

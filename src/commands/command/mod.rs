@@ -7,6 +7,7 @@ mod issue;
 mod report;
 mod request;
 mod status;
+mod upload;
 mod view;
 
 pub use issue::upload_image;
@@ -44,6 +45,11 @@ enum Action {
     ///
     /// A hazardous command needs two people who each run this.
     Confirm(TrackArguments),
+    /// Upload the image of a software load again, after the gateways have lost it. The load then continues.
+    Upload {
+        /// The file that was given to `issue --image`.
+        image: std::path::PathBuf,
+    },
     /// Show how far each satellite's clock was ahead of each gateway's in their last two-way pass.
     Clocks,
     /// List the commands of the fleet's dictionary, with their arguments, units and valid ranges.
@@ -76,6 +82,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
         }
         Action::Cancel(arguments) => cancel_command(session, arguments).await,
         Action::Confirm(arguments) => confirm_command(session, arguments).await,
+        Action::Upload { image } => upload::upload_file(session, &image).await,
         Action::Clocks => clocks::print_clock_offsets(session).await,
         Action::Dictionary { pattern } => dictionary::print_dictionary(session, &pattern.unwrap_or_default()).await,
         Action::Status(arguments) => report_command(session, arguments).await,

@@ -31,7 +31,8 @@ pub use files::{
 pub use keys::{KeySeed, read_key_file, read_public_keys, read_secret_keys, write_key_file};
 pub use logging::initialize_logging;
 pub use nodes::{
-    ArchiveConfig, ClientProfile, EmulatorConfig, ForwardingConfig, GatewayAddress, GatewayConfig, LinkConditions,
-    MirrorConfig, NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, ValidatorAddress, ValidatorConfig,
+    ArchiveConfig, ClientProfile, CounterConfig, EmulatorConfig, ForwardingConfig, GatewayAddress, GatewayConfig,
+    LinkConditions, MirrorConfig, NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, ValidatorAddress,
+    ValidatorConfig,
 };
 pub use orbital_contact_plan::{UtcScale, format_duration};

@@ -199,13 +199,38 @@ pub struct SatelliteConfig {
     /// Without this table, the binary only records the commands that the gate releases.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub forwarding: Option<ForwardingConfig>,
+    /// See [`Self::get_counter`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counter: Option<CounterConfig>,
+}
+
+impl SatelliteConfig {
+    /// Returns the `[counter]` table. The default is `counters/satellite-N` in the directory of the genesis file.
+    pub fn get_counter(&self) -> CounterConfig {
+        self.counter.clone().unwrap_or_else(|| {
+            let path = self.node.genesis.with_file_name("counters").join(format!("satellite-{}", self.satellite));
+            CounterConfig { path, offset: 0 }
+        })
+    }
 }
 
 impl ConfigFile for SatelliteConfig {
     fn get_paths(&mut self) -> Vec<&mut PathBuf> {
         let image_directory = self.forwarding.as_mut().and_then(|forwarding| forwarding.image_directory.as_mut());
-        self.node.get_paths().into_iter().chain([&mut self.plan]).chain(image_directory).collect()
+        let counter = self.counter.as_mut().map(|counter| &mut counter.path);
+        self.node.get_paths().into_iter().chain([&mut self.plan]).chain(image_directory).chain(counter).collect()
     }
+}
+
+/// The `[counter]` table: the 32 bytes of a satellite's monotonic counter.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CounterConfig {
+    /// A device or file on a medium that is never restored with the data directory.
+    pub path: PathBuf,
+    /// The position of the first byte.
+    #[serde(default)]
+    pub offset: u64,
 }
 
 /// The `[forwarding]` table: where a satellite sends the commands that the gate releases.

@@ -103,8 +103,12 @@ impl SignedCommand {
     }
 
     /// Returns whether the signers of this authorized cancellation may cancel `target`. Any operator may cancel a routine
-    /// command. A hazardous one needs its owner, one of its own signers, or two people.
+    /// command. A hazardous one needs its owner, one of its own signers, or two people. Nobody may cancel a cancellation
+    /// or confirmation.
     pub fn may_cancel(&self, target: &SignedCommand, context: &CryptoContext, registry: &Registry) -> bool {
+        if target.order.action.is_control() {
+            return false;
+        }
         let is_target_signer = |id| target.list_valid_signers(context, registry).any(|(signer, _)| signer == id);
         !target.order.needs_two_signers(registry)
             || self.may_cancel_unseen(context, registry)
@@ -115,6 +119,17 @@ impl SignedCommand {
     pub fn may_cancel_unseen(&self, context: &CryptoContext, registry: &Registry) -> bool {
         self.list_valid_signers(context, registry).any(|(id, _)| Some(id) == self.order.extensions.owner)
             || self.has_two_signers(context, registry)
+    }
+
+    /// Returns whether this authorized cancellation or confirmation has the signers that its `target` requires, or
+    /// without `target`, those that any command requires.
+    pub fn has_authority_over(&self, target: Option<&Self>, context: &CryptoContext, registry: &Registry) -> bool {
+        match (&self.order.action, target) {
+            (CommandAction::Cancel { .. }, Some(target)) => self.may_cancel(target, context, registry),
+            (CommandAction::Cancel { .. }, None) => self.may_cancel_unseen(context, registry),
+            (_, Some(target)) if !target.order.needs_two_signers(registry) => true,
+            _ => self.has_two_signers(context, registry),
+        }
     }
 
     fn collect_valid_signers<'a>(&'a self, context: &'a CryptoContext, registry: &'a Registry) -> Vec<&'a Principal> {
@@ -277,8 +292,7 @@ pub enum OutcomeKind {
     /// The satellite has lost its state since the command was signed. An earlier incarnation may have executed it.
     WrongIncarnation,
     PredecessorFailed,
-    /// A key was revoked or the class changed between acceptance and execution. For a cancellation or confirmation
-    /// also: its signers have no authority over its command.
+    /// A key was revoked or the class changed between acceptance and execution.
     Unauthorized,
     /// An earlier boot could have run or cancelled the command, and its record could be lost. It waits for a confirmation.
     Held,

@@ -186,14 +186,20 @@ impl CommandIndex {
             owner: author.0,
             variant: signature_count,
         };
+        // A copy of a cancellation by an operator without authority must not mask that of another.
+        if order.action.is_control() && command.signatures.len() <= MAX_COMMAND_SIGNATURE_COUNT {
+            let signers: BTreeSet<_> =
+                command.list_valid_signers(context, registry).map(|(signer, _)| signer).collect();
+            slot.variant = compute_variant(&signers);
+        }
         // Signatures are checked only to keep an invalid copy from masking a valid one, which a read error cannot exclude.
         if self.has_slot(slot).unwrap_or(true) && is_authorized() {
             slot.kind = SlotKind::AuthorizedOrder;
         }
         self.fill_slot(slot, index);
-        if let Some(target) = order.compute_cancelled_id().or(order.compute_confirmed_id()) {
+        if let Some(target) = order.compute_target_id() {
             let kind = if is_authorized() { SlotKind::AuthorizedRequest } else { SlotKind::Request };
-            let variant = compute_variant(&(id, signature_count));
+            let variant = compute_variant(&(id, slot.variant));
             self.fill_slot(Slot { command: compute_fingerprint(&target), kind, owner: author.0, variant }, index);
         }
     }

@@ -279,7 +279,7 @@ impl CommandTracker {
             Some(source.read_bundle(*index, source.select_status(*index, command.class)?))
         };
         let mut bundles = self.open.iter().filter_map(read_bundle).collect::<Result<Vec<_>, _>>()?;
-        // Cancellations come first: a gateway briefs a command as uncancelled as soon as it has received it.
+        // Cancellations come first: a gateway may uplink a command as soon as it has received it.
         bundles.sort_by_key(|bundle| {
             !bundle.get_command().is_ok_and(|command| matches!(command.order.action, CommandAction::Cancel { .. }))
         });

@@ -246,8 +246,14 @@ impl ClusterWriter<'_> {
             }
             ProcessId::Satellite(satellite) => {
                 let node = self.write_node_key(id, KeyOwner::Satellite(satellite))?;
-                SatelliteConfig { version, satellite, plan, node, radio, forwarding: None }.write_file(&path)?;
-                let result = orbital_satellite::provision_directory(&data_directory).map_err(std::io::Error::other);
+                SatelliteConfig { version, satellite, plan, node, radio, forwarding: None, counter: None }
+                    .write_file(&path)?;
+                let config = SatelliteConfig::read_file(&path)?;
+                // A file stands in for the counter's medium, except in a fleet whose nodes hold their own keys.
+                if self.options.public_key_directory.is_none() {
+                    write_text(&config.get_counter().path, "")?;
+                }
+                let result = orbital_satellite::provision_satellite(&config).map_err(std::io::Error::other);
                 result.map_err(ClusterError::from_io("provision", &data_directory))?;
             }
             ProcessId::Emulator => EmulatorConfig {

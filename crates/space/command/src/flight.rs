@@ -59,13 +59,14 @@ pub trait FlightSoftware {
 
     /// Returns the value of a counter that survives power loss and never decreases, even if the disk is restored.
     ///
-    /// With one, the gate knows whether its disk is current, and holds no command after an ordinary restart. A counter
-    /// that is stored beside the data directory is worse than none. It is read once per start.
+    /// Implement it for a counter that is no file, such as a TPM's. With `None`, the node uses the one that `node.toml`
+    /// names. It is read once per start. After an error the disk counts as old.
     fn read_counter(&mut self) -> std::io::Result<Option<u64>> {
         Ok(None)
     }
 
-    /// Durably adds 1 to the counter. It is called about three times per command. After an error the node exits.
+    /// Durably adds 1 to the counter. It is called once per start and about three times per command.
+    /// After an error the node exits.
     fn increment_counter(&mut self) -> std::io::Result<()> {
         Err(std::io::Error::other("read_counter returned a value, but increment_counter is not implemented"))
     }

@@ -61,9 +61,6 @@ pub trait GatewayMachine: RadioNode {
 
     fn handle_validator_message(&mut self, now: MissionTime, log: LogId, validator: ValidatorId, message: ToGateway);
 
-    /// Call it when a connection of `validator` ends or is replaced.
-    fn close_validator_session(&mut self, log: LogId, validator: ValidatorId);
-
     fn handle_entry_logged(&mut self, id: u64);
 
     /// Stores a software image or contact plan. It is durable once the writes of the next poll are.

@@ -151,7 +151,6 @@ impl GatewayMachine for GatewayNode {
             ToGateway::Governance(governance) => self.submit_item(now, Item::Governance(governance.into())),
             ToGateway::PlanChange(signed) => self.relay.insert_plan_change(now, signed),
             ToGateway::Command(bundle) => {
-                self.relay.get_courier_mut().record_open_command(now, log, validator, &bundle);
                 let source = Source::Validator(log, validator);
                 if let Err(error) = self.relay.get_courier_mut().insert_bundle(now, source, Arc::from(bundle)) {
                     tracing::warn!(%log, %validator, %error, "did not store a command");
@@ -163,10 +162,6 @@ impl GatewayMachine for GatewayNode {
                 }
             }
         }
-    }
-
-    fn close_validator_session(&mut self, log: LogId, validator: ValidatorId) {
-        self.relay.get_courier_mut().close_validator_session(log, validator);
     }
 
     fn handle_entry_logged(&mut self, id: u64) {

@@ -1,6 +1,6 @@
 //! Schedules the briefings of each pass, and keeps those of peers.
 
-use orbital_command::courier::{Attestation, Briefing, SessionKind};
+use orbital_command::courier::{Briefing, SessionKind};
 use orbital_protocol::{MissionTime, NodeId};
 use std::collections::BTreeMap;
 
@@ -16,23 +16,12 @@ pub struct Briefings {
     /// Each peer's newest briefing that has not been taken, and whether it is fresh.
     received: BTreeMap<NodeId, (Briefing, bool)>,
     clock_offsets_ms: BTreeMap<NodeId, i64>,
-    /// Each gateway's last verified attestation that has not been taken.
-    attestations: BTreeMap<NodeId, Attestation>,
 }
 
 impl Briefings {
     /// Returns each peer's newest briefing since the last call, and whether it is fresh.
     pub fn take_received(&mut self) -> BTreeMap<NodeId, (Briefing, bool)> {
         std::mem::take(&mut self.received)
-    }
-
-    /// Returns the verified attestations since the last call.
-    pub fn take_attestations(&mut self) -> impl Iterator<Item = Attestation> + use<> {
-        std::mem::take(&mut self.attestations).into_values()
-    }
-
-    pub(crate) fn insert_attestation(&mut self, attestation: Attestation) {
-        self.attestations.insert(attestation.gateway, attestation);
     }
 
     /// Lists how far each peer's clock was ahead of this node's in their last two-way pass.

@@ -8,7 +8,6 @@
 //! After any input, and at [`RadioNode::get_deadline`], poll the node's effects. Apply their [`Write`]s in order,
 //! and make every [critical](RecordName::is_critical) one durable before acting on anything else in them.
 
-mod attestations;
 mod briefings;
 mod catch_up_links;
 pub mod driver;

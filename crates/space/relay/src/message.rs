@@ -8,16 +8,15 @@ use orbital_protocol::codec::{self, DecodeError};
 pub const MESSAGE_FORMAT_VERSION: u8 = 2;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Message {
-    Root(orbital_root::Message),
-    Courier(courier::Message),
-    Briefing(courier::Briefing),
-    /// Between gateways: asks for an [`Self::Attestation`] to forward to `satellite`.
-    AttestationRequest {
-        satellite: NodeId,
-    },
-    Attestation(courier::SignedAttestation),
-    Plan(crate::PlanMessage),
+    Root(orbital_root::Message) = 0,
+    Courier(courier::Message) = 1,
+    Briefing(courier::Briefing) = 2,
+    /// Ignored. A gateway of release 10e8ad4 sends it over the WAN, and discriminant 4 is the answer.
+    Obsolete(NodeId) = 3,
+    Plan(crate::PlanMessage) = 5,
 }
 
 impl Message {

@@ -22,7 +22,7 @@ pub struct NodeSetup {
     pub entropy: [u8; 32],
     /// Mission time per wall time: 1 in flight and in a simulation.
     pub clock_speed: f64,
-    /// The value of a satellite's monotonic counter, if its flight software has one.
+    /// The value of a satellite's monotonic counter, if that is readable.
     pub counter: Option<u64>,
     pub tuning: orbital_root::Tuning,
     pub routing: Routing,

@@ -1,6 +1,5 @@
 //! The composition of radio, root replica and courier.
 
-use crate::attestations::AttestationExchange;
 use crate::traffic::Traffic;
 use crate::{
     Briefings, Message, NodeEvent, NodeSetup, Plans, Radio, RecordName, RecordValue, Records, StoredState, Transmit,
@@ -23,10 +22,6 @@ struct Protocols {
     replica: Replica,
     courier: Courier,
     briefings: Briefings,
-    /// Has sessions only on a gateway.
-    attestations: AttestationExchange,
-    node: NodeId,
-    signers: Vec<Arc<dyn Signer>>,
     plans: Plans,
     sessions: BTreeMap<NodeId, Traffic>,
 }
@@ -82,9 +77,6 @@ impl Relay {
                 replica,
                 courier,
                 briefings: Briefings::default(),
-                attestations: AttestationExchange::default(),
-                node: setup.node,
-                signers: setup.signers.clone(),
                 plans,
                 sessions: BTreeMap::new(),
             },
@@ -178,9 +170,6 @@ impl Relay {
         }
         self.protocols.courier.open_session(now, peer, kind);
         self.protocols.briefings.open_session(peer, kind);
-        if self.setup.node.is_center() {
-            self.protocols.attestations.open_session(peer);
-        }
         self.protocols.plans.open_session(now, peer, kind);
         self.protocols.sessions.insert(peer, Traffic::new(now));
     }
@@ -189,7 +178,6 @@ impl Relay {
         if self.protocols.sessions.remove(&peer).is_some() {
             self.protocols.replica.close_session(peer);
             self.protocols.courier.close_session(peer);
-            self.protocols.attestations.close_session(peer);
             self.schedule_courier_write();
         }
     }
@@ -202,19 +190,7 @@ impl Relay {
         match message {
             Message::Root(message) => self.protocols.replica.handle_message(now, peer, message),
             Message::Briefing(briefing) => self.protocols.briefings.handle_briefing(now, peer, briefing, is_fresh),
-            Message::AttestationRequest { satellite } => self.protocols.attestations.handle_request(peer, satellite),
-            Message::Attestation(signed) if signed.attestation.satellite != self.setup.node => {
-                self.protocols.attestations.handle_answer(peer, signed);
-            }
-            Message::Attestation(signed) => {
-                self.follow_head(now);
-                match signed.is_authentic(self.verifier.get_context(), &self.root.registry) {
-                    true => self.protocols.briefings.insert_attestation(signed.attestation),
-                    false => {
-                        tracing::debug!(%peer, gateway = %signed.attestation.gateway, "dropped an attestation with an invalid signature")
-                    }
-                }
-            }
+            Message::Obsolete(_) => {}
             Message::Plan(message) => {
                 self.protocols.plans.follow_registry(&self.protocols.replica);
                 self.protocols.plans.handle_message(now, peer, message);
@@ -380,15 +356,12 @@ impl Relay {
 }
 
 impl Protocols {
-    /// The priority order: the briefing, the courier's inventory and cancellations, root traffic, attestations
-    /// (whose keys the newest head names), the courier's other data, then plan changes.
+    /// The priority order: the briefing, the courier's inventory and cancellations, root traffic,
+    /// the courier's other data, then plan changes.
     fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
         let traffic = self.sessions.get_mut(&peer)?;
         if self.briefings.is_due(now, peer) {
             self.briefings.record_sent(now, peer);
-            if self.node.is_center() && self.courier.has_open_command(peer) {
-                self.attestations.request_attestations(now, peer);
-            }
             let head_position = self.replica.get_snapshot().head.header.get_position();
             return Some(Message::Briefing(self.courier.create_briefing(now, peer, head_position)));
         }
@@ -400,13 +373,6 @@ impl Protocols {
         let urgency = if traffic.is_courier_turn() { Urgency::Normal } else { Urgency::Immediate };
         let message = (self.courier.poll_message(now, peer, urgency).map(Message::Courier))
             .or_else(|| self.replica.poll_message(now, peer).map(Message::Root))
-            .or_else(|| {
-                self.attestations.poll_message(peer, |satellite| {
-                    let key = self.replica.get_final_state().registry.get_node_keys(self.node)?.ed25519;
-                    let signer = self.signers.iter().find(|signer| signer.get_ed25519_key() == key)?;
-                    Some(self.courier.create_attestation(now, satellite).sign(self.replica.get_context(), &**signer))
-                })
-            })
             .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(Message::Courier))
             .or_else(|| self.plans.poll_message(now, peer).map(Message::Plan))?;
         *match message {

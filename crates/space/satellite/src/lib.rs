@@ -5,16 +5,19 @@
 //! ground-ledger code.
 
 pub mod cli;
+mod counter;
 mod execution_log;
+mod installation;
 mod node;
 mod process;
 mod reporter;
 mod udp_forwarder;
 
 pub use execution_log::{ExecutionLog, ExecutionRecord, read_executions};
+pub use installation::{initialize_counter, provision_satellite};
 pub use node::{
     SatelliteEffects, SatelliteMachine, SatelliteNode, VoteRecord, create_provisioning_write, take_vote_record,
 };
 pub use orbital_command::{Execution, ExecutionRequest, ExecutionResult, FlightSoftware};
-pub use process::{SatelliteProcess, provision_directory, run_satellite};
+pub use process::{SatelliteProcess, run_satellite};
 pub use udp_forwarder::UdpForwarder;

@@ -21,7 +21,8 @@ pub type VoteRecord = (StoredState, GateState, Arc<OutcomeChainState>);
 #[derive(Debug, Default)]
 #[must_use]
 pub struct SatelliteEffects {
-    /// The driver must increment the monotonic counter before it starts `writes`. Never set without [`NodeSetup::counter`].
+    /// The driver must increment the monotonic counter after `writes` and before any other effect. Never set without
+    /// [`NodeSetup::counter`].
     pub is_counter_increment_due: bool,
     pub writes: Vec<Write>,
     pub transmits: Vec<Transmit>,
@@ -46,8 +47,8 @@ pub trait SatelliteMachine: RadioNode {
 }
 
 /// Returns the only record of a satellite that has never run. A satellite without it must rejoin before it votes.
-pub fn create_provisioning_write() -> Write {
-    create_vote_write((StoredState::Provisioned, GateState::default(), Arc::default()))
+pub fn create_provisioning_write(counter: Option<u64>) -> Write {
+    create_vote_write((StoredState::Provisioned, GateState::create_provisioned(counter), Arc::default()))
 }
 
 fn create_vote_write(record: VoteRecord) -> Write {
@@ -124,9 +125,6 @@ impl SatelliteNode {
                 self.gate.handle_briefing(peer, briefing, is_fresh);
             }
         }
-        for attestation in self.relay.get_briefings_mut().take_attestations() {
-            self.gate.handle_attestation(attestation);
-        }
     }
 
     fn adopt_returned_outcomes(&mut self) {
@@ -163,10 +161,13 @@ impl SatelliteNode {
         let satellite = self.relay.get_setup().node;
         let new_bundles = self.relay.get_courier().list_bundles().filter(|(command, bundle)| {
             bundle.get_command().is_ok_and(|signed| signed.order.satellite == satellite)
-                && !self.gate.has_record(command)
+                && self.gate.is_new_bundle(command, bundle)
         });
         let mut new_bundles: Vec<_> = new_bundles.map(|(command, bundle)| (*command, bundle.clone())).collect();
-        new_bundles.sort_by_key(|(_, bundle)| (bundle.leaf.time, bundle.index));
+        // The gate needs a command to tell which copy of its cancellation has authority.
+        let is_control =
+            |bundle: &CommandBundle| bundle.get_command().is_ok_and(|signed| signed.order.action.is_control());
+        new_bundles.sort_by_key(|(_, bundle)| (is_control(bundle), bundle.leaf.time, bundle.index));
         for (command, bundle) in new_bundles {
             if !self.relay.get_courier_mut().has_chain_capacity(&command) {
                 tracing::debug!(%command, "postponed a command until earlier outcomes are root-final");

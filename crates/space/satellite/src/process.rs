@@ -1,17 +1,14 @@
 //! The satellite's process driver.
 
-use crate::{
-    ExecutionRequest, ExecutionResult, FlightSoftware, SatelliteEffects, SatelliteMachine, SatelliteNode,
-    create_provisioning_write,
-};
+use crate::counter::CounterDevice;
+use crate::{ExecutionRequest, ExecutionResult, FlightSoftware, SatelliteEffects, SatelliteMachine, SatelliteNode};
 use anyhow::{Context, ensure};
 use orbital_config::{SatelliteConfig, UptimeClock};
 use orbital_link::modem::FromModem;
 use orbital_protocol::MissionTime;
-use orbital_relay::driver::{Host, RecordDirectory, dispatch_packet, read_setup};
+use orbital_relay::driver::{Host, dispatch_packet, read_setup};
 use orbital_relay::{NodeEvent, NodeSetup, Records};
-use orbital_storage::{Directory, DirectoryLock};
-use std::path::Path;
+use orbital_storage::Directory;
 use std::time::{Duration, Instant};
 
 /// The write of a command's start may always take this long, which on a test clock exceeds any tolerance.
@@ -26,23 +23,13 @@ pub fn run_satellite(config: &SatelliteConfig, flight_software: impl FlightSoftw
     }
 }
 
-/// Marks an empty data directory as that of a satellite that has never signed anything.
-///
-/// Never do this twice for one key: the satellite would vote and run commands without remembering earlier ones.
-pub fn provision_directory(data_directory: &Path) -> anyhow::Result<()> {
-    let _lock = DirectoryLock::acquire(data_directory)?;
-    let files = std::fs::read_dir(data_directory)?;
-    ensure!(files.count() == 1, "cannot provision {}: it is not empty", data_directory.display());
-    let (mut directory, _) = RecordDirectory::open(Directory::open(data_directory)?)?;
-    directory.queue_writes([create_provisioning_write()]);
-    Ok(directory.flush_critical_records()?)
-}
-
 pub struct SatelliteProcess<Node, Software> {
     host: Host<FromModem>,
     uptime: UptimeClock,
     node: Node,
     flight_software: Software,
+    /// Absent if the flight software has its own counter, or no counter is readable.
+    counter_device: Option<CounterDevice>,
 }
 
 impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, Software> {
@@ -56,22 +43,36 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         ensure!(config.satellite.is_satellite(), "satellite = {} is not a satellite's number", config.satellite);
         let mut setup = read_setup(config.satellite, &config.node, &config.plan)?;
         let (host, records) = Host::open(&config.node, &config.radio, directory)?;
-        setup.counter = flight_software.read_counter().context("cannot read the monotonic counter")?;
+        let mut counter_device = None;
+        let counter = match flight_software.read_counter() {
+            Ok(Some(value)) => Ok(value),
+            Ok(None) => {
+                CounterDevice::open(&config.get_counter()).map(|device| counter_device.insert(device).get_value())
+            }
+            Err(error) => Err(error.into()),
+        };
+        match counter {
+            Ok(value) => setup.counter = Some(value),
+            Err(error) => {
+                tracing::error!("without a monotonic counter, each start holds all earlier commands: {error:#}")
+            }
+        }
         let uptime = UptimeClock::start(host.clock);
         let mut node = create_node(uptime.get_start_time(), setup, records);
         node.set_past_executions(flight_software.list_past_executions());
         tracing::info!(satellite = %config.satellite, "started");
-        Ok(Self { host, uptime, node, flight_software })
+        Ok(Self { host, uptime, node, flight_software, counter_device })
     }
 
     /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
     pub fn run_iteration(&mut self) -> anyhow::Result<()> {
         let poll_instant = Instant::now();
         self.node.handle_uptime(self.uptime.get_uptime_ms());
-        let SatelliteEffects { is_counter_increment_due, writes, transmits, request, events } =
+        let SatelliteEffects { is_counter_increment_due, mut writes, transmits, request, events } =
             self.node.poll_effects(self.host.clock.get_time());
         if is_counter_increment_due {
-            self.flight_software.increment_counter().context("cannot increment the monotonic counter")?;
+            self.host.commit_effects(std::mem::take(&mut writes), Vec::new(), &[])?;
+            self.increment_counter().context("cannot increment the monotonic counter")?;
         }
         self.host.commit_effects(writes, transmits, &events)?;
         for event in &events {
@@ -94,6 +95,13 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
             dispatch_packet(&mut self.node, self.host.clock.get_time(), packet);
         }
         Ok(())
+    }
+
+    fn increment_counter(&mut self) -> std::io::Result<()> {
+        match &mut self.counter_device {
+            Some(device) => device.increment_value(),
+            None => self.flight_software.increment_counter(),
+        }
     }
 
     fn is_late(&self, wall_delay: Duration, max_delay_ms: u64) -> bool {

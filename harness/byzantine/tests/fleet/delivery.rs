@@ -77,7 +77,7 @@ pub fn upload_image(fleet: &mut VirtualFleet, image: &[u8]) -> CommandOrder {
 
 #[test]
 fn load_image_across_passes_antennas_and_restarts() {
-    let mut fleet = VirtualFleet::start_with_counter(TARGET);
+    let mut fleet = VirtualFleet::start();
     // A pass carries 460,000 bytes.
     let image: Vec<_> = (0..1_500_000_u32).map(|index| (index % 253) as u8).collect();
     let load = submit_load(&mut fleet, &image);
@@ -123,7 +123,7 @@ fn cancel_in_time_and_report_late_cancellation() {
 #[test]
 fn send_cancellation_before_its_command() {
     for (mut fleet, expected) in
-        [(VirtualFleet::start_with_counter(TARGET), Cancelled), (VirtualFleet::start(), EffectUnknown)]
+        [(VirtualFleet::start(), Cancelled), (VirtualFleet::start_without_counter(TARGET), EffectUnknown)]
     {
         fleet.stop_node(TARGET);
         let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);

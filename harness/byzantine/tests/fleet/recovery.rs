@@ -104,7 +104,7 @@ fn log_outcome_after_days_without_ground_contact() {
 #[test]
 fn repair_flipped_bit_in_stored_image() {
     for has_counter in [true, false] {
-        let mut fleet = if has_counter { VirtualFleet::start_with_counter(TARGET) } else { VirtualFleet::start() };
+        let mut fleet = if has_counter { VirtualFleet::start() } else { VirtualFleet::start_without_counter(TARGET) };
         let image = vec![9; 900_000];
         let order = upload_image(&mut fleet, &image);
         let load = fleet.submit_order(&order);

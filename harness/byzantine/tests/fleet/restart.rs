@@ -78,7 +78,7 @@ fn never_execute_burn_that_was_cancelled_or_revoked_during_outage() {
         let restart_ms = 11 * HOUR_MS + index / 2 * 7 * MINUTE_MS;
         run_to_time(&mut fleet, restart_ms);
         fleet.start_node(TARGET);
-        fleet.wait_for_outcome(TARGET, burn, if restart_ms < 12 * HOUR_MS { refusal } else { EffectUnknown });
+        fleet.wait_for_outcome(TARGET, burn, refusal);
         assert_eq!(fleet.count_executions(burn), 0, "restart_ms {restart_ms}");
     }
 }
@@ -99,20 +99,34 @@ fn never_execute_cancelled_burn_after_rollback_to_before_cancellation() {
 }
 
 #[test]
-fn execute_burn_after_outage_only_with_attestation_of_gateway_without_pass() {
-    for (is_gateway_down, expected) in [(false, vec![Accepted, Executed]), (true, vec![Accepted, Held, Missed])] {
-        let (mut fleet, execute_at_ms) = (VirtualFleet::start(), 9 * HOUR_MS + 20 * MINUTE_MS);
-        let order = create_timed_burn(&mut fleet, execute_at_ms, None);
+fn execute_burn_after_outage_while_any_gateway_is_down() {
+    for gateway in CENTERS {
+        let mut fleet = VirtualFleet::start();
+        let order = create_timed_burn(&mut fleet, 10 * HOUR_MS, None);
         let burn = submit_until_accepted(&mut fleet, &order);
         fleet.stop_node(TARGET);
         run_to_time(&mut fleet, 9 * HOUR_MS);
-        if is_gateway_down {
-            fleet.stop_node(CENTERS[1]);
-        }
+        fleet.stop_node(gateway);
         fleet.start_node(TARGET);
-        fleet.run_for(2 * HOUR_MS);
-        assert_eq!(fleet.ground.list_outcomes(TARGET, burn), expected);
+        fleet.run_for(3 * HOUR_MS);
+        assert_eq!(fleet.ground.list_outcomes(TARGET, burn), [Accepted, Executed]);
     }
+}
+
+#[test]
+fn execute_burn_after_restart_while_other_command_is_held() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, 40 * HOUR_MS, None);
+    let held = submit_until_accepted(&mut fleet, &order);
+    fleet.counters.insert(TARGET, 1000);
+    fleet.start_node(TARGET);
+    fleet.wait_for_outcome(TARGET, held, Held);
+    let order = create_timed_burn(&mut fleet, 20 * HOUR_MS, None);
+    let burn = submit_until_accepted(&mut fleet, &order);
+    run_to_time(&mut fleet, 20 * HOUR_MS - MINUTE_MS);
+    fleet.start_node(TARGET);
+    fleet.run_for(2 * HOUR_MS);
+    assert_eq!(fleet.ground.list_outcomes(TARGET, burn), [Accepted, Executed]);
 }
 
 #[test]
@@ -159,7 +173,7 @@ fn leave_only_the_time_since_the_last_write_of_a_restored_disk_unproven() {
 
 #[test]
 fn execute_held_burn_after_confirmation_without_root_quorum() {
-    let mut fleet = VirtualFleet::start();
+    let mut fleet = VirtualFleet::start_without_counter(TARGET);
     fleet.stop_node(TARGET);
     let order = fleet.create_order(TARGET, BURN_APID);
     let burn = fleet.submit_order(&order);
@@ -283,4 +297,32 @@ fn cancel_burn_in_transit_for_one_of_its_signers() {
     fleet.ground.release_bundle(cancellation);
     fleet.wait_for_outcome(TARGET, burn, Cancelled);
     assert_eq!(fleet.count_executions(burn), 0);
+}
+
+#[test]
+fn cancel_burn_although_copy_without_authority_is_first_at_every_node() {
+    for (has_wan, is_burn_on_board, signer_index) in (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, bits / 4)) {
+        let mut unrelated_operator = PrincipalId(0);
+        let mut fleet = VirtualFleet::start_with(create_plan(30, |_| true), |spec| {
+            spec.parameters.has_wan = has_wan;
+            unrelated_operator = spec.add_principal("operator-3".into(), vec![Role::Operator]);
+        });
+        let mut order = create_timed_burn(&mut fleet, 20 * HOUR_MS, None);
+        order.extensions.owner = Some(BOTH_OPERATORS[0]);
+        if is_burn_on_board {
+            submit_until_accepted(&mut fleet, &order);
+        }
+        let cancellation = order.create_cancellation([1; 16]);
+        for signer in [unrelated_operator, BOTH_OPERATORS[signer_index]] {
+            let entry = Entry::Command(Box::new(fleet.keys.sign_command(cancellation.clone(), &[signer])));
+            let copy = fleet.ground.log_entry(fleet.now, CENTERS[1], entry);
+            fleet.ground.release_bundle(copy);
+            fleet.run_for(3 * HOUR_MS);
+        }
+        let burn = fleet.submit_order(&order);
+        run_to_time(&mut fleet, 22 * HOUR_MS);
+        let case = format!("has_wan {has_wan}, is_burn_on_board {is_burn_on_board}, signer_index {signer_index}");
+        assert_eq!(fleet.ground.list_outcomes(TARGET, burn).last(), Some(&Cancelled), "{case}");
+        assert_eq!(fleet.ground.list_outcomes(TARGET, cancellation.compute_id()).last(), Some(&Executed), "{case}");
+    }
 }

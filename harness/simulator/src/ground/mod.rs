@@ -203,9 +203,7 @@ impl Ground {
                 validator.start_process(context, &self.options);
                 self.transfers.cancel_requests(id);
                 self.peer_connections.retain(|&(first, second)| first != id && second != id);
-                for (_, gateway) in self.gateway_connections.extract_if(.., |(other, _)| *other == id) {
-                    network::report_disconnection(context, id, gateway);
-                }
+                self.gateway_connections.retain(|(other, _)| *other != id);
             }
         }
         // The clock may have changed.

@@ -10,10 +10,6 @@ use rand::RngExt;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-pub(super) fn report_disconnection(context: &mut Context, id: InstanceId, gateway: NodeId) {
-    context.schedule_after(0, SpaceEvent::ValidatorDisconnected { gateway, log: id.log, validator: id.number });
-}
-
 impl Ground {
     pub(super) fn update_peer_connections(&mut self, context: &mut Context) -> anyhow::Result<()> {
         let runs_consensus =
@@ -56,9 +52,6 @@ impl Ground {
                     context.schedule_delivery(center, gateway, SpaceEvent::ValidatorConnected { gateway, center });
                 }
             }
-        }
-        for &(id, gateway) in previous.difference(&self.gateway_connections) {
-            report_disconnection(context, id, gateway);
         }
         for (id, gateway) in self.gateway_connections.difference(&previous).copied().collect::<Vec<_>>() {
             self.deliver_input(context, id, Input::Gateway(gateway, FromGateway::RepeatCommands))?;

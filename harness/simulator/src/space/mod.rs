@@ -32,11 +32,6 @@ pub(crate) enum SpaceEvent {
         session: u64,
         message: Box<WanMessage>,
     },
-    ValidatorDisconnected {
-        gateway: NodeId,
-        log: LogId,
-        validator: ValidatorId,
-    },
     ValidatorConnected {
         gateway: NodeId,
         center: NodeId,
@@ -90,9 +85,9 @@ impl Space {
         let nodes = scenario.fleet.get_satellites().chain(scenario.fleet.get_centers());
         let mut hosts: BTreeMap<HostId, Host> = nodes.map(|node| (node.into(), Host::default())).collect();
         for (_, host) in hosts.iter_mut().filter(|(id, _)| id.node.is_satellite()) {
-            host.disk.apply_writes(vec![orbital_satellite::create_provisioning_write()]);
-            host.backup = host.disk.clone();
             host.counter = options.has_monotonic_counter.then_some(0);
+            host.disk.apply_writes(vec![orbital_satellite::create_provisioning_write(host.counter)]);
+            host.backup = host.disk.clone();
         }
         let space = Self {
             options: options.clone(),
@@ -148,9 +143,6 @@ impl Space {
                     context.schedule_delivery(gateway, center, GroundEvent::FromGateway { gateway, center, message });
                 }
             }),
-            SpaceEvent::ValidatorDisconnected { gateway, log, validator } => {
-                self.visit_gateway(gateway, |machine| machine.close_validator_session(log, validator));
-            }
             SpaceEvent::ToGateway { log, validator, gateway, message } => {
                 if context.are_centers_linked(log.center, gateway) {
                     let now = context.get_local_time(gateway);

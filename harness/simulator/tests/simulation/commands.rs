@@ -15,10 +15,7 @@ fn assert_outcomes(name: &str, expected: &[OutcomeKind]) -> Report {
 
 #[test]
 fn start_timed_commands_on_time_or_never() {
-    assert_outcomes(
-        "timed-commands",
-        &[Executed, Missed, Missed, EffectUnknown, Cancelled, Executed, Executed, Executed],
-    );
+    assert_outcomes("timed-commands", &[Executed, Missed, Missed, Missed, Cancelled, Executed, Executed, Executed]);
 }
 
 #[test]
@@ -66,10 +63,9 @@ fn never_execute_cancelled_burn_after_rollback_and_briefing_of_partitioned_gatew
 }
 
 #[test]
-fn execute_burn_after_outage_only_if_briefing_gateway_reaches_every_center() {
-    // Center 1001 logs the burn, and the only pass after the outage is over center 1002. Center 1003 could have logged
-    // a cancellation.
-    for (split_index, is_execution_expected) in [(3, true), (2, false), (1, false)] {
+fn execute_burn_after_outage_despite_partition_of_gateways() {
+    // Center 1001 logs the burn, and the only pass after the outage is over center 1002.
+    for split_index in 1..=3 {
         let mut scenario = read_bundled_scenario("cancelled-burn");
         scenario.commands[0].cancel_time = None;
         let sides = vec![CENTERS[..split_index].to_vec(), CENTERS[split_index..].to_vec()];
@@ -79,10 +75,6 @@ fn execute_burn_after_outage_only_if_briefing_gateway_reaches_every_center() {
         ];
         scenario.faults.retain(|fault| split_index < 3 || !matches!(fault.kind, FaultKind::WanPartition { .. }));
         let report = run_without_violation(&scenario);
-        assert_eq!(report.commands[0].executed_s.is_some(), is_execution_expected, "split_index {split_index}");
-        // A burn that never reached the satellite would not be executed either.
-        assert!(report.commands[0].accepted_s.is_some_and(|time_s| time_s < 5.0 * 3600.0), "split_index {split_index}");
-        let expected_outcome = if is_execution_expected { Executed } else { Missed };
-        assert_eq!(report.commands[0].outcome, Some(expected_outcome), "split_index {split_index}");
+        assert_eq!(report.commands[0].outcome, Some(Executed), "split_index {split_index}");
     }
 }

@@ -1,6 +1,7 @@
 //! The first message of a pass, and which commands the courier withholds because they are cancelled.
 
-use super::{Attestation, Courier, Tag};
+use super::bundles::HeldBundle;
+use super::{Courier, Tag};
 use crate::gate::get_command;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -18,8 +19,9 @@ pub struct Briefing {
     /// [`BlockHeader::get_position`] of the sender's final head.
     pub head_position: (u32, u64),
     pub commands: CommandList,
-    /// Open root-final commands, each with a center whose cancellations the sender currently receives.
-    pub synchronized_commands: Vec<(NodeId, Tag)>,
+    /// The recipient's root-final commands that a gateway holds, each with its center. This gate ignores them. That of
+    /// release 10e8ad4 would otherwise miss a burn after an outage, and report no hold.
+    pub open_commands: Vec<(NodeId, Tag)>,
 }
 
 /// Commands of a briefing's recipient.
@@ -31,66 +33,41 @@ pub enum CommandList {
     Uncancelled(Vec<Tag>),
 }
 
-impl CommandList {
+impl Briefing {
     /// Returns whether the sender knows no cancellation of the command with `tag`.
     pub fn excludes_cancellation(&self, tag: Tag) -> bool {
-        match self {
-            Self::Cancelled(tags) => !tags.contains(&tag),
-            Self::Uncancelled(tags) => tags.contains(&tag),
+        match &self.commands {
+            CommandList::Cancelled(tags) => !tags.contains(&tag),
+            CommandList::Uncancelled(tags) => tags.contains(&tag),
         }
-    }
-
-    /// Returns whether the sender states that it knows a cancellation of the command with `tag`.
-    pub fn lists_cancellation(&self, tag: Tag) -> bool {
-        matches!(self, Self::Cancelled(tags) if tags.contains(&tag))
-    }
-
-    pub fn is_within_limit(&self) -> bool {
-        let (Self::Cancelled(tags) | Self::Uncancelled(tags)) = self;
-        tags.len() <= MAX_TAG_COUNT
-    }
-}
-
-impl Briefing {
-    /// See [`CommandList::excludes_cancellation`].
-    pub fn excludes_cancellation(&self, tag: Tag) -> bool {
-        self.commands.excludes_cancellation(tag)
-    }
-
-    /// See [`CommandList::lists_cancellation`].
-    pub fn lists_cancellation(&self, tag: Tag) -> bool {
-        self.commands.lists_cancellation(tag)
     }
 
     /// Bounds the memory that a peer can occupy.
     pub fn limit_size(mut self) -> Self {
-        self.synchronized_commands.truncate(MAX_TAG_COUNT);
-        if self.commands.is_within_limit() {
-            self
-        } else {
-            Self { commands: CommandList::Uncancelled(Vec::new()), ..self }
+        self.open_commands = Vec::new();
+        let (CommandList::Cancelled(tags) | CommandList::Uncancelled(tags)) = &self.commands;
+        if tags.len() > MAX_TAG_COUNT {
+            self.commands = CommandList::Uncancelled(Vec::new());
         }
+        self
     }
 }
 
 impl Courier {
     pub fn create_briefing(&self, now: MissionTime, peer: NodeId, head_position: (u32, u64)) -> Briefing {
-        let synchronized_commands = self.list_synchronized_commands(peer).take(MAX_TAG_COUNT).collect();
-        Briefing { time: now, head_position, commands: self.create_command_list(peer), synchronized_commands }
-    }
-
-    pub fn create_attestation(&self, now: MissionTime, satellite: NodeId) -> Attestation {
-        Attestation { gateway: self.config.node, satellite, time: now, commands: self.create_command_list(satellite) }
-    }
-
-    /// Returns whether this node holds a command for `target` that has no terminal outcome.
-    pub fn has_open_command(&self, target: NodeId) -> bool {
-        let mut orders = self.bundles.get_bundles().values().map(|held| held.get_order());
-        orders.any(|order| order.satellite == target && !order.action.is_control())
+        let is_listed = |held: &&HeldBundle| {
+            self.config.node.is_center()
+                && held.get_order().satellite == peer
+                && matches!(held.bundle.finality, CommandFinality::RootFinal(_))
+        };
+        let open_bundles = self.bundles.list_bundles().filter(is_listed).take(MAX_TAG_COUNT);
+        let open_commands = open_bundles.map(|held| (held.get_center(), held.tag)).collect();
+        Briefing { time: now, head_position, commands: self.create_command_list(peer), open_commands }
     }
 
     fn create_command_list(&self, peer: NodeId) -> CommandList {
-        let (cancelled, create_tag) = (self.list_cancelled_commands(peer), |command| Tag::from_command(peer, command));
+        let cancelled = self.list_cancelled_commands(peer);
+        let create_tag = |command| Tag::from_command(peer, command);
         if cancelled.len() <= MAX_TAG_COUNT {
             CommandList::Cancelled(cancelled.into_iter().map(create_tag).collect())
         } else {
@@ -101,14 +78,10 @@ impl Courier {
 
     /// A cancellation counts unless its command is here and shows that its signers have no authority.
     fn list_cancelled_commands(&self, target: NodeId) -> BTreeSet<CommandId> {
-        let (bundles, context) = (self.bundles.get_bundles(), self.config.verifier.get_context());
-        let requested = bundles.values().filter(|held| held.get_order().satellite == target).filter_map(|held| {
-            let command = held.get_order().compute_cancelled_id()?;
-            let has_authority = bundles.get(&command).is_none_or(|cancelled| {
-                get_command(&held.bundle).may_cancel(get_command(&cancelled.bundle), context, &self.root.registry)
-            });
-            has_authority.then_some(command)
-        });
+        let bundles = self.bundles.list_bundles().filter(|held| held.get_order().satellite == target);
+        let requested = bundles
+            .filter(|held| !self.lacks_authority(held))
+            .filter_map(|held| held.get_order().compute_cancelled_id());
         // The target's disk may be older than a cancellation that it has applied.
         let applied = self.list_outcomes(target).filter(|outcome| outcome.kind == OutcomeKind::Cancelled);
         requested.chain(applied.map(|outcome| outcome.command)).collect()
@@ -116,8 +89,9 @@ impl Courier {
 
     /// Lists the held commands of `target` round-robin by share, and then those that a carrier knows only as accepted.
     fn list_open_commands(&self, target: NodeId) -> impl Iterator<Item = CommandId> {
-        let (bundles, mut counts, mut ranked) = (self.bundles.get_bundles(), BTreeMap::new(), BTreeSet::new());
-        for (command, held) in bundles.iter().filter(|(_, held)| held.get_order().satellite == target) {
+        let mut counts = BTreeMap::new();
+        let mut ranked = BTreeSet::new();
+        for (command, held) in self.bundles.list_entries().filter(|(_, held)| held.get_order().satellite == target) {
             if !held.get_order().action.is_control() {
                 let count: &mut usize = counts.entry(held.get_share()).or_default();
                 *count += 1;
@@ -125,7 +99,8 @@ impl Courier {
             }
         }
         let accepted = self.list_outcomes(target).map(|outcome| outcome.command).filter(move |command| {
-            !bundles.contains_key(command) && self.find_kind(target, *command).is_some_and(|kind| !kind.is_terminal())
+            self.bundles.find_bundle(*command).is_none()
+                && self.find_kind(target, *command).is_some_and(|kind| !kind.is_terminal())
         });
         ranked.into_iter().map(|(_, command)| command).chain(accepted)
     }
@@ -137,17 +112,13 @@ impl Courier {
         &self,
         has_target_received: impl Fn(NodeId, Tag) -> bool,
     ) -> BTreeSet<CommandId> {
-        let (bundles, context) = (self.bundles.get_bundles(), self.config.verifier.get_context());
-        let withheld = bundles.iter().filter_map(|(id, held)| {
-            let (cancellation, order) = (get_command(&held.bundle), held.get_order());
-            let (command, target) = bundles.get_key_value(&order.compute_cancelled_id()?)?;
+        let withheld = self.bundles.list_entries().filter_map(|(id, held)| {
+            let order = held.get_order();
+            let command = order.compute_cancelled_id()?;
             let is_unconditional = order.execute_at.is_none() && order.predecessor.is_none();
-            let is_on_board =
-                has_target_received(order.satellite, held.tag) || self.find_kind(order.satellite, *id).is_some();
-            let is_withheld = is_unconditional
-                && !is_on_board
-                && cancellation.may_cancel(get_command(&target.bundle), context, &self.root.registry);
-            is_withheld.then_some(*command)
+            let is_on_board = has_target_received(order.satellite, held.tag)
+                || self.find_copy_kind(*id, get_command(&held.bundle)).is_some();
+            (is_unconditional && !is_on_board && !self.lacks_authority(held)).then_some(command)
         });
         withheld.collect()
     }

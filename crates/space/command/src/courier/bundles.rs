@@ -59,7 +59,8 @@ type Group = (PrincipalId, Priority, bool);
 pub struct BundleStore {
     node: NodeId,
     max_bytes: usize,
-    bundles: BTreeMap<CommandId, HeldBundle>,
+    /// Only a cancellation or confirmation can have several copies, each with its own tag.
+    bundles: BTreeMap<(CommandId, Tag), HeldBundle>,
 }
 
 impl BundleStore {
@@ -72,12 +73,29 @@ impl BundleStore {
         self.bundles.values().any(|held| held.get_order().satellite == target && held.get_image() == Some(image))
     }
 
-    pub fn get_bundles(&self) -> &BTreeMap<CommandId, HeldBundle> {
-        &self.bundles
+    pub fn count_bundles(&self) -> usize {
+        self.bundles.len()
     }
 
-    pub fn get_bundles_mut(&mut self) -> impl Iterator<Item = (&CommandId, &mut HeldBundle)> {
-        self.bundles.iter_mut()
+    pub fn list_bundles(&self) -> impl Iterator<Item = &HeldBundle> {
+        self.bundles.values()
+    }
+
+    pub fn list_entries(&self) -> impl Iterator<Item = (&CommandId, &HeldBundle)> {
+        self.bundles.iter().map(|((command, _), held)| (command, held))
+    }
+
+    pub fn list_entries_mut(&mut self) -> impl Iterator<Item = (&CommandId, &mut HeldBundle)> {
+        self.bundles.iter_mut().map(|((command, _), held)| (command, held))
+    }
+
+    pub fn list_copies(&self, command: CommandId) -> impl Iterator<Item = &HeldBundle> {
+        self.bundles.range((command, Tag(0))..=(command, Tag(u64::MAX))).map(|(_, held)| held)
+    }
+
+    /// Returns any copy of `command`.
+    pub fn find_bundle(&self, command: CommandId) -> Option<&HeldBundle> {
+        self.list_copies(command).next()
     }
 
     /// Returns whether `held` was stored. A full store evicts from its largest group, unless that is the group of `held`.
@@ -92,7 +110,7 @@ impl BundleStore {
                 return false;
             }
             if group_sizes.values().sum::<usize>() <= self.max_bytes {
-                self.bundles.insert(command, held);
+                self.bundles.insert((command, held.tag), held);
                 return true;
             }
             let largest_group = group_sizes.into_iter().max_by_key(|(_, size)| *size).map(|(group, _)| group);
@@ -103,14 +121,14 @@ impl BundleStore {
         }
     }
 
-    pub fn remove_bundle(&mut self, command: &CommandId) {
-        self.bundles.remove(command);
+    pub fn remove_bundle(&mut self, command: CommandId, tag: Tag) {
+        self.bundles.remove(&(command, tag));
     }
 
     /// Returns whether anything was removed.
     pub fn retain_bundles(&mut self, mut is_kept: impl FnMut(&CommandId, &HeldBundle) -> bool) -> bool {
         let previous_count = self.bundles.len();
-        self.bundles.retain(|command, held| is_kept(command, held));
+        self.bundles.retain(|(command, _), held| is_kept(command, held));
         self.bundles.len() < previous_count
     }
 

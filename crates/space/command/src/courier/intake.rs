@@ -2,7 +2,8 @@
 
 use super::bundles::{HeldBundle, MAX_BUNDLE_BYTES, Priority};
 use super::retention::is_past_grace;
-use super::{BundleError, Courier, Event, Source, Tag};
+use super::{BundleError, Courier, Event, Source};
+use crate::gate::get_command;
 use orbital_protocol::*;
 use std::sync::Arc;
 
@@ -17,11 +18,12 @@ impl Courier {
         source: Source,
         bundle: Arc<CommandBundle>,
     ) -> Result<(), BundleError> {
-        let order = &bundle.get_command()?.order;
+        let signed = bundle.get_command()?;
+        let order = &signed.order;
         let command = order.compute_id();
         // The target's gate judges expiry itself, since the clock may be wrong.
         let is_expired = order.satellite != self.config.node && is_past_grace(now, order);
-        if self.bundles.get_bundles().contains_key(&command) || is_expired || self.is_retired(command, order) {
+        if self.find_equivalent_copy(command, signed).is_some() || is_expired || self.is_retired(command, signed) {
             return Ok(());
         }
         let size = codec::get_encoded_size(&*bundle);
@@ -38,16 +40,19 @@ impl Courier {
                 return Err(error.into());
             }
         };
-        let operator = bundle.get_command()?.find_operator(self.config.verifier.get_context(), &self.root.registry)?;
-        let tag = Tag::from_order(order);
+        let operator = signed.find_operator(self.config.verifier.get_context(), &self.root.registry)?;
+        let tag = self.compute_copy_tag(signed);
+        if self.bundles.list_copies(command).any(|held| held.tag == tag) {
+            return Ok(());
+        }
         if let CommandFinality::GroundFinal(receipt) = &bundle.finality {
             self.events.push_back(Event::Receipt(receipt.clone()));
         }
         let held = HeldBundle { bundle, tag, operator, priority, size, received_at: now, is_expiry_reported: false };
-        let previous_count = self.bundles.get_bundles().len();
+        let previous_count = self.bundles.count_bundles();
         let is_stored = self.bundles.insert_bundle(command, held);
-        if self.bundles.get_bundles().len() <= previous_count {
-            self.commands_at_overflow = Some(self.bundles.get_bundles().keys().copied().collect());
+        if self.bundles.count_bundles() <= previous_count {
+            self.commands_at_overflow = Some(self.bundles.list_entries().map(|(command, _)| *command).collect());
         }
         if !is_stored {
             return Err(BundleError::QuotaExceeded);
@@ -61,9 +66,14 @@ impl Courier {
         if self.has_exhausted_failures(peer) {
             return;
         }
-        let tag = bundle.get_command().map(|command| Tag::from_order(&command.order));
-        match self.insert_bundle(now, Source::Peer(peer), Arc::new(bundle)).and_then(|()| Ok(tag?)) {
-            Ok(tag) => self.mark_known(peer, tag),
+        let bundle = Arc::new(bundle);
+        match self.insert_bundle(now, Source::Peer(peer), bundle.clone()) {
+            Ok(()) => {
+                let signed = get_command(&bundle);
+                if let Some(held) = self.find_equivalent_copy(signed.order.compute_id(), signed) {
+                    self.mark_known(peer, held.tag);
+                }
+            }
             Err(BundleError::QuotaExceeded) => {}
             Err(error) => self.record_failure(peer, &error),
         }

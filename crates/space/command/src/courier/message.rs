@@ -4,6 +4,7 @@ use super::report::{Report, ReportInclusion};
 use crate::Chunk;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{codec::hash_value, *};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const MINUTE_MS: u64 = 60_000;
@@ -20,6 +21,11 @@ impl Tag {
 
     pub fn from_order(order: &CommandOrder) -> Self {
         Self::from_command(order.satellite, order.compute_id())
+    }
+
+    /// Names the copies of `order` whose valid signatures are those of `signers`.
+    pub fn from_signers(order: &CommandOrder, signers: &BTreeSet<PrincipalId>) -> Self {
+        Self::from_hash(hash_value("orbital/1/copy-tag", &(order.compute_id(), signers)))
     }
 
     pub fn from_report(report: &Report) -> Self {

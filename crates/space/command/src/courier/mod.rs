@@ -5,17 +5,16 @@
 //! An outcome retires its bundle, so a command stops travelling soon after its target has it. A satellite offers
 //! each link of its outcome chain until gateways have proven to it that the link is root-final.
 
-mod attestation;
 mod backoff;
 mod blobs;
 mod briefing;
 mod bundles;
 mod chain;
+mod copies;
 mod exchange;
 mod intake;
 mod message;
 mod monitor;
-mod open_commands;
 mod queue;
 mod report;
 mod report_store;
@@ -27,7 +26,6 @@ mod shares;
 mod signing;
 mod state;
 
-pub use attestation::{Attestation, SignedAttestation};
 pub use briefing::{Briefing, CommandList};
 pub use bundles::{Priority, Source};
 pub use chain::{ChainConfig, OutcomeChainState};
@@ -135,7 +133,6 @@ pub struct Courier {
     root: Arc<RootState>,
     bundles: BundleStore,
     deferred: DeferredBundles,
-    open_commands: open_commands::OpenCommands,
     reports: BTreeMap<StoreId, ReportStore>,
     /// Only a satellite has a chain.
     chain: Option<OutcomeChain>,
@@ -177,7 +174,6 @@ impl Courier {
             root,
             bundles: BundleStore::new(config.node, limits.bundle_bytes),
             deferred: DeferredBundles::default(),
-            open_commands: BTreeMap::new(),
             reports: stored.reports,
             chain: None,
             chain_statuses: OnceLock::new(),
@@ -201,7 +197,8 @@ impl Courier {
         };
         for held in stored.bundles {
             if let Ok(command) = held.bundle.get_command() {
-                courier.bundles.insert_bundle(command.order.compute_id(), held.clone());
+                let tag = courier.compute_copy_tag(command);
+                courier.bundles.insert_bundle(command.order.compute_id(), HeldBundle { tag, ..held });
             }
         }
         courier.verify_bundles();
@@ -301,7 +298,7 @@ impl Courier {
     }
 
     pub fn list_bundles(&self) -> impl Iterator<Item = (&CommandId, &Arc<CommandBundle>)> {
-        self.bundles.get_bundles().iter().map(|(command, held)| (command, &held.bundle))
+        self.bundles.list_entries().map(|(command, held)| (command, &held.bundle))
     }
 
     /// Lists the outcomes that `satellite` has signed under any of its keys.
@@ -324,7 +321,7 @@ impl Courier {
 
     /// Lists the receipts of all bundles and reports, each with the share of its source. See [`Event::Receipt`].
     pub fn list_receipts(&self) -> impl Iterator<Item = (Share, &Receipt)> {
-        let bundle_receipts = self.bundles.get_bundles().values().filter_map(|held| match &held.bundle.finality {
+        let bundle_receipts = self.bundles.list_bundles().filter_map(|held| match &held.bundle.finality {
             CommandFinality::GroundFinal(receipt) => Some((held.get_share(), receipt)),
             CommandFinality::RootFinal(_) => None,
         });
@@ -342,7 +339,7 @@ impl Courier {
     /// Returns the state if it has changed.
     pub fn take_state(&mut self) -> Option<CourierState> {
         std::mem::take(&mut self.is_dirty).then(|| CourierState {
-            bundles: self.bundles.get_bundles().values().cloned().collect(),
+            bundles: self.bundles.list_bundles().cloned().collect(),
             reports: self.reports.clone(),
             uploads: self.blobs.get_uploads().clone(),
         })
@@ -355,7 +352,7 @@ impl Courier {
 
     pub fn get_status(&self) -> CourierStatus {
         CourierStatus {
-            bundle_count: self.bundles.get_bundles().len(),
+            bundle_count: self.bundles.count_bundles(),
             outcome_count: self.reports.values().flat_map(ReportStore::list_outcomes).count(),
             invalid_count: self.invalid_count,
         }
@@ -363,7 +360,7 @@ impl Courier {
 
     /// A command that the store no longer holds is charged to this node.
     fn get_command_share(&self, command: &CommandId) -> Share {
-        self.bundles.get_bundles().get(command).map_or(Share::Satellite(self.config.node), HeldBundle::get_share)
+        self.bundles.find_bundle(*command).map_or(Share::Satellite(self.config.node), HeldBundle::get_share)
     }
 
     fn record_change(&mut self) {

@@ -3,6 +3,7 @@
 //! Items go in rounds, and within a round by [`Rank`]. Each signer gets one message per rank and round, so an operator
 //! or satellite that floods delays the others by one round at most.
 
+use super::Tag;
 use super::bundles::Priority;
 use super::report::{Report, ReportProof};
 use orbital_protocol::{CommandBundle, CommandId, NodeId, PrincipalId, codec};
@@ -33,7 +34,7 @@ impl Rank {
 }
 
 pub enum Item {
-    Bundle { command: CommandId, operator: PrincipalId, bundle: Arc<CommandBundle> },
+    Bundle { command: CommandId, tag: Tag, operator: PrincipalId, bundle: Arc<CommandBundle> },
     Report { report: Arc<Report>, lifetime_ms: u64 },
     Proof(Arc<ReportProof>),
 }

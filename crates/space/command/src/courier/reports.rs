@@ -4,6 +4,7 @@ use super::report::{Report, ReportInclusion, ReportProof, get_required_center_co
 use super::report_store::{Claim, HeldReport, ReportStore, Retention};
 use super::{Courier, Event, FORWARDING_PERIOD_MS, ForwardedReport, Share};
 use crate::HOUR_MS;
+use crate::gate::get_command;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -149,24 +150,15 @@ impl Courier {
 
     /// Stores a verified report, and retires the bundle of its outcome.
     pub(super) fn store_report(&mut self, now: MissionTime, id: StoreId, held: HeldReport) {
-        if let Some(outcome) = held.outcome.as_ref().filter(|outcome| outcome.kind.is_terminal()) {
-            self.remove_open_command(outcome.satellite, outcome.command);
-            // The outcome of a cancellation retires its bundle, and can arrive without that of the cancelled command.
-            if outcome.kind == OutcomeKind::Executed
-                && let Some(bundle) = self.bundles.get_bundles().get(&outcome.command)
-                && let Some(cancelled) = bundle.get_order().compute_cancelled_id()
-            {
-                self.remove_open_command(outcome.satellite, cancelled);
-            }
-        }
         let command = held.outcome.as_ref().map(|outcome| outcome.command);
         self.reports.entry(id).or_default().insert_report(held);
-        if let Some(command) = command
-            && let Some(held) = self.bundles.get_bundles().get(&command)
-            && self.is_retired(command, held.get_order())
-        {
-            self.bundles.remove_bundle(&command);
-            self.update_needed_blobs(now);
+        if let Some(command) = command {
+            let retired =
+                self.bundles.list_copies(command).filter(|held| self.is_retired(command, get_command(&held.bundle)));
+            for tag in Vec::from_iter(retired.map(|held| held.tag)) {
+                self.bundles.remove_bundle(command, tag);
+                self.update_needed_blobs(now);
+            }
         }
         self.record_change();
     }

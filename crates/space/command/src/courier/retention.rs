@@ -36,9 +36,10 @@ impl Courier {
     }
 
     /// An accepted software load stays wherever its image is still needed.
-    pub(super) fn is_retired(&self, command: CommandId, order: &CommandOrder) -> bool {
+    pub(super) fn is_retired(&self, command: CommandId, signed: &SignedCommand) -> bool {
+        let order = &signed.order;
         let is_load = matches!(order.action, CommandAction::SoftwareLoad { .. });
-        let kind = self.find_kind(order.satellite, command);
+        let kind = self.find_copy_kind(command, signed);
         kind.is_some_and(|kind| kind.is_terminal() || (!is_load && self.is_retiring(order.satellite, kind)))
     }
 
@@ -50,10 +51,14 @@ impl Courier {
 
     pub(super) fn verify_bundles(&mut self) {
         let (verifier, root) = (&self.config.verifier, &self.root);
-        self.bundles.retain_bundles(|command, held| {
+        let has_dropped_bundle = self.bundles.retain_bundles(|command, held| {
             let result = held.bundle.verify(verifier, root);
             result.inspect_err(|error| tracing::info!(%command, %error, "dropped a command")).is_ok()
         });
+        // A dropped bundle may have made this node ignore a copy with other signers, or from another log.
+        if has_dropped_bundle {
+            self.events.push_back(Event::BundlesDropped);
+        }
     }
 
     /// Rebuilds the store of each other satellite in which a report no longer verifies under that satellite's last key.
@@ -102,8 +107,8 @@ impl Courier {
 
     /// A full store refuses bundles, and a clock that is ahead expires them. Asks for them again once that has ended.
     fn request_dropped_bundles(&mut self, has_clock_stepped_back: bool) {
-        let bundles = self.bundles.get_bundles();
-        let has_free_space = self.commands_at_overflow.iter().flatten().any(|command| !bundles.contains_key(command));
+        let has_free_space =
+            self.commands_at_overflow.iter().flatten().any(|command| self.bundles.find_bundle(*command).is_none());
         if has_free_space || has_clock_stepped_back {
             self.commands_at_overflow = None;
             self.events.push_back(Event::BundlesDropped);
@@ -115,7 +120,7 @@ impl Courier {
         if !self.config.node.is_center() {
             return;
         }
-        for (&command, held) in self.bundles.get_bundles_mut() {
+        for (&command, held) in self.bundles.list_entries_mut() {
             let (order, share) = (held.get_order(), held.get_share());
             let mut stores = StoreId::for_all_keys(order.satellite).into_iter().filter_map(|id| self.reports.get(&id));
             let has_outcome = stores.any(|store| store.list_command_reports(command).next().is_some());
@@ -131,20 +136,20 @@ impl Courier {
 
     /// After a step back of this node's clock, moves the arrival times of bundles to `now`, so that they become overdue.
     fn clamp_bundle_times(&mut self, now: MissionTime) {
-        for (_, held) in self.bundles.get_bundles_mut().filter(|(_, held)| held.received_at > now) {
+        for (_, held) in self.bundles.list_entries_mut().filter(|(_, held)| held.received_at > now) {
             (held.received_at, self.is_dirty) = (now, true);
         }
     }
 
     /// Selects images round-robin by set of signers. By operator, two signers would get two shares by swapping roles.
     pub(super) fn update_needed_blobs(&mut self, now: MissionTime) {
-        let (node, bundles) = (self.config.node, self.bundles.get_bundles());
-        let mut loads: Vec<_> = (bundles.iter())
+        let node = self.config.node;
+        let mut loads: Vec<_> = (self.bundles.list_entries())
             .filter(|(_, held)| held.get_image().is_some() && now <= held.get_order().not_after)
             .filter(|(_, held)| node.is_center() || held.get_order().satellite == node || is_overdue(now, held))
             .collect();
         loads.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
-        self.load_signers.retain(|command, _| bundles.contains_key(command));
+        self.load_signers.retain(|command, _| self.bundles.find_bundle(*command).is_some());
         for (command, held) in &loads {
             self.load_signers.entry(**command).or_insert_with(|| {
                 let signed = held.bundle.get_command().expect("a held bundle holds a command");

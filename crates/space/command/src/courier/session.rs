@@ -4,7 +4,7 @@ use super::bundles::{HeldBundle, Priority};
 use super::queue::{Item, Rank, SendQueue};
 use super::routing::CarrierRoutes;
 use super::{Courier, Event, ForwardedReport, Message, Routing, Tag, is_overdue};
-use crate::gate::get_order;
+use crate::gate::get_command;
 use crate::{Blob, CHUNK_BYTES, HOUR_MS};
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -289,7 +289,7 @@ impl Courier {
     }
 
     fn create_inventory(&self, now: MissionTime, peer: NodeId, kind: SessionKind) -> Message {
-        let bundle_tags = self.bundles.get_bundles().values().map(|held| held.tag);
+        let bundle_tags = self.bundles.list_bundles().map(|held| held.tag);
         let tags = bundle_tags.chain(self.list_report_tags(now, peer));
         Message::Inventory {
             tags: tags.take(kind.get_max_tag_count()).collect(),
@@ -304,7 +304,7 @@ impl Courier {
             SessionKind::Wan => session.known.contains(&tag),
             SessionKind::OneWayPass => false,
         });
-        let mut candidates: Vec<_> = (self.bundles.get_bundles().iter())
+        let mut candidates: Vec<_> = (self.bundles.list_entries())
             .filter(|(command, held)| !session.known.contains(&held.tag) && !cancelled.contains(command))
             .filter(|(_, held)| self.is_repetition_due(peer, session, held.received_at))
             .map(|(command, held)| (*command, held.clone()))
@@ -321,7 +321,7 @@ impl Courier {
                 (priority, true) => Rank::DirectBundle(priority),
                 (priority, false) => Rank::CarriedBundle(priority),
             };
-            items.push((rank, Item::Bundle { command, operator: held.operator, bundle: held.bundle }));
+            items.push((rank, Item::Bundle { command, tag: held.tag, operator: held.operator, bundle: held.bundle }));
         }
         let is_repetition_due = |received_at| self.is_repetition_due(peer, session, received_at);
         items.extend(self.list_report_items(now, peer, session.kind, &session.known, is_repetition_due));
@@ -349,7 +349,7 @@ impl Courier {
         let (node, target) = (self.config.node, held.get_order().satellite);
         let is_unloggable = peer.is_satellite() && self.exhausted_shares.contains(&held.get_share());
         let is_own_cancellation = target == peer && held.get_order().compute_cancelled_id().is_some();
-        if is_unloggable || (self.is_retired_peer(peer) && !is_own_cancellation) {
+        if is_unloggable || self.lacks_authority(held) || (self.is_retired_peer(peer) && !is_own_cancellation) {
             return false;
         }
         if target == peer || session.kind == SessionKind::Wan {
@@ -358,7 +358,7 @@ impl Courier {
             return !(is_budgeted && session.remaining_pass_bytes == 0 && is_overdue(now, held));
         }
         // An accepted software load still travels, because it entitles carriers to the image.
-        let is_accepted = self.find_kind(target, command).is_some();
+        let is_accepted = self.find_copy_kind(command, get_command(&held.bundle)).is_some();
         if target == node || is_accepted {
             return held.get_image().is_some() && is_overdue(now, held);
         }
@@ -382,7 +382,7 @@ impl Courier {
 
     /// Without requests, continues with each blob that the peer may need, where the last one-way pass stopped.
     fn infer_blob_requests(&self, peer: NodeId, session: &mut Session) {
-        let loads = self.bundles.get_bundles().values().filter(|held| held.get_order().satellite == peer);
+        let loads = self.bundles.list_bundles().filter(|held| held.get_order().satellite == peer);
         let plan = Some(self.root.registry.contact_plan).filter(|plan| *plan != self.config.plan_id);
         let images = loads.filter_map(|held| Some((held.get_image()?, held.received_at)));
         for (id, received_at) in images.chain(plan.map(|plan| (plan, MissionTime::ZERO))) {
@@ -399,8 +399,8 @@ impl Courier {
         let (mut bundles, mut reports, mut inclusions) = (Vec::new(), Vec::new(), Vec::new());
         for item in &items {
             match item {
-                Item::Bundle { command, bundle, .. } => {
-                    session.known.insert(Tag::from_command(get_order(bundle).satellite, *command));
+                Item::Bundle { command, tag, bundle, .. } => {
+                    session.known.insert(*tag);
                     if self.config.node.is_center() && peer.is_satellite() {
                         let event = DeliveryEvent::Uplinked { satellite: peer };
                         let delivery = Delivery { command: *command, event, time: now };

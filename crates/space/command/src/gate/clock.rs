@@ -5,7 +5,7 @@
 //! of the satellite's own clock is a correction, and they can delay a decision.
 
 use crate::HOUR_MS;
-use orbital_protocol::{MissionTime, NodeId};
+use orbital_protocol::{DEFAULT_TOLERANCE_MS, MissionTime, NodeId};
 use std::collections::BTreeMap;
 
 /// A step up to this size, such as a leap second, needs no agreement of peers.
@@ -16,8 +16,8 @@ const LINK_DELAY_MS: u64 = 5000;
 const PROCESSING_DELAY_WALL_MS: f64 = 500.0;
 /// A new report discards those that are older than this.
 const MAX_REPORT_AGE_MS: u64 = 24 * HOUR_MS;
-/// Without a gateway, this many satellites must agree.
-pub const MIN_SATELLITE_PEER_COUNT: usize = 2;
+/// A clock that reads more than this after the disk's last write may have jumped.
+const MAX_PLAUSIBLE_DOWNTIME_MS: u64 = HOUR_MS;
 
 /// The satellite's time and that of its peers, in ascending order. They are equal unless the clocks disagree.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,12 +26,14 @@ pub struct TimeBounds {
     pub latest: MissionTime,
 }
 
+#[derive(Debug, Clone)]
 struct ClockReport {
     boot_time_ms: i128,
     uptime_ms: u64,
     is_fresh: bool,
 }
 
+#[derive(Debug, Clone)]
 pub struct GateClock {
     reading: MissionTime,
     uptime_ms: u64,
@@ -39,12 +41,18 @@ pub struct GateClock {
     boot_time_ms: i128,
     margin_ms: u64,
     reports: BTreeMap<NodeId, ClockReport>,
-    /// The median of `reports`.
+    /// See [`Self::compute_peer_boot_time_ms`].
     peer_boot_time_ms: Option<i128>,
+    /// The clock has agreed with the last write of a current disk, or with its peers.
+    is_plausible: bool,
+    /// The last uptime without [`Self::has_valid_bounds`].
+    resume_uptime_ms: u64,
 }
 
 impl GateClock {
-    pub fn new(reading: MissionTime, clock_speed: f64) -> Self {
+    /// `last_write_time` is absent unless the disk is current.
+    pub fn new(reading: MissionTime, clock_speed: f64, last_write_time: Option<MissionTime>) -> Self {
+        let downtime_ms = last_write_time.and_then(|time| reading.0.checked_sub(time.0));
         Self {
             reading,
             uptime_ms: 0,
@@ -52,34 +60,42 @@ impl GateClock {
             margin_ms: LINK_DELAY_MS + (PROCESSING_DELAY_WALL_MS * clock_speed) as u64,
             reports: BTreeMap::new(),
             peer_boot_time_ms: None,
+            resume_uptime_ms: 0,
+            is_plausible: downtime_ms.is_some_and(|downtime_ms| downtime_ms <= MAX_PLAUSIBLE_DOWNTIME_MS),
         }
     }
 
     /// Returns whether the gate's time has stepped.
     pub fn handle_reading(&mut self, reading: MissionTime, uptime_ms: u64) -> bool {
-        (self.reading, self.uptime_ms) = (reading, uptime_ms);
+        self.reading = reading;
+        self.uptime_ms = uptime_ms;
+        if !self.has_valid_bounds() {
+            self.resume_uptime_ms = uptime_ms;
+        }
         let boot_time_ms = self.compute_boot_time_ms(reading);
         let step_ms = boot_time_ms - self.boot_time_ms;
-        if step_ms.unsigned_abs() > MAX_UNCHECKED_STEP_MS {
-            let is_nearer = |peer_ms: i128| peer_ms.abs_diff(boot_time_ms) < peer_ms.abs_diff(self.boot_time_ms);
-            if !self.peer_boot_time_ms.is_some_and(is_nearer) {
-                return false;
-            }
-            tracing::info!(%step_ms, "the gate follows a step of the clock toward the time of its peers");
+        if step_ms.unsigned_abs() <= MAX_UNCHECKED_STEP_MS {
+            self.boot_time_ms = boot_time_ms;
+            return step_ms != 0;
         }
+        if !self.is_correction(boot_time_ms) {
+            return false;
+        }
+        tracing::info!(%step_ms, "the gate follows a step of the clock toward the time of its peers");
         self.boot_time_ms = boot_time_ms;
-        step_ms != 0
+        self.update_peer_time();
+        true
     }
 
     /// A report that is not fresh may be a recording, so it is only a lower bound on the peer's time.
     pub fn handle_report(&mut self, peer: NodeId, time: MissionTime, is_fresh: bool) {
         let report = ClockReport { boot_time_ms: self.compute_boot_time_ms(time), uptime_ms: self.uptime_ms, is_fresh };
         self.reports.retain(|_, other| report.uptime_ms.saturating_sub(other.uptime_ms) <= MAX_REPORT_AGE_MS);
-        if is_fresh || self.reports.get(&peer).is_none_or(|previous| previous.boot_time_ms <= report.boot_time_ms) {
+        let is_later = |previous: &ClockReport| report.boot_time_ms - previous.boot_time_ms > self.margin_ms.into();
+        if is_fresh || self.reports.get(&peer).is_none_or(is_later) {
             self.reports.insert(peer, report);
         }
-        self.peer_boot_time_ms = (self.compute_median_ms(NodeId::is_center, 1))
-            .or_else(|| self.compute_median_ms(NodeId::is_satellite, MIN_SATELLITE_PEER_COUNT));
+        self.update_peer_time();
         self.handle_reading(self.reading, self.uptime_ms);
     }
 
@@ -95,13 +111,21 @@ impl GateClock {
         self.get_bounds_at(0)
     }
 
-    pub fn get_uptime_ms(&self) -> u64 {
-        self.uptime_ms
+    /// Returns the time until which the satellite was off or did not know the time.
+    pub fn get_resume_time(&self) -> MissionTime {
+        self.get_bounds_at(self.resume_uptime_ms).latest
     }
 
-    /// Returns the mission time that a peer's message may need to arrive.
-    pub fn get_margin_ms(&self) -> u64 {
-        self.margin_ms
+    /// Returns whether there is evidence that the true time is within [`Self::get_bounds`].
+    pub fn has_valid_bounds(&self) -> bool {
+        self.is_plausible || self.has_peer_time()
+    }
+
+    /// Returns the time if the next boot may judge its clock by it.
+    pub fn get_undisputed_time(&self) -> Option<MissionTime> {
+        let bounds = self.get_bounds();
+        let is_disputed = bounds.latest.get_ms_since(bounds.earliest) > DEFAULT_TOLERANCE_MS;
+        (self.has_valid_bounds() && !is_disputed).then(|| self.get_time())
     }
 
     pub fn has_peer_time(&self) -> bool {
@@ -115,25 +139,64 @@ impl GateClock {
 
     fn get_bounds_at(&self, uptime_ms: u64) -> TimeBounds {
         let own_ms = self.boot_time_ms;
-        let peer_ms = self.peer_boot_time_ms.filter(|peer_ms| peer_ms.abs_diff(own_ms) > self.margin_ms.into());
+        let peer_ms = self.peer_boot_time_ms.filter(|peer_ms| !self.is_within_margin(*peer_ms, own_ms));
         let [own, peer] = [own_ms, peer_ms.unwrap_or(own_ms)].map(|ms| convert_to_time(ms + i128::from(uptime_ms)));
         TimeBounds { earliest: own.min(peer), latest: own.max(peer) }
     }
 
-    /// The satellite's own clock breaks a tie. A report that may be a recording counts as at least the earliest fresh one.
-    fn compute_median_ms(&self, is_included: fn(NodeId) -> bool, min_count: usize) -> Option<i128> {
-        let reports = self.reports.iter().filter(|(peer, _)| is_included(**peer));
-        let fresh_reports = reports.clone().filter(|(_, report)| report.is_fresh);
-        let floor_ms = fresh_reports.map(|(_, report)| report.boot_time_ms).min().unwrap_or(i128::MIN);
-        let mut times_ms: Vec<_> = reports.map(|(_, report)| report.boot_time_ms.max(floor_ms)).collect();
-        times_ms.sort_unstable();
-        let count = times_ms.len();
-        (count >= min_count).then(|| self.boot_time_ms.clamp(times_ms[(count - 1) / 2], times_ms[count / 2]))
+    fn is_correction(&self, stepped_ms: i128) -> bool {
+        match self.peer_boot_time_ms {
+            Some(peer_ms) => peer_ms.abs_diff(stepped_ms) < peer_ms.abs_diff(self.boot_time_ms),
+            None => !self.is_plausible && self.compute_peer_boot_time_ms(stepped_ms).is_some(),
+        }
+    }
+
+    fn update_peer_time(&mut self) {
+        self.peer_boot_time_ms = self.compute_peer_boot_time_ms(self.boot_time_ms);
+        self.is_plausible |=
+            self.peer_boot_time_ms.is_some_and(|peer_ms| self.is_within_margin(peer_ms, self.boot_time_ms));
+    }
+
+    /// Returns the median of all peers, in which `own_ms` breaks a tie, so that no single peer outvotes two other clocks.
+    fn compute_peer_boot_time_ms(&self, own_ms: i128) -> Option<i128> {
+        // A recording never competes with live peers, and one that is behind says nothing about the time.
+        let fresh_reports = self.reports.iter().filter(|(_, report)| report.is_fresh);
+        let has_live_quorum = is_peer_quorum(fresh_reports.map(|(peer, _)| *peer));
+        let min_recorded_ms = own_ms - i128::from(self.margin_ms);
+        let votes = (self.reports.iter())
+            .filter(|(_, report)| report.is_fresh || (!has_live_quorum && report.boot_time_ms >= min_recorded_ms))
+            .map(|(peer, report)| (*peer, report.boot_time_ms));
+        let median_ms = compute_median_ms(votes.clone(), own_ms, 1)?;
+        // One satellite can confirm the clock, but not dispute it.
+        if !is_peer_quorum(votes.clone().map(|(peer, _)| peer)) {
+            return self.is_within_margin(median_ms, own_ms).then_some(median_ms);
+        }
+        // Satellites can share a faulty time source, so they do not outvote several gateways.
+        match compute_median_ms(votes.filter(|(peer, _)| peer.is_center()), own_ms, 2) {
+            Some(gateway_ms) if gateway_ms.abs_diff(own_ms) > median_ms.abs_diff(own_ms) => Some(gateway_ms),
+            _ => Some(median_ms),
+        }
+    }
+
+    fn is_within_margin(&self, left_ms: i128, right_ms: i128) -> bool {
+        left_ms.abs_diff(right_ms) <= self.margin_ms.into()
     }
 
     fn compute_boot_time_ms(&self, time: MissionTime) -> i128 {
         i128::from(time.0) - i128::from(self.uptime_ms)
     }
+}
+
+/// Returns whether the distinct `peers` include a gateway or two satellites.
+pub fn is_peer_quorum(peers: impl Iterator<Item = NodeId>) -> bool {
+    peers.enumerate().any(|(index, peer)| index > 0 || peer.is_center())
+}
+
+fn compute_median_ms(votes: impl Iterator<Item = (NodeId, i128)>, own_ms: i128, min_count: usize) -> Option<i128> {
+    let mut times_ms: Vec<_> = votes.map(|(_, time_ms)| time_ms).collect();
+    times_ms.sort_unstable();
+    let count = times_ms.len();
+    (count >= min_count).then(|| own_ms.clamp(times_ms[(count - 1) / 2], times_ms[count / 2]))
 }
 
 fn convert_to_time(time_ms: i128) -> MissionTime {

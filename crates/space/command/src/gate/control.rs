@@ -1,11 +1,41 @@
 //! Cancellations and confirmations. They are idempotent and act on arrival, so no restart or clock delays them.
+//!
+//! Any operator can sign a copy of such an order, and all copies have one identifier. An outcome ends them all, so no
+//! outcome depends on who has signed: a copy without authority has no effect, and another copy replaces it.
 
 use super::decision::Decision;
-use super::state::{Record, Stage, get_command, get_order};
-use super::{Gate, GateInputs};
+use super::state::{Stage, get_command, get_order};
+use super::{Gate, GateInputs, Hold};
+use crate::HOUR_MS;
 use orbital_protocol::*;
 
+/// A valid cancellation waits this long for a command whose record an old disk may have lost.
+pub(super) const TARGET_TIMEOUT_MS: u64 = HOUR_MS;
+
+/// Whether the signers of one copy of a cancellation or confirmation may decide about its target.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Authority {
+    Insufficient,
+    /// It depends on the target, which is not pending.
+    Unknown,
+    Sufficient,
+}
+
 impl Gate {
+    pub(super) fn check_authority(&self, root: &RootState, bundle: &CommandBundle) -> Authority {
+        if !self.is_still_authorized(root, bundle) {
+            return Authority::Insufficient;
+        }
+        let signed = get_command(bundle);
+        let target = signed.order.compute_target_id().and_then(|target| self.state.get_pending_bundle(&target));
+        let target = target.map(|bundle| get_command(bundle));
+        match (signed.has_authority_over(target, self.config.verifier.get_context(), &root.registry), target) {
+            (true, _) => Authority::Sufficient,
+            (false, None) => Authority::Unknown,
+            (false, Some(_)) => Authority::Insufficient,
+        }
+    }
+
     /// Applies the pending cancellation or confirmation `command`. Returns its outcome, or `None` if it must wait.
     pub(super) fn apply_control_order(
         &mut self,
@@ -13,81 +43,79 @@ impl Gate {
         command: CommandId,
         bundle: &CommandBundle,
     ) -> Option<OutcomeKind> {
-        let (signed, bounds, registry) = (get_command(bundle), self.clock.get_bounds(), &inputs.root.registry);
-        let order = &signed.order;
-        let has_expired = self.clock.has_peer_time() && bounds.earliest > order.not_after;
-        if order.incarnation != inputs.root.get_incarnation(self.config.satellite) {
-            // A recovery command runs in any incarnation, so its cancellation applies in any.
-            match order.compute_cancelled_id().map(|target| self.state.get_stage(&target)) {
-                Some(Some(Stage::Pending { bundle, .. })) if registry.is_recovery_order(get_order(bundle)) => {}
-                Some(None) if !has_expired => return None,
-                _ => return Some(OutcomeKind::WrongIncarnation),
-            }
-        }
+        let order = get_order(bundle);
+        let bounds = self.clock.get_bounds();
         let is_due = order.execute_at.is_none_or(|time| time <= bounds.latest);
         let kind = match (self.check_predecessor(order), &order.action) {
             (Some(Decision::Refuse(kind)), _) => Some(kind),
-            (None, CommandAction::Cancel { .. }) if is_due => self.apply_cancellation(registry, command, signed),
+            (None, CommandAction::Cancel { .. }) if is_due => self.apply_cancellation(inputs.root, command, bundle),
             (None, CommandAction::Confirm { boot, .. }) if *boot != self.config.boot => Some(OutcomeKind::WrongBoot),
-            (None, CommandAction::Confirm { .. }) if is_due => self.apply_confirmation(registry, signed),
+            (None, CommandAction::Confirm { .. }) if is_due => self.apply_confirmation(inputs.root, bundle),
             _ => None,
         };
+        let has_expired = self.clock.has_peer_time() && bounds.earliest > order.not_after;
         kind.or(has_expired.then_some(OutcomeKind::Expired))
     }
 
     fn apply_cancellation(
         &mut self,
-        registry: &Registry,
+        root: &RootState,
         command: CommandId,
-        cancellation: &SignedCommand,
+        bundle: &CommandBundle,
     ) -> Option<OutcomeKind> {
-        let (target, context) = (cancellation.order.compute_cancelled_id()?, self.config.verifier.get_context());
-        match self.state.get_stage(&target) {
-            Some(Stage::Pending { bundle, .. }) => {
-                if !cancellation.may_cancel(get_command(bundle), context, registry) {
-                    return Some(OutcomeKind::Unauthorized);
-                }
-                self.refuse_command(target, OutcomeKind::Cancelled);
+        let order = get_order(bundle);
+        let target = order.compute_cancelled_id()?;
+        if !matches!(self.state.get_stage(&target), Some(Stage::Started | Stage::Finished { .. })) {
+            if self.check_authority(root, bundle) != Authority::Sufficient {
+                return None;
             }
-            None => {
-                // Only the command itself can show its class, its signers, and whether an earlier boot could have run
-                // it. A waiting cancellation is applied before its command can start.
-                let is_decidable = cancellation.may_cancel_unseen(context, registry)
-                    && cancellation.order.not_before >= self.get_completeness_time();
-                if !is_decidable {
-                    return None;
-                }
+            // The target is blocked in any incarnation, because a recovery command would run in any.
+            let is_obsolete = order.incarnation < root.get_incarnation(self.config.satellite);
+            let kind = if is_obsolete { OutcomeKind::WrongIncarnation } else { OutcomeKind::Cancelled };
+            if self.has_record(&target) {
+                self.refuse_command(target, kind);
+            } else {
+                let kind = self.select_unseen_target_outcome(command, order, kind)?;
                 // The target has the same `not_after` as its cancellation, so it is blocked for its whole window.
                 self.insert_record(target, self.state.records[&command].clone());
-                self.finish_command(target, OutcomeKind::Cancelled);
+                self.finish_command(target, kind);
             }
-            Some(Stage::Started | Stage::Finished { .. }) => {}
         }
         Some(match self.state.records[&target].stage {
             Stage::Started
             | Stage::Finished { kind: OutcomeKind::Executed | OutcomeKind::Forwarded | OutcomeKind::Failed, .. } => {
                 OutcomeKind::CancelledTooLate
             }
-            Stage::Finished { kind, .. } if kind.is_effect_unknown() => OutcomeKind::EffectUnknown,
+            Stage::Finished { kind, .. } if kind.is_effect_unknown() => kind,
             Stage::Finished { .. } => OutcomeKind::Executed,
             Stage::Pending { .. } => unreachable!("command {target} is pending after its cancellation"),
         })
     }
 
-    fn apply_confirmation(&mut self, registry: &Registry, confirmation: &SignedCommand) -> Option<OutcomeKind> {
-        let target = confirmation.order.compute_confirmed_id()?;
-        let record = self.state.records.get(&target)?;
-        let Some(bundle) = record.get_pending_bundle() else { return Some(OutcomeKind::Expired) };
-        let has_two_signers = confirmation.has_two_signers(self.config.verifier.get_context(), registry);
-        if get_order(bundle).needs_two_signers(registry) && !has_two_signers {
-            return Some(OutcomeKind::Unauthorized);
+    /// Only the target itself can show that no boot whose records are lost could have run it. It may never arrive.
+    fn select_unseen_target_outcome(
+        &self,
+        cancellation: CommandId,
+        order: &CommandOrder,
+        refusal: OutcomeKind,
+    ) -> Option<OutcomeKind> {
+        if refusal.is_effect_unknown() || self.get_completeness_time().is_some_and(|time| time <= order.not_before) {
+            return Some(refusal);
         }
-        // If the command still has to wait, it is reported as accepted again.
-        self.insert_record(
-            target,
-            Record { stage: Stage::Pending { bundle: bundle.clone(), accepted_at: None }, ..*record },
-        );
-        self.confirmed_commands.insert(target);
+        let deadline = self.state.records[&cancellation].get_acceptance_time()?.add_ms(TARGET_TIMEOUT_MS);
+        (self.clock.get_time() >= deadline).then_some(OutcomeKind::EffectUnknown)
+    }
+
+    fn apply_confirmation(&mut self, root: &RootState, confirmation: &CommandBundle) -> Option<OutcomeKind> {
+        let target = get_order(confirmation).compute_confirmed_id()?;
+        if self.state.records.get(&target)?.get_pending_bundle().is_none() {
+            return Some(OutcomeKind::Expired);
+        }
+        if self.check_authority(root, confirmation) != Authority::Sufficient {
+            return None;
+        }
+        self.holds.insert(target, Hold::Released);
+        self.report_acceptance(target);
         Some(OutcomeKind::Executed)
     }
 }

@@ -1,34 +1,24 @@
 //! The rules for when a command starts, waits, is held or is refused. Nothing here changes the gate.
 
-use super::state::{Stage, get_issue_time, get_order};
-use super::{Gate, GateInputs};
-use crate::HOUR_MS;
+use super::disk::DiskStatus;
+use super::state::{Stage, get_creation_time, get_issue_time, get_order};
+use super::{Gate, GateInputs, Hold};
 use crate::courier::Tag;
 use orbital_protocol::*;
-
-/// A start counts as a restart if the disk was written at most this long before it, and otherwise as an outage.
-const MAX_RESTART_GAP_MS: u64 = HOUR_MS;
 
 /// What to do with a pending command now.
 pub(super) enum Decision {
     /// Wait, and report the command as accepted.
     Wait,
-    /// Wait, and report nothing: peers may yet return an earlier outcome of the command.
+    /// Wait, and report nothing: peers may yet return an earlier outcome of the command, or a new incarnation.
     Defer,
-    Hold(HoldCause),
+    /// Wait for a confirmation, and report that.
+    Hold,
     Refuse(OutcomeKind),
     Start {
         image: Option<Vec<u8>>,
         max_delay_ms: u64,
     },
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum HoldCause {
-    /// An earlier boot could have run the command. Only a confirmation releases it.
-    PossibleExecution,
-    /// An earlier boot could have applied its cancellation. The attestations of all gateways release it too.
-    MissingAttestation,
 }
 
 impl Gate {
@@ -38,7 +28,8 @@ impl Gate {
         command: CommandId,
         bundle: &CommandBundle,
     ) -> Decision {
-        let (order, bounds) = (get_order(bundle), self.clock.get_bounds());
+        let order = get_order(bundle);
+        let bounds = self.clock.get_bounds();
         let is_recovery = inputs.root.registry.is_recovery_order(order);
         let obstacle = if is_recovery {
             self.check_recovery_window(order)
@@ -83,25 +74,38 @@ impl Gate {
         }
     }
 
-    /// Returns the time after which no start of a command can be missing from the records.
-    pub(super) fn get_completeness_time(&self) -> MissionTime {
+    /// Returns the time after which no start or cancellation can be missing from the records, once that is known.
+    pub(super) fn get_completeness_time(&self) -> Option<MissionTime> {
         let boot_time = self.clock.get_boot_bounds().latest;
-        self.proven_complete_after.map_or(boot_time, |time| time.min(boot_time))
+        match self.disk_status {
+            // The stored time may come from a clock that was ahead.
+            DiskStatus::Current { complete_after } if self.clock.has_peer_time() => Some(complete_after.min(boot_time)),
+            DiskStatus::Current { complete_after } => Some(complete_after),
+            DiskStatus::Old => self.clock.has_valid_bounds().then_some(boot_time),
+        }
     }
 
-    /// Returns whether an earlier boot could have run the pending `command` without leaving a record on this disk.
+    /// Returns whether an earlier boot could have run `command` without leaving a record on this disk.
     pub(super) fn may_have_run(&self, command: CommandId) -> bool {
+        self.get_completeness_time().is_none_or(|time| self.get_runnable_time(command) <= time)
+    }
+
+    /// Returns the time before which no boot can have started `command`, by its own times and its predecessor's.
+    pub(super) fn get_runnable_time(&self, command: CommandId) -> MissionTime {
         let record = &self.state.records[&command];
         let predecessor = record.get_pending_bundle().and_then(|bundle| get_order(bundle).predecessor);
-        let runnable_from = record.runnable_from.max(self.get_runnable_time(predecessor));
-        runnable_from <= self.get_completeness_time()
-            || matches!(self.holds.get(&command), Some((_, HoldCause::PossibleExecution)))
+        let predecessor = predecessor.and_then(|predecessor| self.state.records.get(&predecessor));
+        record.runnable_from.max(predecessor.unwrap_or(record).runnable_from)
     }
 
-    pub(super) fn get_runnable_time(&self, command: Option<CommandId>) -> MissionTime {
-        command
-            .and_then(|command| self.state.records.get(&command))
-            .map_or(MissionTime::ZERO, |record| record.runnable_from)
+    /// Returns whether a boot whose records are lost could have run or cancelled `command`.
+    fn needs_confirmation(&self, command: CommandId, bundle: &CommandBundle) -> bool {
+        let time = self.get_completeness_time().unwrap_or(self.clock.get_boot_bounds().latest);
+        match self.holds.get(&command) {
+            Some(Hold::Released) => false,
+            Some(Hold::Since(_)) => true,
+            None => get_creation_time(bundle) < time || self.state.records[&command].runnable_from <= time,
+        }
     }
 
     /// A command starts only if both time bounds are inside its window, and is refused only if both are past it.
@@ -111,40 +115,35 @@ impl Gate {
         command: CommandId,
         bundle: &CommandBundle,
     ) -> Option<Decision> {
-        let (order, bounds) = (get_order(bundle), self.clock.get_bounds());
-        let may_have_run = self.may_have_run(command);
-        if may_have_run && !inputs.has_returned_outcomes && !self.has_had_one_way_pass {
+        let order = get_order(bundle);
+        let bounds = self.clock.get_bounds();
+        let is_overdue = self.get_runnable_time(command) < self.clock.get_resume_time();
+        let needs_confirmation = self.needs_confirmation(command, bundle);
+        let awaits_outcomes =
+            (is_overdue || needs_confirmation) && !inputs.has_returned_outcomes && !self.has_had_one_way_pass;
+        let refusal = if order.incarnation != inputs.root.get_incarnation(self.config.satellite) {
+            Some(OutcomeKind::WrongIncarnation)
+        } else if self.clock.has_valid_bounds() && bounds.earliest > order.get_start_deadline() {
+            Some(if order.execute_at.is_some() { OutcomeKind::Missed } else { OutcomeKind::Expired })
+        } else {
+            None
+        };
+        if let Some(kind) = refusal {
+            return Some(if awaits_outcomes { Decision::Defer } else { Decision::Refuse(kind) });
+        }
+        if inputs.is_suspended || (is_overdue && awaits_outcomes) {
             return Some(Decision::Defer);
         }
-        if order.incarnation != inputs.root.get_incarnation(self.config.satellite) {
-            return Some(Decision::Refuse(OutcomeKind::WrongIncarnation));
+        if needs_confirmation {
+            return Some(Decision::Hold);
         }
-        if bounds.earliest > order.get_start_deadline() && (self.is_restart() || self.clock.has_peer_time()) {
-            let kind = if order.execute_at.is_some() { OutcomeKind::Missed } else { OutcomeKind::Expired };
-            return Some(Decision::Refuse(kind));
-        }
-        if inputs.is_suspended {
-            return Some(Decision::Defer);
-        }
-        let is_clock_behind_disk = !self.clock.has_peer_time() && bounds.latest < self.disk_time;
-        let start_time = order.get_start_time().max(get_issue_time(bundle));
-        let is_due =
-            !is_clock_behind_disk && bounds.earliest >= start_time && bounds.latest <= order.get_start_deadline();
-        // The hold precedes the command's time, so that operators can still confirm it.
-        let lacks_attestation = self.needs_catch_up(command, bundle) && self.lacks_attestation(command, bundle);
-        if lacks_attestation && self.clock.get_uptime_ms() >= self.attestation_deadline_ms {
-            return Some(Decision::Hold(HoldCause::MissingAttestation));
-        }
-        if !is_due {
-            return Some(Decision::Wait);
-        }
-        if self.confirmed_commands.contains(&command) {
-            return None;
-        }
-        if may_have_run {
-            return Some(Decision::Hold(HoldCause::PossibleExecution));
-        }
-        self.needs_catch_up(command, bundle).then_some(Decision::Wait)
+        let is_due = self.clock.has_valid_bounds()
+            && bounds.earliest >= order.get_start_time().max(get_issue_time(bundle))
+            && bounds.latest <= order.get_start_deadline();
+        // While the gate could start nothing, operators may have cancelled an overdue command or revoked its signers.
+        let needs_catch_up =
+            is_overdue && !self.catch_up.is_complete_for(Tag::from_command(self.config.satellite, command));
+        (!is_due || needs_catch_up).then_some(Decision::Wait)
     }
 
     /// The satellite's clock alone never stops a recovery command, which may be the one that sets that clock.
@@ -154,63 +153,5 @@ impl Gate {
             return Some(Decision::Refuse(OutcomeKind::Expired));
         }
         (bounds.latest < order.not_before).then_some(Decision::Wait)
-    }
-
-    /// During an outage, or while a command was overdue, operators may have cancelled it or revoked its signers. Even a
-    /// recent disk may be older than a cancellation that peers report.
-    fn needs_catch_up(&self, command: CommandId, bundle: &CommandBundle) -> bool {
-        let boot_time = self.clock.get_boot_bounds().latest;
-        let tag = Tag::from_command(self.config.satellite, command);
-        let may_lack_cancellation = !self.is_restart()
-            || self.state.records[&command].runnable_from <= boot_time
-            || self.catch_up.is_reported_cancelled(tag);
-        get_issue_time(bundle) < boot_time && may_lack_cancellation && !self.is_caught_up_for(tag, bundle)
-    }
-
-    /// Returns whether peers roughly confirm the clock, and know no cancellation of any pending command.
-    pub(super) fn has_caught_up(&self) -> bool {
-        let bounds = self.clock.get_bounds();
-        self.clock.has_peer_time()
-            && bounds.latest.get_ms_since(bounds.earliest) <= MAX_RESTART_GAP_MS
-            && self.list_tagged_bundles().all(|(tag, bundle)| self.is_caught_up_for(tag, bundle))
-    }
-
-    /// Returns whether peers report a cancellation of a pending command, and no others exclude it.
-    pub(super) fn lacks_reported_cancellation(&self) -> bool {
-        self.list_tagged_bundles()
-            .any(|(tag, bundle)| self.catch_up.is_reported_cancelled(tag) && !self.is_caught_up_for(tag, bundle))
-    }
-
-    /// A peer may know no cancellation only because it is partitioned. For a root-final command from before this boot,
-    /// and so for every such hazardous one, the peer must be synchronized with the command's center.
-    fn is_caught_up_for(&self, tag: Tag, bundle: &CommandBundle) -> bool {
-        let needs_center = matches!(bundle.finality, CommandFinality::RootFinal(_))
-            && get_issue_time(bundle) < self.clock.get_boot_bounds().latest;
-        self.catch_up.is_complete_for(tag)
-            && (!needs_center || self.catch_up.is_synchronized(bundle.get_checkpoint().log.center, tag))
-            && !self.lacks_attestation(get_order(bundle).compute_id(), bundle)
-    }
-
-    /// Returns whether an earlier boot could have applied a cancellation of `command` that this disk lacks, and some gateway
-    /// has not excluded that. A command that could have run needs a confirmation anyway.
-    fn lacks_attestation(&self, command: CommandId, bundle: &CommandBundle) -> bool {
-        get_issue_time(bundle) < self.get_completeness_time()
-            && !get_order(bundle).action.is_control()
-            && !self.may_have_run(command)
-            && !self.confirmed_commands.contains(&command)
-            && !self.catch_up.is_attested_by_all(Tag::from_command(self.config.satellite, command))
-    }
-
-    pub(super) fn list_tagged_bundles(&self) -> impl Iterator<Item = (Tag, &CommandBundle)> {
-        self.state.records.iter().filter_map(|(command, record)| {
-            let bundle: &CommandBundle = record.get_pending_bundle()?;
-            Some((Tag::from_command(self.config.satellite, *command), bundle))
-        })
-    }
-
-    /// Returns whether the disk was written shortly before this boot, which also shows that the clock has not jumped.
-    pub(super) fn is_restart(&self) -> bool {
-        let bounds = self.clock.get_boot_bounds();
-        !self.is_disk_stale && (self.disk_time..=self.disk_time.add_ms(MAX_RESTART_GAP_MS)).contains(&bounds.latest)
     }
 }

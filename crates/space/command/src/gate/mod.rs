@@ -4,35 +4,33 @@
 //! is created only from a bundle that verifies, so a forged or incomplete bundle leaves no trace that could block
 //! the genuine one. A command whose record may have been pruned is rejected, whatever the clock shows.
 //!
-//! The disk may be older than the last boot. A command that could have started before this boot is therefore held
-//! until operators confirm it, unless a monotonic counter proves that the disk is current. The clock may be wrong too;
-//! see [`clock`].
+//! The disk may be an old copy; see [`disk`]. A command that the missing records could have started or cancelled is held
+//! until operators confirm it. The clock may be wrong too; see [`clock`].
 
 mod catch_up;
 mod clock;
 mod control;
 mod decision;
+mod disk;
 mod state;
 
 pub use state::{GateState, GateStateV1};
 pub(crate) use state::{get_command, get_order};
 
-use crate::courier::{Attestation, Briefing};
+use crate::courier::Briefing;
 use crate::{Execution, ExecutionRequest, ExecutionResult};
 use catch_up::CatchUp;
 use clock::GateClock;
-use decision::{Decision, HoldCause};
+use control::{Authority, TARGET_TIMEOUT_MS};
+use decision::Decision;
+use disk::DiskStatus;
 use orbital_protocol::*;
-use state::{Category, Record, Stage, compute_runnable_time, get_issue_time};
-use std::collections::{BTreeMap, BTreeSet};
+use state::{Category, Record, Stage, compute_runnable_time, get_creation_time, get_issue_time};
+use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
-/// A gate writes its time this often, so that it can tell a restart from an outage, and bound what an old disk can lack.
+/// A gate writes its time this often, so that the next boot can tell whether its clock is plausible.
 const TIME_WRITE_INTERVAL_MS: u64 = 600_000;
-/// A command that lacks an attestation is held this long after the first briefing of a gateway.
-const ATTESTATION_TIMEOUT_MS: u64 = 60_000;
-/// Without a ground pass, it is held at this uptime.
-const GROUND_PASS_TIMEOUT_MS: u64 = 12 * crate::HOUR_MS;
 
 /// Why a bundle was ignored. The gate signs nothing and remembers nothing about it.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -47,10 +45,13 @@ pub enum GateError {
     TooEarly(MissionTime),
     #[error("the gate holds too many pending or unexpired commands of this class or operator")]
     Full,
+    #[error("the signers of this copy are not known to have authority over the command that it names")]
+    NoAuthority,
     #[error(transparent)]
     Command(#[from] CommandError),
 }
 
+#[derive(Clone)]
 pub struct GateConfig {
     pub satellite: NodeId,
     pub verifier: RootVerifier,
@@ -76,31 +77,34 @@ pub struct GateInputs<'a> {
 /// A state to make durable.
 pub struct GateWrite {
     pub state: GateState,
-    /// The monotonic counter must be incremented before the write. A crash between the two leaves a disk that counts as
-    /// old. In the opposite order, two different states could carry one value.
+    /// The monotonic counter must be incremented once `state` is durable.
     pub is_counter_increment_due: bool,
 }
 
-/// The caller must make the result of [`Gate::take_write`] durable before it sends an outcome or dispatches a request.
+/// What this boot has decided about a pending command's need for a confirmation.
+#[derive(Debug, Clone, Copy)]
+enum Hold {
+    Since(MissionTime),
+    /// Operators have confirmed the command, or a current disk shows it as accepted.
+    Released,
+}
+
+/// The caller must complete the result of [`Gate::take_write`], with its increment of the counter, before it sends an
+/// outcome or dispatches a request.
+#[derive(Clone)]
 pub struct Gate {
     config: GateConfig,
     state: GateState,
     clock: GateClock,
     catch_up: CatchUp,
-    /// [`GateState::written_at`] of the state that this boot found.
-    disk_time: MissionTime,
-    /// [`GateState::complete_after`] of that state, if the monotonic counter has proven it current.
-    proven_complete_after: Option<MissionTime>,
-    /// The monotonic counter has advanced since that state was written.
-    is_disk_stale: bool,
+    disk_status: DiskStatus,
+    /// The value of the monotonic counter.
+    counter: Option<u64>,
+    /// The gate decides nothing before the first write of a boot; see [`disk`].
+    is_first_write_due: bool,
     /// In such a pass no peer can return outcomes, so the gate does not wait for them.
     has_had_one_way_pass: bool,
-    /// The pending commands that this boot has reported as held, with the time of the report.
-    holds: BTreeMap<CommandId, (MissionTime, HoldCause)>,
-    /// The uptime from which a command that lacks an attestation is held.
-    attestation_deadline_ms: u64,
-    /// The pending commands that operators have confirmed for this boot.
-    confirmed_commands: BTreeSet<CommandId>,
+    holds: BTreeMap<CommandId, Hold>,
     /// The commands that the flight software remembers to have executed before this boot, with their times.
     past_executions: BTreeMap<CommandId, MissionTime>,
     has_changed_records: bool,
@@ -117,50 +121,59 @@ pub struct Gate {
 
 impl Gate {
     /// `now` is the clock's reading at an uptime of zero. `state` may be of any age.
-    pub fn new(now: MissionTime, config: GateConfig, state: GateState, counter: Option<u64>) -> Self {
-        let is_disk_current = counter.is_some() && counter == state.counter;
-        let is_disk_stale = counter.zip(state.counter).is_some_and(|(counter, written)| counter != written);
-        // The next start finds the counter equal to the disk's, and must still catch up.
-        let written_at = if is_disk_stale { MissionTime::ZERO } else { state.written_at };
+    pub fn new(now: MissionTime, config: GateConfig, mut state: GateState, counter: Option<u64>) -> Self {
+        let disk_status = DiskStatus::from_state(&state, counter);
+        if disk_status == DiskStatus::Old {
+            tracing::warn!(?counter, disk_counter = ?state.counter, "the disk may be old, so earlier commands are held");
+            state.revoke_acceptances(now);
+        }
+        let last_write_time = (disk_status != DiskStatus::Old).then_some(state.written_at);
+        let accepted_records =
+            state.records.iter().filter(|(_, record)| record.get_acceptance_time() >= Some(state.complete_after));
         Self {
-            clock: GateClock::new(now, config.clock_speed),
+            clock: GateClock::new(now, config.clock_speed, last_write_time),
             config,
             catch_up: CatchUp::default(),
-            disk_time: state.written_at,
-            proven_complete_after: is_disk_current.then_some(state.complete_after),
-            is_disk_stale,
-            state: GateState { counter, written_at, ..state },
+            disk_status,
+            counter,
+            is_first_write_due: true,
+            holds: accepted_records.map(|(command, _)| (*command, Hold::Released)).collect(),
+            state,
             has_had_one_way_pass: false,
-            holds: BTreeMap::new(),
-            attestation_deadline_ms: GROUND_PASS_TIMEOUT_MS,
-            confirmed_commands: BTreeSet::new(),
             past_executions: BTreeMap::new(),
             has_changed_records: false,
             poll_time: MissionTime::ZERO,
-            write_time: if counter.is_some() { MissionTime::ZERO } else { MissionTime::MAX },
+            write_time: MissionTime::ZERO,
             running_command: None,
             registry_hash: None,
             new_outcomes: Vec::new(),
         }
     }
 
-    /// See [`crate::FlightSoftware::list_past_executions`]. They change what the gate reports, never what it starts.
+    /// See [`crate::FlightSoftware::list_past_executions`].
     pub fn set_past_executions(&mut self, executions: Vec<(CommandId, MissionTime)>) {
         self.past_executions = executions.into_iter().collect();
     }
 
     /// Returns whether the monotonic counter has proven that no record is missing from the disk.
     pub fn is_disk_current(&self) -> bool {
-        self.proven_complete_after.is_some()
+        self.disk_status != DiskStatus::Old
     }
 
     /// At the start: returns a time before which every command that ran has an outcome on this disk.
     pub fn get_reported_disk_time(&self) -> MissionTime {
         let has_interrupted_command = self.state.records.values().any(|record| record.stage == Stage::Started);
-        if has_interrupted_command { MissionTime::ZERO } else { self.disk_time }
+        if has_interrupted_command { MissionTime::ZERO } else { self.state.written_at }
     }
 
-    pub fn has_record(&self, command: &CommandId) -> bool {
+    /// Returns whether [`Self::handle_bundle`] could admit `bundle`, which holds `command`.
+    pub fn is_new_bundle(&self, command: &CommandId, bundle: &Arc<CommandBundle>) -> bool {
+        self.state.records.get(command).is_none_or(|record| {
+            record.category == Category::Control && record.get_pending_bundle().is_some_and(|known| known != bundle)
+        })
+    }
+
+    fn has_record(&self, command: &CommandId) -> bool {
         self.state.records.contains_key(command)
     }
 
@@ -183,41 +196,21 @@ impl Gate {
         self.clock.handle_report(peer, briefing.time, is_fresh);
         self.has_had_one_way_pass |= !is_fresh;
         if is_fresh || briefing.time >= self.clock.get_boot_bounds().latest {
-            if peer.is_center() {
-                let pending =
-                    self.list_tagged_bundles().map(|(tag, bundle)| (bundle.get_checkpoint().log.center, tag)).collect();
-                self.catch_up.retain_synchronized(pending, &briefing);
-                self.catch_up.insert_gateway_list(peer, briefing.time, briefing.commands.clone(), is_fresh);
-                let deadline_ms = self.clock.get_uptime_ms() + self.clock.get_margin_ms() + ATTESTATION_TIMEOUT_MS;
-                self.attestation_deadline_ms = self.attestation_deadline_ms.min(deadline_ms);
-            }
             self.catch_up.insert_briefing(peer, briefing);
         }
-        if self.lacks_reported_cancellation() {
-            self.write_time = MissionTime::ZERO;
-        }
         self.poll_time = MissionTime::ZERO;
-    }
-
-    /// The caller must have verified the signature of `attestation`. One from before this boot is ignored.
-    pub fn handle_attestation(&mut self, Attestation { gateway, satellite, time, commands }: Attestation) {
-        if satellite == self.config.satellite && time >= self.clock.get_boot_bounds().latest {
-            self.catch_up.insert_gateway_list(gateway, time, commands, false);
-            self.poll_time = MissionTime::ZERO;
-        }
-        if self.lacks_reported_cancellation() {
-            self.write_time = MissionTime::ZERO;
-        }
     }
 
     /// Verifies `bundle` under `root`, the newest final state, and records its command as pending. A repeat is ignored.
     pub fn handle_bundle(&mut self, root: &RootState, bundle: &Arc<CommandBundle>) -> Result<(), GateError> {
         let signed = bundle.get_command()?;
-        let (order, command, bounds) = (&signed.order, signed.order.compute_id(), self.clock.get_bounds());
+        let order = &signed.order;
+        let command = order.compute_id();
+        let bounds = self.clock.get_bounds();
         if order.satellite != self.config.satellite {
             return Err(GateError::WrongSatellite(order.satellite));
         }
-        if self.has_record(&command) {
+        if !self.is_new_bundle(&command, bundle) {
             return Ok(());
         }
         if !root.registry.is_recovery_order(order) {
@@ -235,12 +228,13 @@ impl Gate {
         }
         let class = bundle.verify(&self.config.verifier, root)?;
         let operator = Some(signed.find_operator(self.config.verifier.get_context(), &root.registry)?);
-        // Pruning cannot be undone, so the satellite, its peers, an operator and a center must all have reached the time.
-        self.state
-            .prune_records(bounds.earliest.min(get_issue_time(bundle)).min(bundle.leaf.time).min(order.not_after));
         let category = if order.action.is_control() { Category::Control } else { Category::Command(class) };
-        if !self.state.has_capacity(category, operator) {
-            return Err(GateError::Full);
+        if category == Category::Control {
+            let known_authority =
+                self.state.get_pending_bundle(&command).map(|known| self.check_authority(root, known));
+            if self.check_authority(root, bundle) <= known_authority.unwrap_or(Authority::Insufficient) {
+                return Err(GateError::NoAuthority);
+            }
         }
         let record = Record {
             center: bundle.get_checkpoint().log.center,
@@ -248,8 +242,13 @@ impl Gate {
             operator,
             not_after: order.not_after,
             stage: Stage::Pending { bundle: bundle.clone(), accepted_at: None },
-            runnable_from: compute_runnable_time(bundle).max(self.get_runnable_time(order.predecessor)),
+            runnable_from: compute_runnable_time(bundle),
         };
+        // Pruning cannot be undone, so the satellite, its peers, an operator and a center must all have reached the time.
+        let agreed_time = bounds.earliest.min(get_creation_time(bundle)).min(order.not_after);
+        if !self.has_record(&command) && !self.state.reserve_capacity(agreed_time, &record) {
+            return Err(GateError::Full);
+        }
         self.insert_record(command, record);
         Ok(())
     }
@@ -275,8 +274,15 @@ impl Gate {
                 if not_after <= self.state.pruned_until {
                     return;
                 }
-                let (center, category, runnable_from) = (outcome.center, Category::Adopted, MissionTime::ZERO);
-                Record { center, category, operator: None, not_after, stage, runnable_from }
+                let runnable_from = MissionTime::ZERO;
+                Record {
+                    center: outcome.center,
+                    category: Category::Adopted,
+                    operator: None,
+                    not_after,
+                    stage,
+                    runnable_from,
+                }
             }
         };
         self.insert_record(outcome.command, record);
@@ -289,8 +295,11 @@ impl Gate {
 
     /// Applies cancellations and confirmations, refuses what can no longer run, and starts the next command that is due.
     pub fn poll_request(&mut self, inputs: &GateInputs<'_>) -> Option<ExecutionRequest> {
+        if self.is_first_write_due {
+            return None;
+        }
         self.catch_up.set_head_position(inputs.head_position);
-        self.catch_up.set_centers(inputs.root.registry.centers.keys().copied());
+        self.adopt_past_executions();
         self.refuse_unauthorized_commands(inputs.root);
         let mut request = self.recover_interrupted_command();
         let mut waiting_commands = Vec::new();
@@ -311,13 +320,13 @@ impl Gate {
                     Decision::Start { image, max_delay_ms } if self.running_command.is_none() => {
                         self.set_stage(command, Stage::Started);
                         self.running_command = Some(command);
-                        let (order, time) = (get_order(&bundle).clone(), self.clock.get_time());
-                        let execution = Execution { command, order, image, time, max_delay_ms };
+                        let order = get_order(&bundle).clone();
+                        let execution = Execution { command, order, image, time: self.clock.get_time(), max_delay_ms };
                         request = Some(ExecutionRequest::Run(Box::new(execution)));
                     }
                     Decision::Start { .. } | Decision::Defer => {}
                     Decision::Wait => waiting_commands.push(command),
-                    Decision::Hold(cause) => self.report_hold(command, cause),
+                    Decision::Hold => self.report_hold(command, bundle),
                     Decision::Refuse(kind) => {
                         self.refuse_command(command, kind);
                         has_finished_command = true;
@@ -336,7 +345,8 @@ impl Gate {
         if self.running_command != Some(command) {
             return;
         }
-        (self.running_command, self.poll_time) = (None, MissionTime::ZERO);
+        self.running_command = None;
+        self.poll_time = MissionTime::ZERO;
         let kind = match result {
             ExecutionResult::Succeeded => OutcomeKind::Executed,
             ExecutionResult::Forwarded => OutcomeKind::Forwarded,
@@ -357,20 +367,21 @@ impl Gate {
 
     /// Returns the state if a write is due, or if `is_forced`.
     pub fn take_write(&mut self, is_forced: bool) -> Option<GateWrite> {
-        let (has_changed_records, now) = (std::mem::take(&mut self.has_changed_records), self.clock.get_time());
-        if !(has_changed_records || is_forced || now >= self.write_time) {
+        let is_first_write = std::mem::take(&mut self.is_first_write_due);
+        let needs_next_value = std::mem::take(&mut self.has_changed_records) || is_first_write;
+        let is_counter_increment_due = needs_next_value && self.counter.is_some();
+        self.counter = self.counter.map(|counter| counter + u64::from(needs_next_value));
+        // An old disk stays old until the time of this boot is known.
+        let completeness_time = self.get_completeness_time();
+        let disk_counter = completeness_time.and(self.counter);
+        let now = self.clock.get_time();
+        if !(needs_next_value || is_forced || now >= self.write_time || disk_counter != self.state.counter) {
             return None;
         }
-        self.state.counter = self.state.counter.map(|counter| counter + u64::from(has_changed_records));
-        self.state.complete_after = self.get_completeness_time();
-        // A second start must not take an outage for a restart or a wrong clock for a checked one, nor forget a briefing.
-        if self.lacks_reported_cancellation() {
-            self.state.written_at = MissionTime::ZERO;
-        } else if self.is_restart() || self.has_caught_up() {
-            self.state.written_at = now;
-        }
+        self.state.counter = disk_counter;
+        self.state.complete_after = completeness_time.unwrap_or(self.state.complete_after);
+        self.state.written_at = self.clock.get_undisputed_time().unwrap_or(self.state.written_at);
         self.write_time = now.add_ms(TIME_WRITE_INTERVAL_MS);
-        let is_counter_increment_due = has_changed_records && self.state.counter.is_some();
         Some(GateWrite { state: self.state.clone(), is_counter_increment_due })
     }
 
@@ -388,6 +399,14 @@ impl Gate {
         self.state.records.values().filter_map(Record::get_pending_bundle)
     }
 
+    fn adopt_past_executions(&mut self) {
+        for (command, _) in self.state.list_pending_commands() {
+            if let Some(&time) = self.past_executions.get(&command) {
+                self.set_stage(command, Stage::Finished { kind: OutcomeKind::Executed, time });
+            }
+        }
+    }
+
     /// Frees the quota of a revoked operator, and tells the ground at once that a waiting command will not run.
     fn refuse_unauthorized_commands(&mut self, root: &RootState) {
         let previous_hash = self.registry_hash.replace(root.registry.get_hash());
@@ -395,7 +414,13 @@ impl Gate {
             return;
         }
         for (command, bundle) in self.state.list_pending_commands() {
-            if !self.is_still_authorized(root, &bundle) {
+            if self.is_still_authorized(root, &bundle) {
+                continue;
+            }
+            if get_order(&bundle).action.is_control() {
+                // An outcome would also end the copies of other signers.
+                Arc::make_mut(&mut self.state.records).remove(&command);
+            } else {
                 self.refuse_command(command, OutcomeKind::Unauthorized);
             }
         }
@@ -412,7 +437,8 @@ impl Gate {
 
     /// Sets the next poll to when either time bound reaches a time that a pending order names.
     fn schedule_timers(&mut self) {
-        let (now, bounds) = (self.clock.get_time(), self.clock.get_bounds());
+        let now = self.clock.get_time();
+        let bounds = self.clock.get_bounds();
         let times = self.list_pending_bundles().flat_map(|bundle| {
             let order = get_order(bundle);
             [
@@ -423,42 +449,28 @@ impl Gate {
             ]
         });
         let delays_ms = times.flat_map(|time| [time.get_ms_since(bounds.earliest), time.get_ms_since(bounds.latest)]);
-        let attestation_delay_ms = self.attestation_deadline_ms.saturating_sub(self.clock.get_uptime_ms());
-        let delays_ms = delays_ms.chain(self.list_pending_bundles().next().map(|_| attestation_delay_ms));
+        let control_records = self.state.records.values().filter(|record| record.category == Category::Control);
+        let timeouts =
+            control_records.filter_map(|record| Some(record.get_acceptance_time()?.add_ms(TARGET_TIMEOUT_MS)));
+        let delays_ms = delays_ms.chain(timeouts.map(|time| time.get_ms_since(now)));
         self.poll_time = now.add_ms(delays_ms.filter(|delay_ms| *delay_ms > 0).min().unwrap_or(u64::MAX));
-        if self.write_time == MissionTime::MAX && self.list_pending_bundles().next().is_some() {
-            self.write_time = now;
-        }
     }
 
     fn report_acceptance(&mut self, command: CommandId) {
-        let is_released = matches!(self.holds.get(&command), Some((_, HoldCause::MissingAttestation)));
-        if let Stage::Pending { bundle, accepted_at } = self.state.records[&command].stage.clone()
-            && (accepted_at.is_none() || is_released)
-        {
-            if is_released {
-                self.holds.remove(&command);
-            }
+        if let Stage::Pending { bundle, accepted_at: None } = self.state.records[&command].stage.clone() {
             self.set_stage(command, Stage::Pending { bundle, accepted_at: Some(self.clock.get_time()) });
         }
     }
 
-    fn report_hold(&mut self, command: CommandId, cause: HoldCause) {
-        if let Some(&time) = self.past_executions.get(&command) {
-            self.set_stage(command, Stage::Finished { kind: OutcomeKind::Executed, time });
-        } else if let Some((_, known_cause)) = self.holds.get_mut(&command) {
-            *known_cause = cause;
-        } else {
-            self.holds.insert(command, (self.clock.get_time(), cause));
-            self.new_outcomes.extend(self.create_outcome(command));
+    fn report_hold(&mut self, command: CommandId, bundle: Arc<CommandBundle>) {
+        if let btree_map::Entry::Vacant(entry) = self.holds.entry(command) {
+            entry.insert(Hold::Since(self.clock.get_time()));
+            self.set_stage(command, Stage::Pending { bundle, accepted_at: None });
         }
     }
 
     /// A refusal states that the command never ran, so one that may have run ends as [`OutcomeKind::EffectUnknown`].
     fn refuse_command(&mut self, command: CommandId, kind: OutcomeKind) {
-        if let Some(&time) = self.past_executions.get(&command) {
-            return self.set_stage(command, Stage::Finished { kind: OutcomeKind::Executed, time });
-        }
         let is_control = self.state.records[&command].category == Category::Control;
         if is_control || kind.is_effect_unknown() || !self.may_have_run(command) {
             return self.finish_command(command, kind);
@@ -473,30 +485,29 @@ impl Gate {
     }
 
     fn set_stage(&mut self, command: CommandId, stage: Stage) {
-        let (record, previous_outcome) = (&self.state.records[&command], self.create_outcome(command));
+        let record = &self.state.records[&command];
         let is_forward =
             matches!((&record.stage, &stage), (Stage::Pending { .. }, _) | (Stage::Started, Stage::Finished { .. }));
         assert!(is_forward, "command {command} cannot move from {:?} to {stage:?}", record.stage);
-        self.insert_record(command, Record { stage, ..*record });
-        self.new_outcomes
-            .extend(self.create_outcome(command).filter(|outcome| Some(outcome) != previous_outcome.as_ref()));
+        assert!(!self.is_first_write_due, "command {command} moved to {stage:?} before the first write of the boot");
+        self.insert_record(command, Record { stage, runnable_from: self.get_runnable_time(command), ..*record });
+        self.new_outcomes.extend(self.create_outcome(command));
     }
 
     fn insert_record(&mut self, command: CommandId, record: Record) {
         if matches!(record.stage, Stage::Finished { .. }) {
             self.holds.remove(&command);
-            self.confirmed_commands.remove(&command);
         }
         Arc::make_mut(&mut self.state.records).insert(command, record);
-        (self.has_changed_records, self.poll_time) = (true, MissionTime::ZERO);
+        self.has_changed_records = true;
+        self.poll_time = MissionTime::ZERO;
     }
 
     fn create_outcome(&self, command: CommandId) -> Option<Outcome> {
         let record = &self.state.records[&command];
-        let held_at = self.holds.get(&command).filter(|_| !self.confirmed_commands.contains(&command));
-        let (kind, time) = match (&record.stage, held_at) {
-            (Stage::Pending { .. }, Some((time, _))) => (OutcomeKind::Held, *time),
-            (Stage::Pending { accepted_at, .. }, None) => (OutcomeKind::Accepted, (*accepted_at)?),
+        let (kind, time) = match (&record.stage, self.holds.get(&command)) {
+            (Stage::Pending { .. }, Some(Hold::Since(time))) => (OutcomeKind::Held, *time),
+            (Stage::Pending { accepted_at, .. }, _) => (OutcomeKind::Accepted, (*accepted_at)?),
             (Stage::Started, _) => return None,
             (Stage::Finished { kind, time }, _) => (*kind, *time),
         };

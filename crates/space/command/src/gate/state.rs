@@ -1,25 +1,27 @@
 //! What the gate keeps on disk.
 
-use crate::EXPIRY_GRACE_MS;
+use crate::{EXPIRY_GRACE_MS, HOUR_MS};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Per [`Category`], so that routine commands cannot displace hazardous ones or cancellations. One operator gets half.
 const MAX_PENDING_COUNT: usize = 256;
 const MAX_RECORD_COUNT: usize = 4096;
+/// Twice the default of the longest validity window.
+const SUCCESS_RETENTION_MS: u64 = 60 * 24 * HOUR_MS;
 
 /// What the gate must find again after a restart. Cloning copies no records.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GateState {
-    /// The gate's time at the write, or zero if the next start must catch up.
+    /// The gate's time at the last write at which that time was undisputed.
     pub(super) written_at: MissionTime,
     /// The greatest `not_after` of a pruned record.
     pub(super) pruned_until: MissionTime,
-    /// `records` holds every command that has started after this time.
+    /// `records` holds every command that has started or been cancelled after this time.
     pub(super) complete_after: MissionTime,
-    /// The value of the flight software's monotonic counter while `records` is current.
+    /// The value of the monotonic counter while `records` is current. Absent unless `complete_after` is known.
     pub(super) counter: Option<u64>,
     pub(super) records: Arc<BTreeMap<CommandId, Record>>,
 }
@@ -54,9 +56,15 @@ pub(super) enum Category {
     Adopted,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Quota {
+    Operator,
+    Category,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Stage {
-    /// `accepted_at` is set once the command has had to wait.
+    /// `accepted_at` is set once the command has had to wait, and absent while it is held.
     Pending {
         bundle: Arc<CommandBundle>,
         accepted_at: Option<MissionTime>,
@@ -90,24 +98,59 @@ impl GateStateV1 {
 }
 
 impl GateState {
-    pub(super) fn has_capacity(&self, category: Category, operator: Option<PrincipalId>) -> bool {
-        let records: Vec<_> = self.records.values().filter(|record| record.category == category).collect();
-        let own_records: Vec<_> = records.iter().copied().filter(|record| record.operator == operator).collect();
-        [(records, 1), (own_records, 2)].into_iter().all(|(records, divisor)| {
-            let pending_count = records.iter().filter_map(|record| record.get_pending_bundle()).count();
-            pending_count < MAX_PENDING_COUNT / divisor && records.len() < MAX_RECORD_COUNT / divisor
+    /// Returns the state of a satellite that has never run, and whose monotonic counter reads `counter`.
+    pub fn create_provisioned(counter: Option<u64>) -> Self {
+        Self { counter, ..Self::default() }
+    }
+
+    /// Prunes finished records whose window ended more than [`EXPIRY_GRACE_MS`] before `time`, and returns whether `new`
+    /// fits. A pending command's predecessor stays. Any other success may yet be named as a predecessor, so it stays
+    /// for [`SUCCESS_RETENTION_MS`] unless its space is needed.
+    pub(super) fn reserve_capacity(&mut self, time: MissionTime, new: &Record) -> bool {
+        let pending_bundles = self.records.values().chain([new]).filter_map(Record::get_pending_bundle);
+        let predecessors: BTreeSet<_> = pending_bundles.filter_map(|bundle| get_order(bundle).predecessor).collect();
+        let mut obsolete_records = Vec::new();
+        for (command, record) in self.records.iter() {
+            if let Stage::Finished { kind, .. } = record.stage
+                && time > record.not_after.add_ms(EXPIRY_GRACE_MS)
+                && !predecessors.contains(command)
+            {
+                let is_retained = kind.is_success()
+                    && matches!(record.category, Category::Command(_))
+                    && time <= record.not_after.add_ms(SUCCESS_RETENTION_MS);
+                obsolete_records.push((is_retained, record.not_after, *command));
+            }
+        }
+        obsolete_records.sort_unstable();
+        let mut full_quota = self.find_full_quota(new, MAX_RECORD_COUNT, |_| true);
+        for (is_retained, not_after, command) in obsolete_records {
+            if !is_retained || full_quota.is_some_and(|quota| quota.is_shared(new, &self.records[&command])) {
+                self.pruned_until = self.pruned_until.max(not_after);
+                Arc::make_mut(&mut self.records).remove(&command);
+                full_quota = self.find_full_quota(new, MAX_RECORD_COUNT, |_| true);
+            }
+        }
+        let is_pending = |record: &Record| record.get_pending_bundle().is_some();
+        full_quota.is_none() && self.find_full_quota(new, MAX_PENDING_COUNT, is_pending).is_none()
+    }
+
+    fn find_full_quota(&self, new: &Record, max_count: usize, is_counted: fn(&Record) -> bool) -> Option<Quota> {
+        [(Quota::Operator, max_count / 2), (Quota::Category, max_count)].into_iter().find_map(|(quota, limit)| {
+            let records = self.records.values().filter(|record| quota.is_shared(new, record) && is_counted(record));
+            (records.count() >= limit).then_some(quota)
         })
     }
 
-    /// Removes the finished records whose window ended more than [`EXPIRY_GRACE_MS`] before `time`.
-    pub(super) fn prune_records(&mut self, time: MissionTime) {
-        let is_obsolete = |record: &Record| {
-            matches!(record.stage, Stage::Finished { .. }) && time > record.not_after.add_ms(EXPIRY_GRACE_MS)
-        };
-        let obsolete_records = self.records.values().filter(|record| is_obsolete(record));
-        if let Some(not_after) = obsolete_records.map(|record| record.not_after).max() {
-            self.pruned_until = self.pruned_until.max(not_after);
-            Arc::make_mut(&mut self.records).retain(|_, record| !is_obsolete(record));
+    /// After a start from an old disk at `now`, no pending command counts as accepted.
+    pub(super) fn revoke_acceptances(&mut self, now: MissionTime) {
+        for record in Arc::make_mut(&mut self.records).values_mut() {
+            if let Stage::Pending { bundle, accepted_at } = &mut record.stage {
+                *accepted_at = None;
+                // The command is on the disk before its issue, so some clock is wrong and its times bound nothing.
+                if get_creation_time(bundle) >= now {
+                    record.runnable_from = record.runnable_from.min(now);
+                }
+            }
         }
     }
 
@@ -127,9 +170,26 @@ impl GateState {
     pub(super) fn get_stage(&self, command: &CommandId) -> Option<&Stage> {
         self.records.get(command).map(|record| &record.stage)
     }
+
+    pub(super) fn get_pending_bundle(&self, command: &CommandId) -> Option<&Arc<CommandBundle>> {
+        self.records.get(command)?.get_pending_bundle()
+    }
+}
+
+impl Quota {
+    fn is_shared(self, left: &Record, right: &Record) -> bool {
+        left.category == right.category && (self == Self::Category || left.operator == right.operator)
+    }
 }
 
 impl Record {
+    pub fn get_acceptance_time(&self) -> Option<MissionTime> {
+        match self.stage {
+            Stage::Pending { accepted_at, .. } => accepted_at,
+            _ => None,
+        }
+    }
+
     pub fn get_pending_bundle(&self) -> Option<&Arc<CommandBundle>> {
         match &self.stage {
             Stage::Pending { bundle, .. } => Some(bundle),
@@ -151,6 +211,11 @@ pub(crate) fn get_order(bundle: &CommandBundle) -> &CommandOrder {
 /// The gate starts no command before this time, so it is a bound even if the signer's clock was ahead.
 pub(super) fn get_issue_time(bundle: &CommandBundle) -> MissionTime {
     get_order(bundle).extensions.issued_at.unwrap_or(bundle.leaf.time)
+}
+
+/// A cancellation acts on arrival, so one clock that is ahead must not hide that the command existed.
+pub(super) fn get_creation_time(bundle: &CommandBundle) -> MissionTime {
+    get_issue_time(bundle).min(bundle.leaf.time)
 }
 
 /// A command can run at its start time, but not within the millisecond of its issue.

@@ -117,10 +117,63 @@ fn let_no_gateway_start_or_refuse_command_by_its_clock() {
 }
 
 #[test]
+fn execute_burn_after_restart_despite_recording_of_one_way_pass() {
+    let mut satellite = TestSatellite::new();
+    let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(10), None));
+    satellite.run_gate_until(from_hours(9));
+    let recording = satellite.create_briefing();
+    satellite.restart_gate_at(from_minutes(581));
+    satellite.receive_briefing(GATEWAY, recording, false);
+    satellite.run_gate_until(from_hours(11));
+    assert_eq!(satellite.list_outcomes(burn), [Accepted, Executed]);
+}
+
+#[test]
+fn start_burn_only_by_clock_that_most_others_confirm() {
+    // The offset of the satellite's clock and of each peer's in minutes, and whether the burn starts.
+    let cases: [(_, &[_], _); 8] = [
+        (0, &[(1001, 30), (1, 0)], true),
+        (0, &[(1001, -30), (1, 0), (2, 0)], true),
+        (0, &[(1, 30)], true),
+        (0, &[(1001, 0), (1, 30)], true),
+        (30, &[(1001, 0)], false),
+        (30, &[(1, 0), (2, 0)], false),
+        (30, &[(1001, 30), (1, 0), (2, 0)], false),
+        (30, &[(1001, 0), (1002, 0), (1, 30), (2, 30), (4, 30)], false),
+    ];
+    for (offset_minutes, peers, expected) in cases {
+        let mut satellite = TestSatellite::new();
+        let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(10), None));
+        satellite.run_gate_until(from_hours(5));
+        satellite.clock_offset_ms = offset_minutes * 60_000;
+        satellite.restart_gate();
+        for (peer, offset_minutes) in peers {
+            let time = MissionTime(satellite.now.0.strict_add_signed(offset_minutes * 60_000));
+            satellite.receive_briefing(NodeId(*peer), Briefing { time, ..satellite.create_briefing() }, true);
+        }
+        satellite.run_gate_until(from_hours(11));
+        assert_eq!(satellite.executed == [burn], expected, "offset_minutes {offset_minutes}, peers {peers:?}");
+    }
+}
+
+#[test]
+fn follow_correction_of_clock_in_one_way_passes() {
+    let mut satellite = TestSatellite::new();
+    let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(10), None));
+    satellite.clock_offset_ms = YEAR_MS;
+    satellite.restart_gate_at(from_hours(5));
+    satellite.receive_briefing(GATEWAY, satellite.create_briefing(), false);
+    satellite.clock_offset_ms = 0;
+    satellite.run_gate_until(from_hours(11));
+    assert_eq!(satellite.list_outcomes(burn), [Accepted, Executed]);
+}
+
+#[test]
 fn reject_pruned_command_when_clock_steps_back() {
-    for (counter, expected) in [(Some(0), [Accepted, Expired]), (None, [Accepted, EffectUnknown])] {
+    for (counter, expected) in [(Some(0), [Accepted, Expired]), (None, [Held, EffectUnknown])] {
         let mut satellite = TestSatellite::with_counter(counter);
         let executed = satellite.ledger.finalize_order(&create_burn(1));
+        satellite.open_ground_pass();
         satellite.uplink_bundle(&executed).unwrap();
         satellite.run_gate_at(from_hours(25));
         satellite.clock_offset_ms = -24 * HOUR_MS;
@@ -135,10 +188,11 @@ fn reject_pruned_command_when_clock_steps_back() {
 
         satellite.ledger.time = satellite.now;
         satellite.uplink_order(&satellite.issue_order(create_burn(4)));
-        assert_eq!(satellite.gate.list_outcomes().count(), 1);
+        assert_eq!(satellite.gate.list_outcomes().count(), 2);
         satellite.clock_offset_ms = -99 * HOUR_MS;
         satellite.restart_gate();
-        satellite.assert_ignored(&executed, GateError::Forgotten(from_hours(24)));
+        let expired = satellite.ledger.finalize_order(&create_burn(2));
+        satellite.assert_ignored(&expired, GateError::Forgotten(from_hours(24)));
     }
 }
 

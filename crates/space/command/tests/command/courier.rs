@@ -357,19 +357,13 @@ fn exclude_cancellation_of_burn_while_other_operator_floods_commands_and_cancell
 }
 
 #[test]
-fn brief_burn_as_synchronized_only_while_validator_quorum_is_connected() {
+fn list_root_final_command_as_open_in_briefing_of_gateway() {
     let mut ledger = Ledger::new();
     let bundle = ledger.finalize_order(&create_burn(1));
     let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
-    gateway.insert_bundle(START, Source::Local, bundle.clone()).unwrap();
-    let list_commands = |gateway: &Courier| gateway.create_briefing(START, TARGET, (0, 1)).synchronized_commands;
-    for validator in (1..=5).map(ValidatorId) {
-        assert_eq!(list_commands(&gateway), []);
-        gateway.record_open_command(START, TestFleet::LOG, validator, &bundle);
-    }
-    assert_eq!(list_commands(&gateway), [(GATEWAY, Tag::from_order(&create_burn(1)))]);
-    gateway.close_validator_session(TestFleet::LOG, ValidatorId(1));
-    assert_eq!(list_commands(&gateway), []);
+    gateway.insert_bundle(START, Source::Local, bundle).unwrap();
+    let briefing = gateway.create_briefing(START, TARGET, (0, 1));
+    assert_eq!(briefing.open_commands, [(GATEWAY, Tag::from_order(&create_burn(1)))]);
 }
 
 #[test]

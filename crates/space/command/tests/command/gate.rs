@@ -1,6 +1,6 @@
 //! One test per rule of the gate.
 
-use crate::{ledger::*, satellite::TestSatellite};
+use crate::{ledger::*, satellite::*};
 use orbital_command::{ExecutionRequest, ExecutionResult, GateError};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::{OutcomeKind::*, *};
@@ -208,6 +208,35 @@ fn execute_successor_only_after_predecessor() {
     for command in refused {
         assert_eq!(satellite.list_outcomes(command), [Accepted, PredecessorFailed]);
     }
+}
+
+#[test]
+fn execute_successor_that_arrives_long_after_its_predecessor() {
+    let mut satellite = TestSatellite::new();
+    let first = satellite.uplink_order(&create_routine(1));
+    satellite.run_gate_at(from_hours(500));
+    let successor = satellite.issue_order(CommandOrder { predecessor: Some(first), ..create_burn(2) });
+    let successor = satellite.uplink_order(&successor);
+    assert_eq!(satellite.executed, [first, successor]);
+}
+
+#[test]
+fn prune_oldest_success_for_space_unless_pending_command_names_it() {
+    let mut satellite = TestSatellite::new();
+    let predecessor = satellite.uplink_order(&CommandOrder { not_after: from_hours(1), ..create_routine(0) });
+    let order = create_timed_burn(0, from_hours(110), None);
+    let burn =
+        satellite.uplink_order(&CommandOrder { predecessor: Some(predecessor), not_after: from_hours(112), ..order });
+    for nonce in 1..2048 {
+        satellite.uplink_signed_order(&create_routine(nonce), &BOTH_OPERATORS[..1]);
+    }
+    let excess = satellite.ledger.log_order(&create_routine(2048), &BOTH_OPERATORS[..1]);
+    satellite.assert_ignored(&excess, GateError::Full);
+    satellite.run_gate_at(from_hours(100));
+    satellite.uplink_order(&satellite.issue_order(create_routine(2049)));
+    satellite.run_gate_at(from_hours(110));
+    assert_eq!(satellite.list_outcomes(burn), [Accepted, Executed]);
+    assert_eq!(satellite.gate.list_outcomes().count(), 2049);
 }
 
 #[test]

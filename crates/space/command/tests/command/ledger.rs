@@ -16,7 +16,7 @@ pub struct Ledger {
     pub keys: TestFleet,
     pub log: FillerLog,
     pub head: RootSnapshot,
-    /// The time of new entries.
+    /// The time of new entries, unless their orders were issued later.
     pub time: MissionTime,
 }
 
@@ -34,7 +34,8 @@ impl Ledger {
 
     /// Returns the bundle with a receipt.
     pub fn log_command(&mut self, command: SignedCommand) -> Arc<CommandBundle> {
-        let leaf = TestFleet::create_leaf(self.time, Entry::Command(Box::new(command)));
+        let time = self.time.max(command.order.extensions.issued_at.unwrap_or_default());
+        let leaf = TestFleet::create_leaf(time, Entry::Command(Box::new(command)));
         let index = self.log.append_leaf(leaf);
         let receipt = self.keys.sign_receipt(Checkpoint::read(&self.log, TestFleet::LOG, index + 1).unwrap(), 1..=5);
         Arc::new(TestFleet::create_bundle(&self.log, index, CommandFinality::GroundFinal(receipt)))

@@ -1,7 +1,8 @@
 //! The gate after a start, with a disk of any age.
 
 use crate::{ledger::*, satellite::*};
-use orbital_command::courier::{Attestation, Briefing, CommandList, Tag};
+use orbital_command::GateError;
+use orbital_command::courier::{Briefing, CommandList, Tag};
 use orbital_protocol::{OutcomeKind::*, *};
 
 const DAY_MS: u64 = from_hours(24).0;
@@ -9,6 +10,7 @@ const DAY_MS: u64 = from_hours(24).0;
 /// Returns a satellite that has run `order` at hour 1 and has restarted at hour 2 from its earlier disk.
 fn roll_back_after(order: &CommandOrder, counter: Option<u64>) -> TestSatellite {
     let mut satellite = TestSatellite::with_counter(counter);
+    satellite.open_ground_pass();
     satellite.run_gate_at(from_hours(1));
     let old_disk = satellite.disk.clone();
     satellite.uplink_order(order);
@@ -76,14 +78,15 @@ fn wait_for_issue_time_of_signer_whose_clock_is_ahead() {
 }
 
 #[test]
-fn report_no_hold_of_command_whose_outcome_peer_returns() {
-    let mut satellite = roll_back_after(&create_burn(1), None);
+fn refuse_no_command_before_peer_has_returned_its_outcome() {
+    let mut satellite = roll_back_after(&create_burn(1), Some(0));
     satellite.has_returned_outcomes = false;
     let burn = satellite.uplink_order(&create_burn(1));
+    satellite.run_gate_until(from_hours(25));
+    satellite.open_ground_pass();
     satellite.gate.adopt_outcome(&satellite.ledger.head.state, &satellite.outcomes[0]);
     satellite.has_returned_outcomes = true;
-    satellite.open_ground_pass();
-    satellite.run_gate_until(from_hours(25));
+    satellite.run_gate_until(from_hours(26));
     assert_eq!(satellite.list_outcomes(burn), [Executed]);
 }
 
@@ -92,28 +95,26 @@ fn hold_nothing_if_counter_proves_disk_current() {
     let mut satellite = TestSatellite::with_counter(Some(7));
     satellite.uplink_order(&create_burn(1));
     satellite.restart_gate_at(from_minutes(30));
-    let synchronized_commands = vec![(GATEWAY, Tag::from_order(&create_burn(2)))];
-    satellite.receive_briefing(GATEWAY, Briefing { synchronized_commands, ..satellite.create_briefing() }, true);
+    satellite.open_ground_pass();
     let burn = satellite.uplink_order(&create_burn(2));
     assert_eq!(satellite.list_outcomes(burn), [Executed]);
 }
 
 #[test]
 fn release_held_command_only_for_its_boot_and_signers_of_its_class() {
-    let (mut satellite, order) = (TestSatellite::new(), create_burn(1));
-    let previous_boot = satellite.boot;
+    let mut satellite = TestSatellite::with_counter(None);
+    let order = create_burn(1);
+    let outdated = order.create_confirmation([0; 16], satellite.boot, CommandClass::Hazardous);
     satellite.restart_gate_at(from_hours(2));
+    satellite.open_ground_pass();
     let burn = satellite.uplink_order(&order);
-    for (boot, class, signer_count, expected) in [
-        (previous_boot, CommandClass::Hazardous, 2, WrongBoot),
-        (satellite.boot, CommandClass::Routine, 1, Unauthorized),
-        (satellite.boot, CommandClass::Hazardous, 2, Executed),
-    ] {
-        assert_eq!(satellite.list_outcomes(burn), [Held]);
-        let confirmation = order.create_confirmation([0; 16], boot, class);
-        let confirmation = satellite.uplink_signed_order(&confirmation, &BOTH_OPERATORS[..signer_count]);
-        assert_eq!(satellite.list_outcomes(confirmation), [expected]);
-    }
+    let outdated = satellite.uplink_signed_order(&outdated, &BOTH_OPERATORS);
+    assert_eq!(satellite.list_outcomes(outdated), [WrongBoot]);
+    let confirmation = order.create_confirmation([0; 16], satellite.boot, CommandClass::Routine);
+    let single_copy = satellite.ledger.log_order(&confirmation, &BOTH_OPERATORS[..1]);
+    satellite.assert_ignored(&single_copy, GateError::NoAuthority);
+    assert_eq!(satellite.list_outcomes(burn), [Held]);
+    satellite.uplink_signed_order(&confirmation, &BOTH_OPERATORS);
     let routine = satellite.uplink_order(&create_routine(2));
     let confirmation = create_routine(2).create_confirmation([0; 16], satellite.boot, CommandClass::Routine);
     satellite.uplink_signed_order(&confirmation, &BOTH_OPERATORS[..1]);
@@ -122,8 +123,9 @@ fn release_held_command_only_for_its_boot_and_signers_of_its_class() {
 
 #[test]
 fn ignore_replayed_confirmation_after_second_rollback() {
-    let (mut satellite, order) = (TestSatellite::new(), create_burn(1));
+    let (mut satellite, order) = (TestSatellite::with_counter(None), create_burn(1));
     satellite.restart_gate_at(from_hours(2));
+    satellite.open_ground_pass();
     let burn = satellite.uplink_order(&order);
     let old_disk = satellite.disk.clone();
     let confirmation = order.create_confirmation([0; 16], satellite.boot, CommandClass::Hazardous);
@@ -132,7 +134,7 @@ fn ignore_replayed_confirmation_after_second_rollback() {
     satellite.restart_gate_at(from_hours(3));
     satellite.open_ground_pass();
     satellite.uplink_order(&confirmation);
-    assert_eq!(satellite.list_outcomes(burn), [Held, Executed, Held]);
+    assert_eq!(satellite.list_outcomes(burn), [Held, Accepted, Executed, Held]);
 }
 
 #[test]
@@ -141,28 +143,27 @@ fn execute_new_command_after_outage_without_any_reply() {
     satellite.has_returned_outcomes = false;
     satellite.restart_gate_at(from_hours(5));
     satellite.now = from_hours(6);
+    satellite.receive_briefing(GATEWAY, satellite.create_briefing(), false);
     let command = satellite.uplink_signed_order(&satellite.issue_order(create_routine(1)), &BOTH_OPERATORS[..1]);
     assert_eq!(satellite.executed, [command]);
 }
 
 #[test]
-fn execute_burn_after_outage_only_once_peers_exclude_its_cancellation() {
-    let order = create_timed_burn(1, from_hours(10), None);
+fn execute_overdue_burn_only_once_peers_exclude_its_cancellation() {
+    let order = create_timed_burn(1, from_hours(8), Some(DAY_MS));
     let tag = Tag::from_order(&order);
     let current = Briefing {
         time: from_hours(9),
         head_position: (0, 1),
         commands: CommandList::Cancelled(Vec::new()),
-        synchronized_commands: vec![(GATEWAY, tag)],
+        open_commands: Vec::new(),
     };
-    let cases: [(&[NodeId], Briefing, bool, usize); 13] = [
+    let cases: [(&[NodeId], Briefing, bool, usize); 11] = [
         (&[GATEWAY], Briefing { commands: CommandList::Uncancelled(vec![tag]), ..current.clone() }, true, 1),
         (&[GATEWAY], current.clone(), true, 1),
         (&[GATEWAY], current.clone(), false, 1),
         (&[NodeId(1002)], current.clone(), true, 1),
-        (&[GATEWAY], Briefing { synchronized_commands: Vec::new(), ..current.clone() }, true, 0),
-        (&[NodeId(1002)], Briefing { synchronized_commands: vec![(NodeId(1002), tag)], ..current.clone() }, true, 0),
-        (&[NodeId(1), NodeId(2)], current.clone(), true, 0),
+        (&[NodeId(1), NodeId(2)], current.clone(), true, 1),
         (&[], current.clone(), true, 0),
         (&[NodeId(1)], current.clone(), true, 0),
         (&[GATEWAY], Briefing { commands: CommandList::Cancelled(vec![tag]), ..current.clone() }, true, 0),
@@ -174,11 +175,7 @@ fn execute_burn_after_outage_only_once_peers_exclude_its_cancellation() {
         let mut satellite = TestSatellite::new();
         satellite.uplink_order(&order);
         satellite.restart_gate_at(from_minutes(535));
-        // The second start must not take the outage for a restart.
         satellite.restart_gate_at(from_hours(9));
-        for gateway in [GATEWAY, OTHER_GATEWAY] {
-            satellite.receive_attestation(satellite.create_attestation(gateway));
-        }
         peers.iter().for_each(|peer| satellite.receive_briefing(*peer, briefing.clone(), is_fresh));
         satellite.run_gate_until(from_hours(11));
         assert_eq!(satellite.executed.len(), expected_count, "{peers:?}, {briefing:?}, is_fresh {is_fresh}");
@@ -201,6 +198,7 @@ fn never_execute_overdue_burn_that_was_cancelled_during_outage() {
 /// Returns a satellite that has cancelled `order`, and has restarted 5 minutes later from the disk before that.
 fn roll_back_cancellation(order: &CommandOrder, counter: Option<u64>) -> TestSatellite {
     let mut satellite = TestSatellite::with_counter(counter);
+    satellite.open_ground_pass();
     satellite.uplink_order(order);
     satellite.run_gate_until(from_hours(9));
     let old_disk = satellite.disk.clone();
@@ -211,106 +209,103 @@ fn roll_back_cancellation(order: &CommandOrder, counter: Option<u64>) -> TestSat
 }
 
 #[test]
-fn never_execute_cancelled_burn_from_recent_disk_that_counter_proves_old() {
-    for has_second_restart in [false, true] {
-        let mut satellite = roll_back_cancellation(&create_timed_burn(1, from_hours(10), None), Some(0));
-        if has_second_restart {
-            satellite.restart_gate_at(from_minutes(550));
+fn hold_cancelled_burn_from_old_disk_at_once_whatever_peers_say() {
+    for counter in [None, Some(0)] {
+        let order = create_timed_burn(1, from_hours(10), None);
+        let mut satellite = roll_back_cancellation(&order, counter);
+        assert_eq!(satellite.list_outcomes(order.compute_id()), [Accepted, Cancelled, Held]);
+        for minute in [550, 555] {
+            satellite.restart_gate_at(from_minutes(minute));
+            satellite.open_ground_pass();
+            satellite.receive_briefing(OTHER_GATEWAY, satellite.create_briefing(), true);
         }
         satellite.run_gate_until(from_hours(11));
-        assert_eq!(satellite.executed, [], "has_second_restart {has_second_restart}");
+        assert_eq!(satellite.list_outcomes(order.compute_id()), [Accepted, Cancelled, Held, Held, Held, Missed]);
     }
 }
 
 #[test]
-fn never_execute_burn_from_recent_disk_if_briefing_lists_its_cancellation() {
+fn hold_cancelled_burn_whose_signer_and_center_have_clocks_that_are_ahead() {
+    let mut order = create_timed_burn(1, from_hours(12), None);
+    order.extensions.issued_at = Some(from_hours(11));
+    let mut satellite = roll_back_cancellation(&order, Some(0));
+    satellite.open_ground_pass();
+    satellite.restart_gate_at(from_minutes(550));
+    satellite.run_gate_until(from_hours(13));
+    assert_eq!(satellite.executed, []);
+}
+
+#[test]
+fn keep_confirmation_across_restart_with_current_disk() {
     let order = create_timed_burn(1, from_hours(10), None);
-    let cases: [(&[NodeId], usize); 3] = [(&[GATEWAY], 0), (&[NodeId(1), NodeId(2)], 0), (&[NodeId(1)], 1)];
-    for ((peers, expected_count), has_second_restart) in
-        cases.into_iter().flat_map(|case| [(case, false), (case, true)])
+    let mut satellite = TestSatellite::new();
+    let burn = satellite.uplink_order(&order);
+    satellite.counter = Some(100);
+    satellite.restart_gate_at(from_hours(9));
+    satellite.open_ground_pass();
+    satellite.uplink_order(&order.create_confirmation([0; 16], satellite.boot, CommandClass::Hazardous));
+    satellite.restart_gate_at(from_minutes(590));
+    satellite.run_gate_until(from_hours(11));
+    assert_eq!(satellite.list_outcomes(burn), [Accepted, Held, Accepted, Executed]);
+}
+
+#[test]
+fn execute_burn_after_outage_once_any_peer_has_confirmed_time() {
+    for (peer, is_fresh) in [(Some(OTHER_GATEWAY), true), (Some(GATEWAY), false), (Some(NodeId(1)), true), (None, true)]
     {
-        let mut satellite = roll_back_cancellation(&order, None);
-        let briefing =
-            Briefing { commands: CommandList::Cancelled(vec![Tag::from_order(&order)]), ..satellite.create_briefing() };
-        peers.iter().for_each(|peer| satellite.receive_briefing(*peer, briefing.clone(), false));
-        if has_second_restart {
-            satellite.restart_gate_at(from_minutes(546));
-        }
-        satellite.run_gate_until(from_hours(11));
-        assert_eq!(satellite.executed.len(), expected_count, "{peers:?}, has_second_restart {has_second_restart}");
-    }
-}
-
-/// Returns a satellite that has cancelled `order`, and has started at hour 9 from a disk of hour 0.
-fn restore_disk_before_cancellation(order: &CommandOrder, counter: Option<u64>) -> TestSatellite {
-    let mut satellite = TestSatellite::with_counter(counter);
-    satellite.uplink_order(order);
-    let old_disk = satellite.disk.clone();
-    satellite.run_gate_until(from_hours(8));
-    satellite.uplink_order(&order.create_cancellation([0; 16]));
-    satellite.disk = old_disk;
-    // The second start finds the counter equal to the disk's.
-    satellite.restart_gate_at(from_minutes(535));
-    satellite.restart_gate_at(from_hours(9));
-    satellite
-}
-
-#[test]
-fn hold_cancelled_burn_from_old_disk_if_only_one_gateway_excludes_its_cancellation() {
-    let order = create_timed_burn(1, from_hours(10), None);
-    let current = Attestation { time: from_hours(9), ..TestSatellite::new().create_attestation(OTHER_GATEWAY) };
-    let cancelled = Attestation { commands: CommandList::Cancelled(vec![Tag::from_order(&order)]), ..current.clone() };
-    let cases = [
-        vec![],
-        vec![cancelled.clone()],
-        vec![Attestation { time: from_hours(7), ..current.clone() }],
-        vec![Attestation { time: from_minutes(541), ..cancelled }, current.clone()],
-        vec![Attestation { satellite: NodeId(TARGET.0 + 1), ..current.clone() }],
-        vec![Attestation { gateway: GATEWAY, ..current }],
-    ];
-    for (attestations, counter) in cases.iter().flat_map(|case| [(case, None), (case, Some(0))]) {
-        let mut satellite = restore_disk_before_cancellation(&order, counter);
-        satellite.receive_briefing(GATEWAY, satellite.create_briefing(), true);
-        attestations.iter().for_each(|attestation| satellite.receive_attestation(attestation.clone()));
-        satellite.run_gate_until(from_hours(11));
-        let outcomes = satellite.list_outcomes(order.compute_id());
-        assert_eq!(outcomes, [Accepted, Cancelled, Held, Missed], "{attestations:?}, counter {counter:?}");
-    }
-}
-
-#[test]
-fn release_unattested_burn_by_confirmation_or_late_attestation() {
-    for is_confirmed in [false, true] {
-        let (mut satellite, order) = (TestSatellite::new(), create_timed_burn(1, from_hours(10), None));
-        let burn = satellite.uplink_order(&order);
+        let mut satellite = TestSatellite::new();
+        satellite.uplink_order(&create_timed_burn(1, from_hours(10), None));
+        satellite.restart_gate_at(from_minutes(535));
+        // The second start must not take the unconfirmed time of the first for a plausible one.
         satellite.restart_gate_at(from_hours(9));
-        satellite.receive_briefing(GATEWAY, satellite.create_briefing(), true);
-        satellite.run_gate_until(from_minutes(542));
-        if is_confirmed {
-            let confirmation = order.create_confirmation([0; 16], satellite.boot, CommandClass::Hazardous);
-            satellite.uplink_signed_order(&confirmation, &BOTH_OPERATORS);
-        } else {
-            satellite.receive_attestation(satellite.create_attestation(OTHER_GATEWAY));
+        if let Some(peer) = peer {
+            satellite.receive_briefing(peer, satellite.create_briefing(), is_fresh);
         }
         satellite.run_gate_until(from_hours(11));
-        assert_eq!(satellite.list_outcomes(burn), [Accepted, Held, Accepted, Executed], "is_confirmed {is_confirmed}");
+        assert_eq!(satellite.executed.len(), usize::from(peer.is_some()), "peer {peer:?}");
     }
 }
 
 #[test]
-fn need_no_attestation_if_counter_proves_disk_current() {
-    let mut satellite = TestSatellite::with_counter(Some(0));
-    let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(10), None));
+fn execute_burn_after_restart_although_gateway_claims_cancellation() {
+    let mut satellite = TestSatellite::new();
+    let order = create_timed_burn(1, from_hours(10), None);
+    let burn = satellite.uplink_order(&order);
     satellite.restart_gate_at(from_hours(9));
-    satellite.receive_briefing(GATEWAY, satellite.create_briefing(), true);
+    let commands = CommandList::Cancelled(vec![Tag::from_order(&order)]);
+    satellite.receive_briefing(GATEWAY, Briefing { commands, ..satellite.create_briefing() }, true);
     satellite.run_gate_until(from_hours(11));
     assert_eq!(satellite.list_outcomes(burn), [Accepted, Executed]);
 }
 
 #[test]
+fn hold_nothing_after_power_loss_between_write_and_increment() {
+    let mut satellite = TestSatellite::new();
+    let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(1), None));
+    for minute in 1..4 {
+        satellite.counter = satellite.counter.map(|counter| counter - 1);
+        satellite.restart_gate_at(from_minutes(minute));
+    }
+    satellite.run_gate_until(from_hours(2));
+    assert_eq!(satellite.list_outcomes(burn), [Accepted, Executed]);
+}
+
+#[test]
+fn never_start_command_that_flight_software_remembers() {
+    let mut satellite = TestSatellite::new();
+    let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(1), Some(DAY_MS)));
+    satellite.restart_gate_at(from_hours(2));
+    satellite.gate.set_past_executions(vec![(burn, from_hours(1))]);
+    satellite.open_ground_pass();
+    assert_eq!((satellite.list_outcomes(burn), satellite.executed), (vec![Accepted, Executed], vec![]));
+}
+
+#[test]
 fn encode_state_to_known_bytes() {
-    let mut satellite = TestSatellite::with_counter(Some(7));
+    let mut satellite = TestSatellite::with_counter(Some(5));
+    satellite.disk = codec::encode(&orbital_command::GateState::default());
     satellite.restart_gate_at(MissionTime(3));
+    satellite.open_ground_pass();
     satellite.now = MissionTime(5);
     let command = satellite.uplink_order(&satellite.issue_order(create_routine(1)));
     let expected = [
@@ -362,7 +357,10 @@ fn execute_at_most_once_and_on_time_under_random_faults() {
             if let Some(order) = orders.last() {
                 let bundle = satellite.ledger.log_order(order, &BOTH_OPERATORS[..1]);
                 let result = satellite.uplink_bundle(&bundle);
-                assert!(matches!(result, Ok(()) | Err(orbital_command::GateError::Forgotten(_))), "seed {seed}");
+                assert!(
+                    matches!(result, Ok(()) | Err(GateError::Forgotten(_) | GateError::NoAuthority)),
+                    "seed {seed}"
+                );
             }
         }
         for outcome in &satellite.outcomes {

@@ -1,7 +1,7 @@
 //! A gate with a disk and a clock, and flight software that always succeeds.
 
 use crate::ledger::*;
-use orbital_command::courier::{Attestation, Briefing, CommandList, Tag};
+use orbital_command::courier::{Briefing, CommandList};
 use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateError, GateInputs, GateState};
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -15,8 +15,6 @@ pub struct TestSatellite {
     pub disk: Vec<u8>,
     pub counter: Option<u64>,
     pub boot: BootId,
-    /// The center and tag of each bundle received.
-    received_commands: Vec<(NodeId, Tag)>,
     boot_time: MissionTime,
     /// The true time.
     pub now: MissionTime,
@@ -34,19 +32,18 @@ fn create_config(ledger: &Ledger, boot: BootId) -> GateConfig {
 
 impl TestSatellite {
     pub fn new() -> Self {
-        Self::with_counter(None)
+        Self::with_counter(Some(0))
     }
 
     pub fn with_counter(counter: Option<u64>) -> Self {
         let (ledger, boot, now) = (Ledger::new(), BootId([0; 16]), MissionTime::ZERO);
         Self {
-            gate: Gate::new(now, create_config(&ledger, boot), GateState::default(), counter),
+            gate: Gate::new(now, create_config(&ledger, boot), GateState::create_provisioned(counter), counter),
             ledger,
-            disk: codec::encode(&GateState::default()),
+            disk: codec::encode(&GateState::create_provisioned(counter)),
             counter,
             boot,
             boot_time: now,
-            received_commands: Vec::new(),
             now,
             clock_offset_ms: 0,
             is_suspended: false,
@@ -72,6 +69,7 @@ impl TestSatellite {
 
     pub fn poll_request(&mut self) -> Option<ExecutionRequest> {
         self.update_clock();
+        self.write_state();
         let request = self.gate.poll_request(&GateInputs {
             root: &self.ledger.head.state,
             head_position: self.ledger.head.head.header.get_position(),
@@ -79,10 +77,7 @@ impl TestSatellite {
             has_returned_outcomes: self.has_returned_outcomes,
             read_image: &|_| self.image.clone(),
         });
-        if let Some(write) = self.gate.take_write(false) {
-            self.counter = self.counter.map(|counter| counter + u64::from(write.is_counter_increment_due));
-            self.disk = codec::encode(&write.state);
-        }
+        self.write_state();
         self.outcomes.extend(self.gate.take_outcomes());
         request
     }
@@ -110,7 +105,7 @@ impl TestSatellite {
             time: self.now,
             head_position: self.ledger.head.head.header.get_position(),
             commands: CommandList::Cancelled(Vec::new()),
-            synchronized_commands: self.received_commands.clone(),
+            open_commands: Vec::new(),
         }
     }
 
@@ -120,26 +115,12 @@ impl TestSatellite {
         self.run_gate_at(self.now);
     }
 
-    /// Returns the attestation of a gateway with a correct clock and no cancellation.
-    pub fn create_attestation(&self, gateway: NodeId) -> Attestation {
-        Attestation { gateway, satellite: TARGET, time: self.now, commands: CommandList::Cancelled(Vec::new()) }
-    }
-
-    pub fn receive_attestation(&mut self, attestation: Attestation) {
-        self.update_clock();
-        self.gate.handle_attestation(attestation);
-        self.run_gate_at(self.now);
-    }
-
     pub fn open_ground_pass(&mut self) {
         self.receive_briefing(GATEWAY, self.create_briefing(), true);
-        self.receive_attestation(self.create_attestation(OTHER_GATEWAY));
     }
 
     pub fn receive_bundle(&mut self, bundle: &Arc<CommandBundle>) -> Result<(), GateError> {
         self.update_clock();
-        let center = bundle.get_checkpoint().log.center;
-        self.received_commands.extend(bundle.get_command().map(|command| (center, Tag::from_order(&command.order))));
         self.gate.handle_bundle(&self.ledger.head.state, bundle)
     }
 
@@ -177,6 +158,13 @@ impl TestSatellite {
         let previous = (self.executed.clone(), self.outcomes.clone());
         assert_eq!(self.uplink_bundle(bundle), Err(expected.into()));
         assert_eq!((self.executed.clone(), self.outcomes.clone()), previous);
+    }
+
+    fn write_state(&mut self) {
+        if let Some(write) = self.gate.take_write(false) {
+            self.disk = codec::encode(&write.state);
+            self.counter = self.counter.map(|counter| counter + u64::from(write.is_counter_increment_due));
+        }
     }
 
     fn read_clock(&self) -> MissionTime {

@@ -186,7 +186,6 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             Input::WanMessage { .. } => {}
             Input::LinkClosed { link_id } => self.close_link(link_id),
             Input::ValidatorConnected { log, validator, link } => {
-                self.node.close_validator_session(log, validator);
                 let messages = self.node.list_validator_messages(log.center);
                 // The head may not be durable yet, which is harmless: it is final.
                 if messages.iter().all(|message| link.try_send_frame(Frame::encode_message(message))) {
@@ -195,10 +194,6 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             }
             Input::ValidatorMessage { log, validator, message, permit } => {
                 self.run_metered(permit, |node| node.handle_validator_message(now, log, validator, message));
-                // Messages can still be queued when their connection is dropped.
-                if !self.validators.contains_key(&(log, validator)) {
-                    self.node.close_validator_session(log, validator);
-                }
             }
             Input::ClientRequest { principal, request, reply } => {
                 let response = self.answer_request(now, principal, request);
@@ -293,9 +288,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
     }
 
     fn retain_validators(&mut self, mut should_retain: impl FnMut(LogId, &Link) -> bool) {
-        for ((log, validator), _) in self.validators.extract_if(.., |(log, _), link| !should_retain(*log, link)) {
-            self.node.close_validator_session(log, validator);
-        }
+        self.validators.retain(|(log, _), link| should_retain(*log, link));
     }
 
     fn close_link(&mut self, link_id: u64) {

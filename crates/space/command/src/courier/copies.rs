@@ -1,0 +1,59 @@
+//! Keeps the copies of a cancellation or confirmation apart.
+//!
+//! Any operator can sign such an order, and only its target shows whose signature counts. Each set of signers therefore
+//! has its own tag, so that no copy displaces another in a store or an inventory.
+
+use super::bundles::HeldBundle;
+use super::{Courier, Tag};
+use crate::gate::get_command;
+use orbital_protocol::*;
+use std::collections::BTreeSet;
+
+impl Courier {
+    /// The owner's copy has the tag of the order itself, as do all copies of any other kind of order.
+    pub(super) fn compute_copy_tag(&self, signed: &SignedCommand) -> Tag {
+        let order = &signed.order;
+        if !order.action.is_control() {
+            return Tag::from_order(order);
+        }
+        let signers = signed.list_valid_signers(self.config.verifier.get_context(), &self.root.registry);
+        let signers: BTreeSet<_> = signers.map(|(principal, _)| principal).collect();
+        if signers.iter().eq(&order.extensions.owner) {
+            Tag::from_order(order)
+        } else {
+            Tag::from_signers(order, &signers)
+        }
+    }
+
+    /// Returns the held copy that makes `signed`, whose identifier is `command`, redundant. It verifies no signature.
+    pub(super) fn find_equivalent_copy(&self, command: CommandId, signed: &SignedCommand) -> Option<&HeldBundle> {
+        let is_equivalent =
+            |held: &&HeldBundle| !signed.order.action.is_control() || get_command(&held.bundle) == signed;
+        self.bundles.list_copies(command).find(is_equivalent)
+    }
+
+    /// Returns whether `held` names a command that is here and shows that the signers of `held` have no authority.
+    pub(super) fn lacks_authority(&self, held: &HeldBundle) -> bool {
+        let target = held.get_order().compute_target_id().and_then(|target| self.bundles.find_bundle(target));
+        target.is_some_and(|target| {
+            let context = self.config.verifier.get_context();
+            !get_command(&held.bundle).has_authority_over(
+                Some(get_command(&target.bundle)),
+                context,
+                &self.root.registry,
+            )
+        })
+    }
+
+    /// Like [`Self::find_kind`], but the acceptance of a cancellation or confirmation counts only for the accepted copy.
+    pub(super) fn find_copy_kind(&self, command: CommandId, signed: &SignedCommand) -> Option<OutcomeKind> {
+        let store = self.get_store(signed.order.satellite)?;
+        let kind = store.find_kind(command)?;
+        if kind.is_terminal() || !signed.order.action.is_control() {
+            return Some(kind);
+        }
+        let mut copies =
+            store.list_command_reports(command).filter_map(|held| held.report.as_ref()?.get_link()?.get_copy());
+        copies.any(|copy| copy.command == *signed).then_some(kind)
+    }
+}

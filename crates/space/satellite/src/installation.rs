@@ -1,0 +1,34 @@
+//! The explicit steps that prepare a satellite's data directory and counter. A start never performs them.
+
+use crate::counter::CounterDevice;
+use crate::create_provisioning_write;
+use anyhow::ensure;
+use orbital_config::SatelliteConfig;
+use orbital_relay::driver::RecordDirectory;
+use orbital_storage::{Directory, DirectoryLock};
+
+/// Marks an empty data directory as that of a satellite that has never signed anything, and initializes the counter.
+///
+/// Never do this twice for one key: the satellite would vote and run commands without remembering earlier ones.
+pub fn provision_satellite(config: &SatelliteConfig) -> anyhow::Result<()> {
+    let data_directory = &config.node.data_directory;
+    let _lock = DirectoryLock::acquire(data_directory)?;
+    let files = std::fs::read_dir(data_directory)?;
+    ensure!(files.count() == 1, "cannot provision {}: it is not empty", data_directory.display());
+    let counter_config = config.get_counter();
+    let counter = if counter_config.path.try_exists()? {
+        Some(CounterDevice::initialize(&counter_config)?.get_value())
+    } else {
+        tracing::warn!(path = %counter_config.path.display(), "the counter does not exist, so it was not initialized");
+        None
+    };
+    let (mut directory, _) = RecordDirectory::open(Directory::open(data_directory)?)?;
+    directory.queue_writes([create_provisioning_write(counter)]);
+    Ok(directory.flush_critical_records()?)
+}
+
+/// Gives the counter a value that no copy of the disk has. This is always safe: the next start finds its disk old.
+pub fn initialize_counter(config: &SatelliteConfig) -> anyhow::Result<()> {
+    let _lock = DirectoryLock::acquire(&config.node.data_directory)?;
+    CounterDevice::initialize(&config.get_counter()).map(drop)
+}
