@@ -48,6 +48,8 @@ were not measured with it.
 | | [outcome-chains](outcome-chains.md) | Chained outcomes, kept until they are root-final at two centers |
 | | [command-history](command-history.md) | An index that evicts nothing, and proof that a list is complete |
 | | [link-encryption](link-encryption.md) | Nonces that survive a rollback, and peers with unknown keys |
+| | [later-versions](later-versions.md) | What a fallback image does with records that it cannot read |
+| | [uplink-copies](uplink-copies.md) | Logging an uplink whose gateway is lost |
 | | [courier-fairness](courier-fairness.md) | Fair order in the courier's and the gateway's bounded lists |
 | | [flight-integration](flight-integration.md) | An outcome for a command handler that never answers, and a run against cFS |
 | Clients | [shared-keys](shared-keys.md) | Streams, which keep the order of processes that share a key |

@@ -5,7 +5,9 @@ use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryD
 use orbital_config::{ClientProfile, ConfigFile, GatewayConfig, SatelliteConfig};
 use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_fixtures::TestFleet;
+use orbital_gateway::{GatewayNode, GatewayProcess};
 use orbital_protocol::*;
+use orbital_storage::{Directory, StateStore, StoredState};
 use std::time::{Duration, Instant};
 
 const TARGET: NodeId = NodeId(1);
@@ -253,4 +255,19 @@ async fn limit_cpu_time_for_invalid_commands_of_one_validator() {
         fixture.create_client("operator-1").get_gateway_status(CENTERS[0]).await.unwrap().pending_command_count,
         0
     );
+}
+
+#[test]
+fn refuse_to_start_on_a_record_of_a_later_version() {
+    for name in ["votes", "outbox", "sequencer", "courier", "plan-changes", "passes"] {
+        let fixture = Fixture::new();
+        let config =
+            GatewayConfig::read_file(&fixture.cluster.get_config_path(ProcessId::Gateway(CENTERS[0]))).unwrap();
+        let directory = Directory::open(&config.node.data_directory).unwrap();
+        StateStore::open(&directory, name).unwrap().0.write_state(&[99, 1]).unwrap();
+        let error = GatewayProcess::open(&config, directory.clone(), GatewayNode::new).err().unwrap();
+        assert!(error.to_string().contains(&format!("{name} has format version 99")), "{error}");
+        let expected = StoredState::Intact { payload: vec![99, 1], repaired_copy_count: 0 };
+        assert_eq!(StateStore::read_state(&directory, name).unwrap(), expected);
+    }
 }

@@ -11,7 +11,7 @@ use orbital_protocol::*;
 use orbital_relay::driver::RecordDirectory;
 use orbital_relay::{NodeSetup, RadioNode, Records};
 use orbital_satellite::*;
-use orbital_storage::{Directory, DirectoryLock, StorageError};
+use orbital_storage::{Directory, DirectoryLock, StateStore, StorageError, StoredState};
 use std::cell::RefCell;
 use std::net::UdpSocket;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -328,4 +328,23 @@ fn refuse_second_process_and_second_provisioning() {
     let message =
         run_satellite(&config, ExecutionLog::open(fixture.directory.path()).unwrap()).unwrap_err().to_string();
     assert!(message.contains("locked by another process"), "{message}");
+}
+
+#[test]
+fn keep_records_of_a_later_version_and_continue_in_their_successors() {
+    let fixture = Fixture::new(0);
+    let directory = fixture.open_directory().unwrap();
+    // The last one has a known version and an unknown content, as after the addition of an enum variant.
+    let records = [("votes", [99, 1]), ("courier", [99, 2]), ("plan-changes", [1, 99])];
+    for (name, payload) in records {
+        StateStore::open(&directory, name).unwrap().0.write_state(&payload).unwrap();
+    }
+    for _ in 0..2 {
+        assert_eq!(fixture.run_pass(|run| run.datagram_count > 2).error, None);
+    }
+    let read_state = |name| StateStore::read_state(&directory, name).unwrap();
+    for (name, payload) in records {
+        assert_eq!(read_state(name), StoredState::Intact { payload: payload.into(), repaired_copy_count: 0 });
+    }
+    assert!(matches!(["votes-1", "votes-2"].map(read_state), [StoredState::Intact { .. }, StoredState::Empty]));
 }

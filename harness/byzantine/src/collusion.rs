@@ -117,8 +117,8 @@ impl GatewayMachine for ColludingGateway {
         self.strategy.handle_validator_message(&mut self.node, now, log, validator, message);
     }
 
-    fn handle_entry_logged(&mut self, id: u64) {
-        self.node.handle_entry_logged(id);
+    fn handle_log_result(&mut self, id: u64, center: NodeId, is_logged: bool) {
+        self.node.handle_log_result(id, center, is_logged);
     }
 
     fn upload_blob(&mut self, now: MissionTime, uploader: PrincipalId, bytes: &[u8]) -> Result<BlobId, UploadError> {

@@ -104,6 +104,7 @@ impl GatewayMachine for ByzantineGateway {
 
     fn handle_wan_message(&mut self, now: MissionTime, peer: NodeId, message: WanMessage) {
         match message {
+            WanMessage::Delivery { .. } | WanMessage::DeliveryLogged(_) => {}
             WanMessage::Relay(message) => self.adversary.attacker.handle_message(now, peer, message),
             WanMessage::Sequencer(_) => {
                 self.sequencer_messages.record_value(&mut self.adversary.attacker.random, now, message)
@@ -123,7 +124,7 @@ impl GatewayMachine for ByzantineGateway {
         }
     }
 
-    fn handle_entry_logged(&mut self, _id: u64) {}
+    fn handle_log_result(&mut self, _id: u64, _center: NodeId, _is_logged: bool) {}
 
     /// Acknowledges the blob and discards it.
     fn upload_blob(&mut self, _now: MissionTime, _uploader: PrincipalId, bytes: &[u8]) -> Result<BlobId, UploadError> {
@@ -144,6 +145,7 @@ impl GatewayMachine for ByzantineGateway {
 
     fn get_status(&self, now: MissionTime) -> GatewayStatus {
         GatewayStatus {
+            version_mismatches: Vec::new(),
             center: self.center,
             time: now,
             root_view: View::default(),

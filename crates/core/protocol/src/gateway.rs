@@ -104,6 +104,25 @@ pub struct GatewayStatus {
     /// Absent in a fleet without a sequencer.
     pub sequencer_leader: Option<NodeId>,
     pub plan: PlanStatus,
+    /// The satellites that it cannot command, because their last transmissions had another version.
+    #[borsh(serialize_with = "crate::codec::serialize_suffix", deserialize_with = "crate::codec::deserialize_suffix")]
+    pub version_mismatches: Vec<VersionMismatch>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, thiserror::Error)]
+#[error("node {peer} has link format version {version} in layer {layer:?}, expected version {expected_version}")]
+pub struct VersionMismatch {
+    pub peer: NodeId,
+    pub layer: LinkLayer,
+    pub version: u8,
+    pub expected_version: u8,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LinkLayer {
+    Frame,
+    Message,
 }
 
 /// The satellites whose newest vote in the gateway's view is for this height or a greater one. Once the gateway holds

@@ -1,7 +1,7 @@
 //! Connects the courier to the outbox: what a gateway logs, where, and what it accepts as proof of that.
 
-use crate::ValidatorMessage;
 use crate::outbox::Outbox;
+use crate::{ValidatorMessage, WanMessage};
 use orbital_command::courier::{Event, Report, Share, interleave_shares};
 use orbital_protocol::*;
 use orbital_relay::{Records, Relay};
@@ -11,11 +11,14 @@ use std::sync::Arc;
 
 /// A validator that connects gets this many receipts: from each source, those of the largest trees.
 const MAX_INITIAL_RECEIPT_COUNT: usize = 4096;
+/// This many gateways get a copy of each uplink, so that it survives a lost disk and one faulty peer.
+const BACKUP_GATEWAY_COUNT: usize = 2;
 
 pub struct Accounting {
     pub outbox: Outbox,
     /// The logs that take no further anchor.
     closed_logs: BTreeSet<LogId>,
+    backup_messages: Vec<WanMessage>,
 }
 
 impl Accounting {
@@ -24,7 +27,7 @@ impl Accounting {
         for (report, share) in relay.get_courier().list_unsettled_reports().filter(|_| !is_complete) {
             outbox.queue_entry(relay.get_setup().node, Arc::new(report.to_entry()), share);
         }
-        Self { outbox, closed_logs: list_closed_logs(relay.get_root_state()) }
+        Self { outbox, closed_logs: list_closed_logs(relay.get_root_state()), backup_messages: Vec::new() }
     }
 
     /// Queues what the courier reports. Every gateway logs every report at its own center, whichever center the report
@@ -36,6 +39,7 @@ impl Accounting {
                 Event::Delivery { center, delivery, share } => {
                     let is_responsible = center == own_center || relay.list_peers().all(|peer| peer != center);
                     if delivery.event != DeliveryEvent::Expired || is_responsible {
+                        self.backup_messages.push(WanMessage::Delivery { center, delivery: delivery.clone() });
                         self.outbox.queue_entry(center, Arc::new(Entry::Delivery(Box::new(delivery))), share);
                     }
                 }
@@ -53,6 +57,23 @@ impl Accounting {
             }
         }
         messages
+    }
+
+    pub fn handle_log_result(&mut self, id: u64, center: NodeId, is_logged: bool) {
+        if !is_logged {
+            return self.outbox.record_failure(id, center);
+        }
+        self.backup_messages.extend(self.outbox.get_own_delivery(id).cloned().map(WanMessage::DeliveryLogged));
+        self.outbox.record_receipt(id);
+    }
+
+    /// Returns the messages for the backups: the connected gateways that follow this one in the registry.
+    pub fn take_wan_messages(&mut self, relay: &Relay) -> Vec<(NodeId, WanMessage)> {
+        let mut backups = Vec::from_iter(relay.list_peers().filter(|peer| peer.is_center()));
+        backups.sort_by_key(|peer| *peer < relay.get_setup().node);
+        backups.truncate(BACKUP_GATEWAY_COUNT);
+        let address_message = |message: WanMessage| backups.iter().map(move |peer| (*peer, message.clone()));
+        self.backup_messages.drain(..).flat_map(address_message).collect()
     }
 
     pub fn handle_head(&mut self, now: MissionTime, root: &RootState) {

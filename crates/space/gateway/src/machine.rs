@@ -12,6 +12,13 @@ use std::sync::Arc;
 pub enum WanMessage {
     Relay(orbital_relay::Message),
     Sequencer(orbital_sequencer::Message),
+    /// A copy of an uplink or expiry for the ledger of `center`. The receiver logs it unless the sender does in time.
+    Delivery {
+        center: NodeId,
+        delivery: Delivery,
+    },
+    /// A ledger has the entry, so the receiver drops its copy.
+    DeliveryLogged(Delivery),
 }
 
 #[derive(Debug, Clone)]
@@ -21,12 +28,11 @@ pub struct ValidatorMessage {
     pub message: FromGateway,
 }
 
-/// An entry to submit under the gateway's own key. The driver retries until a ledger has it, and then calls
-/// [`GatewayMachine::handle_entry_logged`]. The gateway repeats the request if the entry does not become root-final.
+/// An entry to submit under the gateway's own key. The driver submits it once, to `center`, and then calls
+/// [`GatewayMachine::handle_log_result`]. The gateway decides on every retry and on every other center.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct LogRequest {
     pub id: u64,
-    /// The preferred center. If it is unreachable, any other center will do.
     pub center: NodeId,
     pub entry: Entry,
 }
@@ -61,7 +67,8 @@ pub trait GatewayMachine: RadioNode {
 
     fn handle_validator_message(&mut self, now: MissionTime, log: LogId, validator: ValidatorId, message: ToGateway);
 
-    fn handle_entry_logged(&mut self, id: u64);
+    /// Reports the end of a [`LogRequest`]. `is_logged`: the driver has a receipt.
+    fn handle_log_result(&mut self, id: u64, center: NodeId, is_logged: bool);
 
     /// Stores a software image or contact plan. It is durable once the writes of the next poll are.
     fn upload_blob(&mut self, now: MissionTime, uploader: PrincipalId, bytes: &[u8]) -> Result<BlobId, UploadError>;

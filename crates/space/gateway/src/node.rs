@@ -10,7 +10,7 @@ use crate::{GatewayEffects, GatewayMachine, WanMessage};
 use orbital_command::courier::{SessionKind, Source, UploadError};
 use orbital_protocol::gateway::GatewayStatus;
 use orbital_protocol::*;
-use orbital_relay::{NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, Write};
+use orbital_relay::{NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, UnreadableRecord, Write};
 use orbital_root::Item;
 use orbital_sequencer::{Sequencer, SequencerConfig};
 use std::sync::Arc;
@@ -26,6 +26,7 @@ pub struct GatewayNode {
     feed: ValidatorFeed,
     pass_log: PassLog,
     wan_deadline: Option<MissionTime>,
+    unreadable_records: Vec<UnreadableRecord>,
 }
 
 impl GatewayNode {
@@ -41,6 +42,7 @@ impl GatewayNode {
         Self {
             feed: ValidatorFeed::new(relay.get_replica()),
             wan_deadline: None,
+            unreadable_records: records.into_unreadable_records(),
             accounting,
             pass_log,
             relay,
@@ -86,8 +88,17 @@ impl RadioNode for GatewayNode {
         self.feed.schedule_scan(now);
     }
 
+    fn list_unreadable_records(&self) -> &[UnreadableRecord] {
+        &self.unreadable_records
+    }
+
     fn get_deadline(&self) -> Option<MissionTime> {
-        let deadlines = [self.feed.get_deadline(), self.wan_deadline, self.sequencer.get_deadline()];
+        let deadlines = [
+            self.feed.get_deadline(),
+            self.wan_deadline,
+            self.sequencer.get_deadline(),
+            self.accounting.outbox.get_deadline(),
+        ];
         Some(deadlines.into_iter().flatten().fold(self.relay.get_deadline(), MissionTime::min))
     }
 }
@@ -108,7 +119,8 @@ impl GatewayMachine for GatewayNode {
         if events.iter().any(|event| matches!(event, NodeEvent::Head { .. })) {
             self.accounting.handle_head(now, root);
         }
-        let log_requests = self.accounting.outbox.take_requests(&root.registry);
+        let log_requests = self.accounting.outbox.take_requests(now, self.relay.get_setup(), root);
+        wan_messages.extend(self.accounting.take_wan_messages(&self.relay));
         // The outbox comes first: an outcome that the courier has stored is not received, and so not queued, again.
         let mut writes = Vec::from_iter(self.accounting.outbox.take_write());
         writes.extend(self.relay.take_vote_state().map(|votes| Write::new(RecordName::Votes, votes)));
@@ -134,6 +146,8 @@ impl GatewayMachine for GatewayNode {
         match message {
             WanMessage::Relay(message) => self.relay.handle_message(now, peer, message, true),
             WanMessage::Sequencer(message) => self.sequencer.handle_message(peer, message),
+            WanMessage::Delivery { center, delivery } => self.accounting.outbox.queue_copy(peer, center, delivery),
+            WanMessage::DeliveryLogged(delivery) => self.accounting.outbox.remove_copy(peer, delivery),
         }
         self.feed.schedule_scan(now);
     }
@@ -164,8 +178,8 @@ impl GatewayMachine for GatewayNode {
         }
     }
 
-    fn handle_entry_logged(&mut self, id: u64) {
-        self.accounting.outbox.record_receipt(id);
+    fn handle_log_result(&mut self, id: u64, center: NodeId, is_logged: bool) {
+        self.accounting.handle_log_result(id, center, is_logged);
     }
 
     fn upload_blob(&mut self, now: MissionTime, uploader: PrincipalId, bytes: &[u8]) -> Result<BlobId, UploadError> {
@@ -232,6 +246,7 @@ impl GatewayMachine for GatewayNode {
             satellite_clock_offsets_ms: self.relay.get_briefings().list_clock_offsets_ms(),
             sequencer_leader: self.sequencer.get_status().and_then(|status| status.leader),
             plan: self.relay.get_plan_status(),
+            version_mismatches: self.relay.list_version_mismatches(),
         }
     }
 }

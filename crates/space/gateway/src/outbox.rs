@@ -2,13 +2,17 @@
 //!
 //! A receipt only ends the submission. An entry is submitted again after a restart, after any epoch closes, and when the
 //! root has advanced for a day without it.
+//!
+//! The outbox also holds copies of other gateways' uplinks, until those gateways have logged them.
 
 use crate::LogRequest;
+use crate::log_attempts::{LogAttempts, rank_centers};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_command::courier::{Share, ShareUsage};
 use orbital_protocol::*;
-use orbital_relay::{RecordName, Records, Write};
+use orbital_relay::{NodeSetup, RecordName, Records, Write};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 const FORMAT_VERSION: u8 = 2;
@@ -17,18 +21,20 @@ const UNTRACKED_ID: u64 = u64::MAX;
 /// Uplinks and reports have separate capacities, so that no satellite can stop an uplink.
 const MAX_DELIVERY_BYTES: usize = 4 << 20;
 const MAX_REPORT_BYTES: usize = 16 << 20;
+/// Per peer. Copies use neither capacity, so that no other gateway can stop an uplink or a report.
+const MAX_COPY_COUNT: usize = 1024;
 /// An entry moves to the next center once the root has advanced for this long without it. Each attempt doubles it.
 const FINALITY_TIMEOUT_MS: u64 = 24 * 3_600_000;
 const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 3;
 /// A longer interval between two heads is an outage of the root or a step of the clock, and counts as this much.
 const MAX_HEAD_INTERVAL_MS: u64 = 6 * 3_600_000;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Default)]
 enum Progress {
     #[default]
     Due,
     /// `has_epoch_closed`: the receipt that ends this submission may be of a closed epoch.
-    Submitted { has_epoch_closed: bool },
+    Submitted { has_epoch_closed: bool, attempts: LogAttempts },
     /// `root_progress_ms` is that of the outbox when the receipt arrived.
     GroundFinal { root_progress_ms: u64 },
 }
@@ -45,6 +51,12 @@ struct QueuedEntry {
     progress: Progress,
     #[borsh(skip)]
     timeout_count: u32,
+}
+
+impl QueuedEntry {
+    fn is_copy(&self) -> bool {
+        matches!(self.share, Share::Uploader(_))
+    }
 }
 
 /// The record of format version 2: the entries in order of arrival.
@@ -65,6 +77,8 @@ pub struct Outbox {
     /// `None` after a change of `entries`.
     exhausted_shares: Option<BTreeSet<Share>>,
     has_due_entries: bool,
+    /// The time of the last search for due attempts, and that of the next one.
+    attempt_interval: Option<Range<MissionTime>>,
     has_additions: bool,
     /// A removal that is lost only causes a duplicate entry, so it is written lazily.
     has_removals: bool,
@@ -98,7 +112,8 @@ impl Outbox {
 
     pub fn get_exhausted_shares(&mut self) -> &BTreeSet<Share> {
         self.exhausted_shares.get_or_insert_with(|| {
-            let sizes = self.entries.values().map(|queued| (queued.share, codec::get_encoded_size(queued)));
+            let own_entries = self.entries.values().filter(|queued| !queued.is_copy());
+            let sizes = own_entries.map(|queued| (queued.share, codec::get_encoded_size(queued)));
             let (deliveries, reports): (Vec<_>, _) = sizes.partition(|(share, _)| matches!(share, Share::Operator(..)));
             let usages = [ShareUsage::new(MAX_DELIVERY_BYTES, deliveries), ShareUsage::new(MAX_REPORT_BYTES, reports)];
             usages.iter().flat_map(ShareUsage::list_exhausted_shares).collect()
@@ -115,7 +130,41 @@ impl Outbox {
         self.entries.insert(self.next_id, QueuedEntry { center, entry, share, final_centers, progress, timeout_count });
         self.ids_by_hash.insert(hash, self.next_id);
         self.next_id += 1;
-        (self.has_additions, self.has_due_entries, self.exhausted_shares) = (true, true, None);
+        self.has_additions = true;
+        self.has_due_entries = true;
+        self.exhausted_shares = None;
+    }
+
+    /// Queues the copy of an entry that the gateway `peer` is about to log at `center`.
+    pub fn queue_copy(&mut self, peer: NodeId, center: NodeId, delivery: Delivery) {
+        let share = get_copy_share(peer);
+        if self.entries.values().filter(|queued| queued.share == share).count() >= MAX_COPY_COUNT {
+            return tracing::debug!(%peer, "dropped the copy of an uplink above the limit of {MAX_COPY_COUNT}");
+        }
+        self.queue_entry(center, Arc::new(Entry::Delivery(Box::new(delivery))), share);
+    }
+
+    /// Only the sender of a copy can withdraw it.
+    pub fn remove_copy(&mut self, peer: NodeId, delivery: Delivery) {
+        if let Some(&id) = self.ids_by_hash.get(&hash_entry(&Entry::Delivery(Box::new(delivery))))
+            && self.entries[&id].share == get_copy_share(peer)
+        {
+            self.remove_entry(id);
+        }
+    }
+
+    pub fn get_own_delivery(&self, id: u64) -> Option<&Delivery> {
+        match &*self.entries.get(&id).filter(|queued| !queued.is_copy())?.entry {
+            Entry::Delivery(delivery) => Some(delivery),
+            _ => None,
+        }
+    }
+
+    pub fn record_failure(&mut self, id: u64, center: NodeId) {
+        if let Some(QueuedEntry { progress: Progress::Submitted { attempts, .. }, .. }) = self.entries.get_mut(&id) {
+            attempts.record_failure(center);
+            self.has_due_entries = true;
+        }
     }
 
     pub fn record_receipt(&mut self, id: u64) {
@@ -123,8 +172,9 @@ impl Outbox {
         match queued.progress {
             // The next head supersedes this one.
             _ if matches!(*queued.entry, Entry::ChainHead(_)) => self.remove_entry(id),
-            Progress::Submitted { has_epoch_closed: true } => {
-                (queued.progress, self.has_due_entries) = (Progress::Due, true)
+            Progress::Submitted { has_epoch_closed: true, .. } => {
+                queued.progress = Progress::Due;
+                self.has_due_entries = true;
             }
             _ => queued.progress = Progress::GroundFinal { root_progress_ms: self.root_progress_ms },
         }
@@ -150,37 +200,56 @@ impl Outbox {
     pub fn handle_head(&mut self, now: MissionTime, has_epoch_closed: bool) {
         let interval_ms = self.last_head_time.replace(now).map_or(0, |last_time| now.get_ms_since(last_time));
         self.root_progress_ms += interval_ms.min(MAX_HEAD_INTERVAL_MS);
+        // The head may also have opened a log.
+        self.has_due_entries = true;
         for queued in self.entries.values_mut() {
             match &mut queued.progress {
                 Progress::Due => {}
-                Progress::Submitted { has_epoch_closed: is_affected } => *is_affected |= has_epoch_closed,
+                Progress::Submitted { has_epoch_closed: is_affected, .. } => *is_affected |= has_epoch_closed,
                 Progress::GroundFinal { root_progress_ms } => {
                     let timeout_ms = FINALITY_TIMEOUT_MS << queued.timeout_count.min(MAX_TIMEOUT_DOUBLING_COUNT);
                     let has_timed_out = self.root_progress_ms - *root_progress_ms >= timeout_ms;
                     queued.timeout_count += u32::from(has_timed_out);
                     if has_timed_out || has_epoch_closed {
-                        (queued.progress, self.has_due_entries) = (Progress::Due, true);
+                        queued.progress = Progress::Due;
                     }
                 }
             }
         }
     }
 
-    /// After each timeout, an entry goes to the next of the centers in `registry`.
-    pub fn take_requests(&mut self, registry: &Registry) -> Vec<LogRequest> {
+    pub fn get_deadline(&self) -> Option<MissionTime> {
+        Some(self.attempt_interval.as_ref()?.end)
+    }
+
+    /// Returns the submissions that are due. After each finality timeout, an entry prefers the next center of the registry.
+    pub fn take_requests(&mut self, now: MissionTime, setup: &NodeSetup, root: &RootState) -> Vec<LogRequest> {
         let mut requests = Vec::new();
-        if !std::mem::take(&mut self.has_due_entries) {
+        let has_timed_out = self.attempt_interval.as_ref().is_some_and(|interval| !interval.contains(&now));
+        if !self.has_due_entries && !has_timed_out {
             return requests;
         }
-        for (&id, queued) in self.entries.iter_mut().filter(|(_, queued)| queued.progress == Progress::Due) {
-            queued.progress = Progress::Submitted { has_epoch_closed: false };
-            let position = registry.centers.range(..queued.center).count() + queued.timeout_count as usize;
-            let center = *registry.centers.keys().cycle().nth(position).expect("a registry has a center");
-            requests.push(LogRequest { id, center, entry: (*queued.entry).clone() });
-            if let Some(center) = find_backed_up_center(registry, queued) {
-                requests.push(LogRequest { id: UNTRACKED_ID, center, entry: (*queued.entry).clone() });
+        let mut deadlines = Vec::new();
+        for (&id, queued) in &mut self.entries {
+            if matches!(queued.progress, Progress::Due) {
+                let attempts = if queued.is_copy() { LogAttempts::create_delayed(now) } else { LogAttempts::default() };
+                queued.progress = Progress::Submitted { has_epoch_closed: false, attempts };
+                if let Some(center) = find_backed_up_center(&root.registry, queued) {
+                    requests.push(LogRequest { id: UNTRACKED_ID, center, entry: (*queued.entry).clone() });
+                }
             }
+            let Progress::Submitted { attempts, .. } = &mut queued.progress else { continue };
+            let position = root.registry.centers.range(..queued.center).count() + queued.timeout_count as usize;
+            let preferred_center =
+                *root.registry.centers.keys().cycle().nth(position).expect("a registry has a center");
+            let centers = rank_centers(root, setup, preferred_center);
+            if let Some(center) = attempts.poll_center(now, &centers, setup.clock_speed) {
+                requests.push(LogRequest { id, center, entry: (*queued.entry).clone() });
+            }
+            deadlines.extend(attempts.get_deadline(&centers, setup.clock_speed));
         }
+        self.has_due_entries = false;
+        self.attempt_interval = deadlines.into_iter().min().map(|deadline| now..deadline);
         requests
     }
 
@@ -189,7 +258,8 @@ impl Outbox {
         if !is_due {
             return None;
         }
-        (self.has_additions, self.has_removals) = (false, false);
+        self.has_additions = false;
+        self.has_removals = false;
         let record = OutboxRecord(self.entries.values().cloned().collect());
         Some(Write::with_version(RecordName::Outbox, FORMAT_VERSION, record))
     }
@@ -197,7 +267,8 @@ impl Outbox {
     fn remove_entry(&mut self, id: u64) {
         if let Some(queued) = self.entries.remove(&id) {
             self.ids_by_hash.remove(&hash_entry(&queued.entry));
-            (self.has_removals, self.exhausted_shares) = (true, None);
+            self.has_removals = true;
+            self.exhausted_shares = None;
         }
     }
 }
@@ -209,6 +280,10 @@ fn find_backed_up_center(registry: &Registry, queued: &QueuedEntry) -> Option<No
     let mut centers = registry.centers.keys().copied();
     let predecessor = centers.clone().rfind(|other| *other < queued.center).or(centers.next_back())?;
     (registry.parameters.has_wan && center == predecessor && center != queued.center).then_some(center)
+}
+
+fn get_copy_share(peer: NodeId) -> Share {
+    Share::Uploader(PrincipalId::from_gateway(peer))
 }
 
 fn hash_entry(entry: &Entry) -> Hash {
@@ -248,6 +323,19 @@ mod tests {
         outbox.record_receipt(0);
         for (center, expected_count) in [(CENTERS[1], 1), (CENTERS[1], 1), (CENTERS[2], 0)] {
             outbox.record_finality(&entry, center, CENTERS[0]);
+            assert_eq!(outbox.get_entry_count(), expected_count);
+        }
+    }
+
+    #[test]
+    fn bound_copies_per_peer_and_let_only_their_sender_withdraw_them() {
+        let command = codec::decode(&[0; 32]).unwrap();
+        let create_delivery = |time| Delivery { command, event: DeliveryEvent::Expired, time: MissionTime(time) };
+        let mut outbox = Outbox::default();
+        (0..2000).for_each(|time| outbox.queue_copy(CENTERS[1], CENTERS[0], create_delivery(time)));
+        outbox.queue_copy(CENTERS[2], CENTERS[0], create_delivery(2000));
+        for (peer, expected_count) in [(CENTERS[1], MAX_COPY_COUNT + 1), (CENTERS[2], MAX_COPY_COUNT)] {
+            outbox.remove_copy(peer, create_delivery(2000));
             assert_eq!(outbox.get_entry_count(), expected_count);
         }
     }

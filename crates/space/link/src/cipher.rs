@@ -11,7 +11,7 @@ use hmac::{Hmac, KeyInit, Mac};
 use orbital_protocol::{NodeId, X25519PublicKey, codec};
 use sha2::Sha256;
 
-pub(crate) const FORMAT_VERSION: u8 = 2;
+pub const FORMAT_VERSION: u8 = 2;
 /// Set in the version byte if the sender's public key follows it.
 const SENDER_KEY_FLAG: u8 = 0x80;
 const FRAME_NUMBER_SIZE: usize = 6;

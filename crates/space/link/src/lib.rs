@@ -19,7 +19,7 @@ mod repair;
 mod round_trip;
 mod sender;
 
-pub use cipher::{EncryptedFrame, LinkSecret};
+pub use cipher::{EncryptedFrame, FORMAT_VERSION as FRAME_FORMAT_VERSION, LinkSecret};
 pub use endpoint::{Endpoint, Event, Transmit};
 pub use frame::{FrameError, check_frame_format};
 

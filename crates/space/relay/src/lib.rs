@@ -19,6 +19,7 @@ mod radio;
 mod record;
 mod relay;
 mod traffic;
+mod versions;
 
 pub use briefings::Briefings;
 pub use message::{MESSAGE_FORMAT_VERSION, Message};
@@ -28,5 +29,5 @@ pub use orbital_link::Transmit;
 pub use orbital_root::StoredState;
 pub use plans::{PlanMessage, Plans};
 pub use radio::Radio;
-pub use record::{RecordName, RecordValue, Records, Write, apply_writes};
+pub use record::{RecordName, RecordValue, Records, UnreadableRecord, Write, apply_writes};
 pub use relay::Relay;

@@ -1,6 +1,6 @@
 //! The interface between a driver and a node with a radio.
 
-use crate::{Radio, Routing};
+use crate::{Radio, Routing, UnreadableRecord};
 use orbital_contact_plan::ContactPlan;
 use orbital_link::modem::Carrier;
 use orbital_protocol::*;
@@ -81,6 +81,11 @@ pub trait RadioNode {
 
     fn handle_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]) {
         self.get_radio_mut().handle_datagram(now, peer, datagram);
+    }
+
+    /// Lists the records that the node started without. The driver must keep them. A test double has none.
+    fn list_unreadable_records(&self) -> &[UnreadableRecord] {
+        &[]
     }
 
     /// Returns when to poll again if no input comes first. Read it after each poll.

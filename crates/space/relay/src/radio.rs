@@ -1,8 +1,9 @@
 //! A link endpoint whose keys follow the registry.
 
-use crate::{NodeSetup, catch_up_links::CatchUpLinks};
+use crate::{NodeSetup, catch_up_links::CatchUpLinks, versions::VersionMonitor};
 use orbital_link::modem::Carrier;
-use orbital_link::{EncryptedFrame, Endpoint, Event, FrameError, LinkSecret, Transmit};
+use orbital_link::{EncryptedFrame, Endpoint, Event, FRAME_FORMAT_VERSION, FrameError, LinkSecret, Transmit};
+use orbital_protocol::gateway::{LinkLayer, VersionMismatch};
 use orbital_protocol::{codec::Statement, *};
 use std::collections::BTreeMap;
 
@@ -21,6 +22,7 @@ pub struct Radio {
     /// Absent unless a [`crate::Relay`] polls them.
     catch_up_links: Option<CatchUpLinks>,
     uptime_ms: u64,
+    pub(crate) versions: VersionMonitor,
 }
 
 /// What all endpoints of one node have in common.
@@ -62,6 +64,7 @@ impl Radio {
             peer_keys: BTreeMap::new(),
             catch_up_links: None,
             uptime_ms: 0,
+            versions: VersionMonitor::default(),
         }
     }
 
@@ -111,8 +114,14 @@ impl Radio {
         if !self.peer_keys.contains_key(&peer) && self.find_peer_key(peer).is_some() {
             self.update_peer_key(peer);
         }
-        if let Err(error) = self.dispatch_datagram(now, peer, datagram) {
-            tracing::trace!(%peer, %error, "dropped a frame");
+        let layer = LinkLayer::Frame;
+        match self.dispatch_datagram(now, peer, datagram) {
+            Ok(()) => self.versions.record_match(peer, layer),
+            Err(FrameError::UnsupportedVersion(version)) if self.find_peer_key(peer).is_some() => {
+                let expected_version = FRAME_FORMAT_VERSION;
+                self.versions.record_mismatch(VersionMismatch { peer, layer, version, expected_version });
+            }
+            Err(error) => tracing::trace!(%peer, %error, "dropped a frame"),
         }
     }
 

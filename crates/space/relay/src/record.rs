@@ -33,12 +33,19 @@ impl RecordName {
     }
 }
 
+/// An intact record that this release cannot decode, so a later one has written it. It must not be overwritten.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct UnreadableRecord {
+    pub name: RecordName,
+    pub version: u8,
+}
+
 /// The intact records of a disk. A record that is missing or fails its checksum is absent.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Records(pub BTreeMap<RecordName, Vec<u8>>);
 
 impl Records {
-    /// Removes and decodes a record. One that does not decode counts as lost.
+    /// Removes and decodes a record. One that does not decode stays, for [`Self::into_unreadable_records`].
     pub fn take_record<T: BorshDeserialize>(&mut self, name: RecordName) -> Option<T> {
         self.take_versioned_record(name, RECORD_FORMAT_VERSION)
     }
@@ -49,8 +56,15 @@ impl Records {
 
     /// Like [`Self::take_record`], for a record whose format has changed since the first version.
     pub fn take_versioned_record<T: BorshDeserialize>(&mut self, name: RecordName, version: u8) -> Option<T> {
-        let result = codec::decode_versioned(version, &self.0.remove(&name)?);
-        result.inspect_err(|error| tracing::warn!(?name, %error, "discarded a record")).ok()
+        let value = codec::decode_versioned(version, self.0.get(&name)?).ok()?;
+        self.0.remove(&name);
+        Some(value)
+    }
+
+    /// Lists the records that a node has not taken. A blob is exempt: only the same content can replace it.
+    pub fn into_unreadable_records(self) -> Vec<UnreadableRecord> {
+        let names = self.0.keys().filter(|name| !matches!(name, RecordName::Blob(_)));
+        names.filter_map(|&name| Some(UnreadableRecord { name, version: self.get_version(name)? })).collect()
     }
 }
 

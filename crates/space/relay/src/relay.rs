@@ -2,12 +2,13 @@
 
 use crate::traffic::Traffic;
 use crate::{
-    Briefings, Message, NodeEvent, NodeSetup, Plans, Radio, RecordName, RecordValue, Records, StoredState, Transmit,
-    Write,
+    Briefings, MESSAGE_FORMAT_VERSION, Message, NodeEvent, NodeSetup, Plans, Radio, RecordName, RecordValue, Records,
+    StoredState, Transmit, Write,
 };
 use orbital_command::courier::{self, Courier, CourierConfig, CourierStateV1, Urgency};
 use orbital_contact_plan::ContactPlan;
 use orbital_link::{Event, MAX_MESSAGE_SIZE};
+use orbital_protocol::gateway::{LinkLayer, VersionMismatch};
 use orbital_protocol::*;
 use orbital_root::Replica;
 use std::collections::{BTreeMap, BTreeSet};
@@ -139,6 +140,10 @@ impl Relay {
         &mut self.protocols.briefings
     }
 
+    pub fn list_version_mismatches(&self) -> Vec<VersionMismatch> {
+        self.radio.versions.list_mismatches()
+    }
+
     pub fn get_plans(&self) -> &Plans {
         &self.protocols.plans
     }
@@ -214,10 +219,7 @@ impl Relay {
                     self.open_session(now, peer, courier::SessionKind::OneWayPass);
                 }
                 Event::SessionClosed { peer } => self.close_session(peer),
-                Event::Message { peer, bytes, is_fresh } => match Message::decode_message(&bytes) {
-                    Ok(message) => self.handle_message(now, peer, message, is_fresh),
-                    Err(error) => tracing::debug!(%peer, %error, "dropped a message"),
-                },
+                Event::Message { peer, bytes, is_fresh } => self.handle_encoded_message(now, peer, &bytes, is_fresh),
             }
         }
         for bytes in self.radio.take_unauthenticated_messages(now) {
@@ -307,6 +309,21 @@ impl Relay {
             .into_iter()
             .flatten()
             .fold(deadline, MissionTime::min)
+    }
+
+    fn handle_encoded_message(&mut self, now: MissionTime, peer: NodeId, bytes: &[u8], is_fresh: bool) {
+        let layer = LinkLayer::Message;
+        let expected_version = MESSAGE_FORMAT_VERSION;
+        match (Message::decode_message(bytes), bytes.first()) {
+            (Ok(message), _) => {
+                self.radio.versions.record_match(peer, layer);
+                self.handle_message(now, peer, message, is_fresh);
+            }
+            (Err(_), Some(&version)) if version != expected_version => {
+                self.radio.versions.record_mismatch(VersionMismatch { peer, layer, version, expected_version });
+            }
+            (Err(error), _) => tracing::debug!(%peer, %error, "dropped a message"),
+        }
     }
 
     fn follow_head(&mut self, now: MissionTime) {

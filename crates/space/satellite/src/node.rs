@@ -6,7 +6,9 @@ use orbital_command::{
     ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState, GateStateV1, GateWrite,
 };
 use orbital_protocol::*;
-use orbital_relay::{NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, StoredState, Transmit, Write};
+use orbital_relay::{
+    NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, StoredState, Transmit, UnreadableRecord, Write,
+};
 use orbital_root::Standing;
 use std::sync::Arc;
 
@@ -75,6 +77,7 @@ pub struct SatelliteNode {
     /// The clock's reading at the start.
     start_time: MissionTime,
     uptime_ms: Option<u64>,
+    unreadable_records: Vec<UnreadableRecord>,
 }
 
 /// Changes whenever [`GateInputs`] or the courier's bundles do.
@@ -106,7 +109,16 @@ impl SatelliteNode {
             let _ = relay.get_courier_mut().insert_bundle(now, Source::Local, bundle.clone());
         }
         let reporter = Reporter::new(now, &mut relay, &gate, chain_state);
-        Self { relay, gate, votes, reporter, gate_revision: None, start_time: now, uptime_ms: None }
+        Self {
+            relay,
+            gate,
+            votes,
+            reporter,
+            gate_revision: None,
+            start_time: now,
+            uptime_ms: None,
+            unreadable_records: records.into_unreadable_records(),
+        }
     }
 
     pub fn get_relay(&self) -> &Relay {
@@ -192,6 +204,10 @@ impl SatelliteNode {
 impl RadioNode for SatelliteNode {
     fn get_radio_mut(&mut self) -> &mut Radio {
         self.relay.get_radio_mut()
+    }
+
+    fn list_unreadable_records(&self) -> &[UnreadableRecord] {
+        &self.unreadable_records
     }
 
     fn get_deadline(&self) -> Option<MissionTime> {

@@ -42,7 +42,7 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
     ) -> anyhow::Result<Self> {
         ensure!(config.satellite.is_satellite(), "satellite = {} is not a satellite's number", config.satellite);
         let mut setup = read_setup(config.satellite, &config.node, &config.plan)?;
-        let (host, records) = Host::open(&config.node, &config.radio, directory)?;
+        let (mut host, records) = Host::open(&config.node, &config.radio, directory)?;
         let mut counter_device = None;
         let counter = match flight_software.read_counter() {
             Ok(Some(value)) => Ok(value),
@@ -59,6 +59,8 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         }
         let uptime = UptimeClock::start(host.clock);
         let mut node = create_node(uptime.get_start_time(), setup, records);
+        // Refusing to start would leave the satellite uncommandable. Without its votes it rejoins, as after a lost disk.
+        host.records.open_successors(node.list_unreadable_records())?;
         node.set_past_executions(flight_software.list_past_executions());
         tracing::info!(satellite = %config.satellite, "started");
         Ok(Self { host, uptime, node, flight_software, counter_device })

@@ -199,6 +199,7 @@ impl<Policy: ProposalPolicy> GatewayStrategy for ProposingCenter<Policy> {
             self.policy.observe_input(peer, PeerInput::Message(message));
         }
         match message {
+            WanMessage::Delivery { .. } | WanMessage::DeliveryLogged(_) => {}
             WanMessage::Relay(orbital_relay::Message::Root(message)) => {
                 self.root.replica.handle_message(now, peer, message);
             }

@@ -195,6 +195,40 @@ fn move_uplink_to_another_center_if_its_own_never_anchors_it() {
     assert!(fleet.ground.final_entries.iter().any(|(center, leaf)| *center == CENTERS[1] && is_uplink(leaf)));
 }
 
+fn list_uplink_centers(fleet: &VirtualFleet) -> Vec<NodeId> {
+    let uplinks = fleet.ground.gateway_entries.iter().filter(|(_, entry)| matches!(entry, Entry::Delivery(_)));
+    uplinks.map(|(center, _)| *center).collect()
+}
+
+/// Returns a fleet in which the first gateway has just uplinked a command, in the only possible way.
+fn uplink_command(stopped_ledgers: &[NodeId]) -> VirtualFleet {
+    let plan = create_plan(9, |contact| !has_node(contact, TARGET) || has_node(contact, CENTERS[0]));
+    let mut fleet = VirtualFleet::start_with(plan, |_| {});
+    fleet.stopped_ledgers = stopped_ledgers.into();
+    let command = submit_routine(&mut fleet);
+    fleet.run_until(2, |fleet| fleet.count_executions(command) == 1);
+    fleet
+}
+
+#[test]
+fn log_uplink_once_at_the_first_center_that_answers() {
+    for index in 0..CENTERS.len() {
+        let mut fleet = uplink_command(&CENTERS[..index]);
+        fleet.run_for(MINUTE_MS);
+        assert_eq!(list_uplink_centers(&fleet), [CENTERS[index]]);
+    }
+}
+
+#[test]
+fn log_uplink_of_gateway_that_is_wiped_while_every_ledger_is_down() {
+    let mut fleet = uplink_command(&CENTERS);
+    fleet.stop_node(CENTERS[0]);
+    fleet.start_node(CENTERS[1]);
+    fleet.stopped_ledgers.clear();
+    fleet.run_for(MINUTE_MS);
+    assert_eq!(list_uplink_centers(&fleet), [CENTERS[0]]);
+}
+
 #[test]
 fn log_outcome_after_forty_days_without_a_transmitter() {
     let is_silent = |contact: &Contact| contact.sender == TARGET && (1..40 * 24).contains(&(contact.start.0 / HOUR_MS));

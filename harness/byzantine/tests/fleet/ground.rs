@@ -71,15 +71,13 @@ impl Ground {
         }
     }
 
-    /// Takes the request of `gateway` at the center that it names, or else at the first that it can reach and is open.
     pub fn log_request(&mut self, now: MissionTime, gateway: NodeId, request: LogRequest) {
-        let state = &self.head.state;
-        let is_usable = |center: &NodeId| {
-            (*center == gateway || state.registry.parameters.has_wan)
-                && state.get_active_validators(LogId { center: *center, epoch: 0 }).is_some()
-        };
-        let center = [request.center].iter().chain(self.logs.keys()).copied().find(is_usable);
-        let Some(center) = center.filter(|_| !self.discarding_gateways.contains(&gateway)) else { return };
+        let center = request.center;
+        assert!(center == gateway || self.head.state.registry.parameters.has_wan);
+        let is_open = self.head.state.get_active_validators(LogId { center, epoch: 0 }).is_some();
+        if !is_open || self.discarding_gateways.contains(&gateway) {
+            return;
+        }
         self.gateway_entries.push((center, request.entry.clone()));
         // Heads stay unanchored, so that the root is idle between the steps of a test.
         if !self.unanchored_centers.contains(&center) && !matches!(request.entry, Entry::ChainHead(_)) {

@@ -73,11 +73,11 @@ fn never_repeat_command_after_rollback() {
 fn log_every_entry_across_ledger_outage_and_gateway_restart() {
     for is_outbox_lost in [false, true] {
         let mut fleet = VirtualFleet::start();
-        fleet.is_ledger_up = false;
+        fleet.stopped_ledgers = CENTERS.into();
         let burn = fleet.submit_burn(TARGET);
         fleet.run_for(10 * HOUR_MS);
         assert_eq!((fleet.count_executions(burn), fleet.ground.gateway_entries.len()), (1, 0));
-        fleet.is_ledger_up = true;
+        fleet.stopped_ledgers.clear();
         for center in CENTERS {
             fleet.disks.get_mut(&center).unwrap().retain(|name, _| !is_outbox_lost || *name != RecordName::Outbox);
             fleet.start_node(center);

@@ -84,7 +84,7 @@ impl Ground {
         let branch = if is_possible { branch } else { Branch::First };
         let principal = item.get_client();
         let id = ClientId { center: principal.get_gateway().unwrap_or(center), branch, principal };
-        let (center, signer) = (self.select_center(context, id, center), self.select_signer(context, id));
+        let signer = self.select_signer(context, id);
         let mut results = Vec::new();
         if let Some(process) = self.clients.get_mut(&id).filter(|process| process.key != signer.get_ed25519_key()) {
             process.submitters.clear();
@@ -125,7 +125,7 @@ impl Ground {
         )
     }
 
-    /// Reports centers that have stalled, and lets gateways repeat what has failed or waits for a center that is down.
+    /// Reports centers that have stalled, and lets operators repeat what an epoch change has refused.
     pub(super) fn review_submissions(&mut self, context: &mut Context) -> anyhow::Result<()> {
         context.schedule_after(REVIEW_INTERVAL_MS, GroundEvent::SubmissionReviewDue);
         let mut waits = Vec::new();
@@ -135,13 +135,10 @@ impl Ground {
         }
         let previous_stalls = std::mem::take(&mut self.stall_starts);
         for (id, center) in waits {
-            let (is_accepting, next_center) =
-                (self.is_accepting(context, id, center), self.select_center(context, id, center));
+            let is_accepting = self.is_accepting(context, id, center);
             let is_split = self.is_split(self.get_current_log(center));
             let process = self.clients.get_mut(&id).expect("the key is from the map");
-            if next_center != center {
-                process.submitters.remove(&center);
-            } else if is_accepting && id.branch == Branch::First && !is_split {
+            if is_accepting && id.branch == Branch::First && !is_split {
                 process.idle_timeout_count = 0;
                 let start = previous_stalls.get(&(id, center)).copied().unwrap_or(context.now);
                 if context.now.get_ms_since(start) < MAX_STALL_MS {
@@ -158,7 +155,7 @@ impl Ground {
         for (center, item) in std::mem::take(&mut self.failed_items) {
             let principal = item.get_client();
             let id = ClientId { center: principal.get_gateway().unwrap_or(center), branch: Branch::First, principal };
-            match self.is_accepting(context, id, self.select_center(context, id, center)) {
+            match self.is_accepting(context, id, center) {
                 true => self.submit_item(context, center, Branch::First, item)?,
                 false => self.failed_items.push((center, item)),
             }
@@ -176,13 +173,6 @@ impl Ground {
             is_serving && validator.branch == id.branch && !validator.is_isolated
         });
         context.are_centers_linked(id.center, center) && serving.count() >= compute_quorum_size(VALIDATOR_COUNT.into())
-    }
-
-    /// A gateway uses another center while `preferred_center` accepts no entries.
-    fn select_center(&self, context: &Context, id: ClientId, preferred_center: NodeId) -> NodeId {
-        let other_centers = id.principal.get_gateway().into_iter().flat_map(|_| context.scenario.fleet.get_centers());
-        let mut centers = std::iter::once(preferred_center).chain(other_centers);
-        centers.find(|center| self.is_accepting(context, id, *center)).unwrap_or(preferred_center)
     }
 
     /// A gateway signs with the key that the newest head names.
@@ -223,7 +213,10 @@ impl Ground {
             }
             _ => true,
         };
-        if matches!(item.origin, Origin::Gateway { .. }) || (has_newer_epoch && is_repeatable) {
+        if let Origin::Gateway { gateway, request_id } = item.origin {
+            let result = SpaceEvent::LogResult { gateway, request_id, center, is_logged: false };
+            context.schedule_delivery(gateway, gateway, result);
+        } else if has_newer_epoch && is_repeatable {
             self.failed_items.push((center, item));
         } else if let Origin::Harness(Subject::Command(index)) = item.origin {
             context.observer.observe_refusal(index);
@@ -266,7 +259,8 @@ impl Ground {
                 self.read_entry(context, validator, key);
             }
             Origin::Gateway { gateway, request_id } => {
-                context.schedule_delivery(center, gateway, SpaceEvent::EntryLogged { gateway, request_id });
+                let result = SpaceEvent::LogResult { gateway, request_id, center, is_logged: true };
+                context.schedule_delivery(gateway, gateway, result);
             }
         }
         if let (Some(bytes), Entry::Command(command)) = (item.image, &item.entry) {

@@ -81,9 +81,8 @@ impl Space {
             }
         }
         for LogRequest { id: request_id, center, entry } in log_requests {
-            let center = if context.list_linked_centers(gateway).contains(&center) { center } else { gateway };
             let item = Box::new(Item::new(entry, Origin::Gateway { gateway, request_id }));
-            context.schedule_delivery(gateway, center, GroundEvent::LogRequest { center, item });
+            context.schedule_delivery(gateway, gateway, GroundEvent::LogRequest { center, item });
         }
     }
 

@@ -42,7 +42,9 @@ pub(crate) enum SpaceEvent {
         gateway: NodeId,
         message: Arc<ToGateway>,
     },
-    EntryLogged {
+    LogResult {
+        center: NodeId,
+        is_logged: bool,
         gateway: NodeId,
         request_id: u64,
     },
@@ -151,8 +153,8 @@ impl Space {
                     });
                 }
             }
-            SpaceEvent::EntryLogged { gateway, request_id } => {
-                self.visit_gateway(gateway, |machine| machine.handle_entry_logged(request_id));
+            SpaceEvent::LogResult { gateway, request_id, center, is_logged } => {
+                self.visit_gateway(gateway, |machine| machine.handle_log_result(request_id, center, is_logged));
             }
             SpaceEvent::BlobUploaded { gateway, bytes } => {
                 // A gateway whose quota is full refuses; the others carry the blob.

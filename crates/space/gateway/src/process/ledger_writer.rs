@@ -5,13 +5,9 @@ use crate::LogRequest;
 use orbital_client::{Client, Session, SessionOptions, Submitter};
 use orbital_protocol::{Ed25519PublicKey, Entry, MAX_SUBMISSION_BYTES, NodeId, SecretKeys, codec};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-/// After this time without a receipt, the entries also go to the next center.
-const FALLBACK_DELAY: Duration = Duration::from_secs(3);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_BATCH_SIZE: usize = 256;
 
 /// The gateway's ledger client under one of its keys.
@@ -41,38 +37,15 @@ impl LedgerWriter {
             let (ids, entries): (_, Vec<_>) = batch.iter().map(|request| (request.id, request.entry.clone())).unzip();
             let (writer, center) = (self.clone(), batch[0].center);
             self.runtime.spawn(async move {
-                writer.log_entries(center, &entries).await;
-                writer.network.send_input(Input::EntriesLogged(ids));
+                let is_logged = writer.log_entries(center, entries).await;
+                writer.network.send_input(Input::LogResult { ids, center, is_logged });
             });
         }
     }
 
-    /// Returns once any center has the entries: `preferred_center`, then the gateway's own, then the others.
-    async fn log_entries(&self, preferred_center: NodeId, entries: &[Entry]) {
-        let config = &self.network.config;
-        let reachable: BTreeSet<_> = config.validators.iter().map(|validator| validator.center).collect();
-        let mut centers = Vec::from_iter(reachable);
-        let root = self.network.head.borrow().clone();
-        let is_open =
-            |center| root.state.registry.get_current_log(center).and_then(|log| root.state.get_active_validators(log));
-        centers
-            .sort_by_key(|center| (is_open(*center).is_none(), *center != preferred_center, *center != config.center));
-        if centers.is_empty() {
-            tracing::error!("the configuration lists no validators, so uplinks and outcomes stay unlogged");
-            return std::future::pending().await;
-        }
-        let attempts = centers.into_iter().zip(0..).map(|(center, rank)| {
-            Box::pin(async move {
-                tokio::time::sleep(FALLBACK_DELAY * rank).await;
-                while let Err(error) =
-                    self.use_submitter(center, |submitter| submitter.submit_entries(entries.to_vec())).await
-                {
-                    tracing::debug!(%center, %error, "cannot log entries");
-                    tokio::time::sleep(RETRY_DELAY).await;
-                }
-            })
-        });
-        futures::future::select_all(attempts).await;
+    async fn log_entries(&self, center: NodeId, entries: Vec<Entry>) -> bool {
+        let result = self.use_submitter(center, |submitter| submitter.submit_entries(entries)).await;
+        result.inspect_err(|error| tracing::debug!(%center, %error, "cannot log entries")).is_ok()
     }
 
     fn use_submitter<T>(&self, center: NodeId, submit_entries: impl FnOnce(&Submitter) -> T) -> T {
@@ -82,12 +55,14 @@ impl LedgerWriter {
         clients.take_if(|clients| clients.key != key);
         let Clients { client, submitters, .. } = clients.get_or_insert_with(|| {
             let session = Session::new(genesis, SessionOptions::new(config.validators.clone(), Vec::new()));
-            let snapshot = (**head.borrow()).clone();
-            if let Err(error) = session.accept_head(snapshot) {
-                tracing::error!(%error, "the ledger client rejected the gateway's head");
-            }
             Clients { key, client: session.create_client(SecretKeys::from_seed(seed)), submitters: BTreeMap::new() }
         });
+        let snapshot = head.borrow().clone();
+        if snapshot.is_newer_than(&client.get_session().get_head())
+            && let Err(error) = client.get_session().accept_head(Arc::unwrap_or_clone(snapshot))
+        {
+            tracing::error!(%error, "the ledger client rejected the gateway's head");
+        }
         submit_entries(submitters.entry(center).or_insert_with(|| client.open_submitter(center)))
     }
 }

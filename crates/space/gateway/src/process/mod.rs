@@ -61,7 +61,11 @@ enum Input {
         reply: oneshot::Sender<GatewayResponse>,
     },
     UnauthenticatedHead(Box<RootUpdate>),
-    EntriesLogged(Vec<u64>),
+    LogResult {
+        ids: Vec<u64>,
+        center: NodeId,
+        is_logged: bool,
+    },
 }
 
 impl From<FromModem> for Input {
@@ -108,6 +112,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
         let (host, records) = Host::open(&config.node, &config.radio, directory)?;
         let genesis = setup.genesis.clone();
         let mut node = create_node(host.clock.get_time(), setup, records);
+        host.records.check_records_readable(node.list_unreadable_records())?;
         if let Some(path) = &config.dictionary {
             let bytes = orbital_config::read_text(path)?.into_bytes();
             ensure!(
@@ -204,7 +209,9 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                     replica.handle_unauthenticated_message(now, &orbital_root::Message::Jump(update.into()));
                 }
             }
-            Input::EntriesLogged(ids) => ids.into_iter().for_each(|id| self.node.handle_entry_logged(id)),
+            Input::LogResult { ids, center, is_logged } => {
+                ids.into_iter().for_each(|id| self.node.handle_log_result(id, center, is_logged))
+            }
         }
     }
 

@@ -57,7 +57,7 @@ pub fn read_setup(node: NodeId, files: &NodeFiles, plan_path: &Path) -> anyhow::
 /// The clock, disk, modem and input queue of one process. `Input` is whatever its threads report.
 pub struct Host<Input> {
     pub clock: MissionClock,
-    records: RecordDirectory,
+    pub records: RecordDirectory,
     modem: Modem,
     event_log: JsonLog,
     input_sender: Sender<Input>,

@@ -2,8 +2,11 @@
 //!
 //! A blob is one file, `blobs/DIGEST`, since it verifies itself and may be large. Every other record is a
 //! [`StateStore`] with three checksummed copies.
+//!
+//! A record of a later format is never overwritten. Its successor, `NAME-1`, `NAME-2` and so on, takes the writes
+//! instead. The last successor is the current record, also for a later release, since only it knows what ran meanwhile.
 
-use crate::{RecordName, RecordValue, Records, Write};
+use crate::{RecordName, RecordValue, Records, UnreadableRecord, Write};
 use orbital_storage::durable_file::replace_file;
 use orbital_storage::{Directory, StateStore, StorageError, StoredState};
 use std::collections::BTreeMap;
@@ -24,7 +27,10 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct RecordDirectory {
+    directory: Directory,
+    /// Lacks the records whose copies have an unknown layout.
     stores: BTreeMap<RecordName, StateStore>,
+    unknown_layouts: Vec<UnreadableRecord>,
     blob_directory: PathBuf,
     /// The newest value of each record that is not durable yet.
     queued: BTreeMap<RecordName, Option<RecordValue>>,
@@ -37,8 +43,16 @@ impl RecordDirectory {
     pub fn open(directory: Directory) -> Result<(Self, Records), StorageError> {
         let mut records = Records::default();
         let mut stores = BTreeMap::new();
-        for (name, file_name) in STORE_NAMES {
-            let (store, state) = StateStore::open(&directory, file_name)?;
+        let mut unknown_layouts = Vec::new();
+        for (name, stem) in STORE_NAMES {
+            let file_name = format_file_name(stem, count_successors(&directory, stem)?);
+            let (store, state) = match StateStore::open(&directory, &file_name) {
+                Err(StorageError::UnsupportedVersion { version, .. }) => {
+                    unknown_layouts.push(UnreadableRecord { name, version });
+                    continue;
+                }
+                result => result?,
+            };
             stores.insert(name, store);
             match state {
                 StoredState::Empty => {}
@@ -56,7 +70,38 @@ impl RecordDirectory {
             tracing::warn!(%error, "cannot read the stored blobs; peers will resend them");
         }
         let queued = BTreeMap::new();
-        Ok((Self { stores, blob_directory, queued, last_scrub: Instant::now(), last_failure: None }, records))
+        let last_scrub = Instant::now();
+        Ok((
+            Self { directory, stores, unknown_layouts, blob_directory, queued, last_scrub, last_failure: None },
+            records,
+        ))
+    }
+
+    /// Fails if a record has an unknown layout or is among `undecoded`.
+    pub fn check_records_readable(&self, undecoded: &[UnreadableRecord]) -> anyhow::Result<()> {
+        let Some(UnreadableRecord { name, version }) = self.unknown_layouts.first().or(undecoded.first()) else {
+            return Ok(());
+        };
+        anyhow::bail!(
+            "{} has format version {version}, and this release cannot read it; it is unchanged, so start the release that wrote it",
+            self.directory.get_path().join(get_file_stem(*name)).display()
+        )
+    }
+
+    /// Opens a successor for each record that has an unknown layout or is among `undecoded`.
+    pub fn open_successors(&mut self, undecoded: &[UnreadableRecord]) -> Result<(), StorageError> {
+        for &UnreadableRecord { name, version } in std::mem::take(&mut self.unknown_layouts).iter().chain(undecoded) {
+            let stem = get_file_stem(name);
+            let successor = format_file_name(stem, count_successors(&self.directory, stem)? + 1);
+            tracing::error!(
+                record = stem,
+                version,
+                successor,
+                "kept a record of an unknown format version, and started without it"
+            );
+            self.stores.insert(name, StateStore::open(&self.directory, &successor)?.0);
+        }
+        Ok(())
     }
 
     pub fn queue_writes(&mut self, writes: impl IntoIterator<Item = Write>) {
@@ -97,7 +142,8 @@ impl RecordDirectory {
                     io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StorageError::DiskFull { path },
                     _ => StorageError::Io { path, source },
                 })?;
-            } else if let Some(store) = self.stores.get_mut(&name) {
+            } else {
+                let store = self.stores.get_mut(&name).expect("an unreadable record has a successor before any write");
                 store.write_state(&bytes.unwrap_or_default())?;
             }
             self.queued.remove(&name);
@@ -118,6 +164,25 @@ impl RecordDirectory {
     }
 }
 
+fn get_file_stem(name: RecordName) -> &'static str {
+    STORE_NAMES.iter().find(|(known, _)| *known == name).expect("only a blob has no store").1
+}
+
+fn format_file_name(stem: &str, successor_number: u32) -> String {
+    if successor_number == 0 { stem.to_owned() } else { format!("{stem}-{successor_number}") }
+}
+
+fn count_successors(directory: &Directory, stem: &str) -> Result<u32, StorageError> {
+    let mut count = 0;
+    loop {
+        match StateStore::read_state(directory, &format_file_name(stem, count + 1)) {
+            Ok(StoredState::Empty) => return Ok(count),
+            Ok(_) | Err(StorageError::UnsupportedVersion { .. }) => count += 1,
+            Err(error) => return Err(error),
+        }
+    }
+}
+
 /// Also deletes what an interrupted write left behind.
 fn read_blobs(blob_directory: &Path, records: &mut Records) -> io::Result<()> {
     if !blob_directory.exists() {
@@ -125,9 +190,11 @@ fn read_blobs(blob_directory: &Path, records: &mut Records) -> io::Result<()> {
     }
     for entry in fs::read_dir(blob_directory)? {
         let path = entry?.path();
-        match path.file_name().and_then(|name| name.to_str()?.parse().ok()) {
-            Some(digest) => drop(records.0.insert(RecordName::Blob(digest), fs::read(&path)?)),
-            None => fs::remove_file(&path)?,
+        let file_name = path.file_name().unwrap_or_default().to_string_lossy();
+        if let Ok(digest) = file_name.parse() {
+            records.0.insert(RecordName::Blob(digest), fs::read(&path)?);
+        } else if file_name.starts_with(".tmp") {
+            fs::remove_file(&path)?;
         }
     }
     Ok(())
