@@ -9,8 +9,8 @@ use std::{
     sync::Arc,
 };
 
-/// Bounds the memory of one automaton to about 2 GB.
-const MAX_STATE_COUNT: usize = 100_000;
+/// Bounds the memory of one automaton to about 3 GB.
+const MAX_STATE_COUNT: usize = 150_000;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Action {

@@ -120,9 +120,7 @@ fn check_resumption_of_fast_path_in_three_blocks() {
 #[ignore = "takes many CPU-minutes; run after a change to the rules"]
 fn check_rejoin_in_three_blocks() {
     for spec in list_all_fleets() {
-        // With a fast quorum, some trees of two views exceed the automaton's limit of states.
-        let view_count = if spec.parameters.supports_fast_path() { 1 } else { 2 };
-        check_model(&spec, Properties::SafetyAndSampledResumption, list_shapes(3, view_count, REJOIN_KINDS));
+        check_model(&spec, Properties::SafetyAndSampledResumption, list_shapes(3, 2, REJOIN_KINDS));
     }
 }
 
