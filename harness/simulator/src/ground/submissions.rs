@@ -137,8 +137,14 @@ impl Ground {
         for (id, center) in waits {
             let is_accepting = self.is_accepting(context, id, center);
             let is_split = self.is_split(self.get_current_log(center));
+            // Retrying for hours would dominate a run, so a gateway's request fails once another center can take it.
+            let has_failed = !is_accepting
+                && id.principal.get_gateway().is_some()
+                && context.scenario.fleet.get_centers().any(|other| self.is_accepting(context, id, other));
             let process = self.clients.get_mut(&id).expect("the key is from the map");
-            if is_accepting && id.branch == Branch::First && !is_split {
+            if has_failed {
+                process.submitters.remove(&center);
+            } else if is_accepting && id.branch == Branch::First && !is_split {
                 process.idle_timeout_count = 0;
                 let start = previous_stalls.get(&(id, center)).copied().unwrap_or(context.now);
                 if context.now.get_ms_since(start) < MAX_STALL_MS {
