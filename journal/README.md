@@ -25,6 +25,8 @@ were not measured with it.
 | | [tree-hashing](tree-hashing.md) | Batched SHA-256 near the limit of the compression function |
 | | [retention](retention.md) | One format for archive, backup and audit |
 | | [mirrors](mirrors.md) | Every validator of the next center pulls the log, with one transfer protocol |
+| | [source-rotation](source-rotation.md) | Sources take turns whose time only verified data refills |
+| | [mirrored-anchors](mirrored-anchors.md) | A share waits for the mirror; a start asks mirrors and gateways whether the disks are old |
 | | [backup-and-audit](backup-and-audit.md) | A backup ends with its own audit, and no signature stays unchecked |
 | Root | [cumulative-votes](cumulative-votes.md) | A vote counts for its ancestors |
 | | [root-proposer](root-proposer.md) | Who proposes blocks, how often, and how many may be in flight |

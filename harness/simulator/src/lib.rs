@@ -13,7 +13,7 @@ mod random;
 mod simulation;
 mod space;
 
-pub use ground::{Branch, ForkOptions};
+pub use ground::{Branch, ForkOptions, TransferCounts};
 pub use options::{ByzantineBehavior, DiskState, FleetConfigurator, SimulationOptions};
 pub use planner::PlannerAction;
 pub use random::{RandomRun, RunResult, SeedSummary};

@@ -49,6 +49,10 @@ pub struct SimulationOptions {
     /// Whether validators mirror another center's logs. No report depends on it, and it slows a run, so only random runs
     /// turn it on (`journal/validator-machine.md`).
     pub has_mirrors: bool,
+    /// With `None`, validators send heartbeats only when a read needs a lease. The processes' 100 ms would dominate a run.
+    pub heartbeat_interval_ms: Option<u64>,
+    /// The probability that a validator must repair a span of a log after a sync.
+    pub log_damage_probability: f64,
     /// Whether validators disseminate small submissions too, as they do under load.
     pub disseminates_submissions: bool,
     pub configure_fleet: FleetConfigurator,
@@ -66,6 +70,8 @@ impl Default for SimulationOptions {
             fork: ForkOptions::default(),
             validator_message_loss: 0.0,
             validator_jitter_ms: 0,
+            heartbeat_interval_ms: None,
+            log_damage_probability: 0.0,
             has_mirrors: false,
             configure_fleet: Arc::new(|_| {}),
             tuning: Tuning::default(),

@@ -3,7 +3,7 @@
 use crate::context::{Context, Event};
 use crate::ground::{Ground, Item, Origin};
 use crate::space::{Space, SpaceEvent};
-use crate::{Branch, DiskState, SimulationOptions};
+use crate::{Branch, DiskState, SimulationOptions, TransferCounts};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 use orbital_relay::Relay;
@@ -177,6 +177,15 @@ impl Simulation {
     /// Lists the positions of the subscribers that have not left a closed log whose successor exists.
     pub fn list_stalled_subscribers(&self) -> Vec<EntryLocation> {
         self.ground.list_stalled_subscribers()
+    }
+
+    pub fn get_transfer_counts(&self) -> &TransferCounts {
+        self.ground.get_transfer_counts()
+    }
+
+    /// Lists the size up to which each running validator of `center` has a full or a control copy of `log`.
+    pub fn list_copy_sizes(&self, center: NodeId, log: LogId) -> Vec<u64> {
+        self.ground.list_copy_sizes(center, log)
     }
 
     pub fn get_operators(&self) -> &Operators {

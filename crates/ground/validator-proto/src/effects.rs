@@ -23,14 +23,14 @@ pub struct Deadline {
 }
 
 #[must_use]
-pub struct Effects<Log: EpochLog, Ticket> {
+pub struct Effects<Log: EpochLog, ReplyAddress> {
     /// Replaces the readers' view. The other effects rely on that, so publish it first.
     pub view: Option<Arc<NodeView<Log::Reader>>>,
     pub log_effects: Vec<(LogId, LogEffect)>,
     /// Each goes to the gateway of one center, or to all. They may be lost.
     pub gateway_messages: Vec<(Option<NodeId>, ToGateway)>,
     /// Each call of [`crate::ValidatorNode::handle_submission`] gets one reply.
-    pub replies: Vec<(Ticket, SubmissionReply)>,
+    pub replies: Vec<(ReplyAddress, SubmissionReply)>,
     /// Each call of [`crate::ValidatorNode::handle_query`] gets one result, with its `query_id`.
     pub query_results: Vec<(u64, ReadResult)>,
     pub jobs: Vec<Job<Log>>,
@@ -38,14 +38,14 @@ pub struct Effects<Log: EpochLog, Ticket> {
     pub failure: Option<NodeFailure>,
 }
 
-impl<Log: EpochLog, Ticket> Default for Effects<Log, Ticket> {
+impl<Log: EpochLog, ReplyAddress> Default for Effects<Log, ReplyAddress> {
     fn default() -> Self {
         let (log_effects, gateway_messages, replies, query_results, jobs) = Default::default();
         Self { view: None, log_effects, gateway_messages, replies, query_results, jobs, failure: None }
     }
 }
 
-impl<Log: EpochLog, Ticket> Effects<Log, Ticket> {
+impl<Log: EpochLog, ReplyAddress> Effects<Log, ReplyAddress> {
     pub fn is_empty(&self) -> bool {
         let Self { view, log_effects, gateway_messages, replies, query_results, jobs, failure } = self;
         let item_count = log_effects.len() + gateway_messages.len() + replies.len() + query_results.len() + jobs.len();
@@ -81,9 +81,9 @@ pub enum LogEffect {
     /// Do what [`EpochLog::sync_epoch`] does, then call `handle_log_synced`. Drivers also do so every few seconds.
     SyncLog,
     /// Call `handle_source_reply` with the response, or after a timeout.
-    RequestSource(SourceId, LogRequest),
+    RequestSource(CopyKind, SourceId, LogRequest),
     /// No request follows soon.
-    CloseSources,
+    CloseSources(CopyKind),
     /// The verified records of the span of `handle_damage`.
     Repair(Vec<LogRecord>),
 }

@@ -2,6 +2,7 @@
 
 use crate::{
     Clocks, EpochLog,
+    control_copy::ControlStage,
     epoch::{FinalityStage, TransferStage},
     root::RootStage,
 };
@@ -13,13 +14,14 @@ pub struct Job<Log: EpochLog>(pub(crate) Work<Log>);
 
 pub struct JobResult<Log: EpochLog>(pub(crate) FinishedWork<Log>);
 
-/// At most one job of each of the last three kinds is unfinished at a time.
+/// At most one job of each kind but the first is unfinished at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobKind {
     Verification { weight: usize },
     Root,
     Finality(LogId),
     Transfer(LogId),
+    Control(LogId),
 }
 
 pub(crate) enum Work<Log: EpochLog> {
@@ -27,6 +29,7 @@ pub(crate) enum Work<Log: EpochLog> {
     Root(StageJob<RootStage>),
     Finality(LogId, StageJob<FinalityStage<Log::Reader>>),
     Transfer(LogId, StageJob<TransferStage<Log>>),
+    Control(LogId, StageJob<ControlStage>),
 }
 
 pub(crate) enum FinishedWork<Log: EpochLog> {
@@ -34,6 +37,7 @@ pub(crate) enum FinishedWork<Log: EpochLog> {
     Root(StageResult<RootStage>),
     Finality(LogId, StageResult<FinalityStage<Log::Reader>>),
     Transfer(LogId, StageResult<TransferStage<Log>>),
+    Control(LogId, StageResult<ControlStage>),
 }
 
 impl<Log: EpochLog> Job<Log> {
@@ -43,6 +47,7 @@ impl<Log: EpochLog> Job<Log> {
             Work::Root(_) => JobKind::Root,
             Work::Finality(log, _) => JobKind::Finality(*log),
             Work::Transfer(log, _) => JobKind::Transfer(*log),
+            Work::Control(log, _) => JobKind::Control(*log),
         }
     }
 
@@ -52,6 +57,7 @@ impl<Log: EpochLog> Job<Log> {
             Work::Root(job) => FinishedWork::Root(job.run_job()),
             Work::Finality(log, job) => FinishedWork::Finality(log, job.run_job()),
             Work::Transfer(log, job) => FinishedWork::Transfer(log, job.run_job()),
+            Work::Control(log, job) => FinishedWork::Control(log, job.run_job()),
         })
     }
 }

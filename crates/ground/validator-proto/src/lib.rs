@@ -17,6 +17,7 @@
 
 mod clients;
 mod config;
+mod control_copy;
 mod effects;
 mod epoch;
 mod gateway_survey;
@@ -33,7 +34,7 @@ pub use clients::{
 };
 pub use config::{NodeConfig, ValidatorKey};
 pub use effects::{Clocks, CopyKind, Deadline, Effects, InputRejection, LogEffect, NodeFailure};
-pub use epoch::{LEASE_DURATION, log_source_fault};
+pub use epoch::LEASE_DURATION;
 pub use job::{Job, JobKind, JobResult};
 pub use node::ValidatorNode;
 pub use storage::{BranchReader, ControlStore, EpochLog, EpochState, OpenedLog};

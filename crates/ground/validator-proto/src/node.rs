@@ -2,6 +2,7 @@
 
 use crate::{
     clients::{QueryKind, ReadOutcome},
+    control_copy::{ControlCopy, ControlInput},
     epoch::{Epoch, FinalityInput, TransferInput},
     gateway_survey::{GatewaySurvey, SurveyPhase},
     job::{FinishedWork, Origin, StageSlot, Work},
@@ -23,8 +24,8 @@ use std::{
 
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
-/// The crate documentation has the driver contract. `Ticket` tells the driver where the reply to a submission goes.
-pub struct ValidatorNode<Log: EpochLog, Ticket> {
+/// The crate documentation has the driver contract. `ReplyAddress` tells the driver where the reply to a submission goes.
+pub struct ValidatorNode<Log: EpochLog, ReplyAddress> {
     config: Arc<NodeConfig>,
     clocks: Clocks,
     root: RootOutput,
@@ -34,16 +35,17 @@ pub struct ValidatorNode<Log: EpochLog, Ticket> {
     /// The gateways whose last head was older than that of `root`.
     lagging_gateways: BTreeSet<NodeId>,
     gateway_survey: GatewaySurvey,
-    epochs: BTreeMap<LogId, Epoch<Log, Ticket>>,
+    epochs: BTreeMap<LogId, Epoch<Log, ReplyAddress>>,
+    control_copies: BTreeMap<LogId, ControlCopy>,
     control_stores: Arc<BTreeMap<LogId, Arc<dyn ControlStore>>>,
     /// The copies that the driver was asked to open. A failed one has the time of the next attempt.
     requested_copies: BTreeMap<(LogId, CopyKind), Option<Duration>>,
     /// `None` until every stored head of the center is adopted, since any of them may close an epoch.
     view: Option<Arc<NodeView<Log::Reader>>>,
-    effects: Effects<Log, Ticket>,
+    effects: Effects<Log, ReplyAddress>,
 }
 
-impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
+impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     /// `head` is the genesis snapshot, or a verified later one.
     pub fn new(config: Arc<NodeConfig>, head: Arc<RootSnapshot>, clocks: Clocks) -> Self {
         let root_stage = RootStage::new(config.verifier.clone(), head);
@@ -56,6 +58,7 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
             lagging_gateways: BTreeSet::new(),
             gateway_survey: GatewaySurvey::default(),
             epochs: BTreeMap::new(),
+            control_copies: BTreeMap::new(),
             control_stores: Arc::default(),
             requested_copies: BTreeMap::new(),
             view: None,
@@ -78,8 +81,14 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
     }
 
     pub fn handle_control_store_opened(&mut self, log: LogId, store: Arc<dyn ControlStore>) {
+        self.control_copies.insert(log, ControlCopy::new(self.config.clone(), log, store.clone()));
         Arc::make_mut(&mut self.control_stores).insert(log, store);
         self.has_root_changed = true;
+    }
+
+    /// Reports that a read has found a damaged item in the control store of `log`.
+    pub fn handle_control_store_damage(&mut self, log: LogId) {
+        get_copy(&mut self.control_copies, log).push_input(ControlInput::Damage);
     }
 
     /// Only a mirror may fail to open. It is requested again later.
@@ -89,7 +98,7 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
 
     /// `nonce` is a fresh random number.
     pub fn handle_wal_opened(&mut self, log: LogId, records: Vec<WalRecord>, nonce: u64) {
-        let result = get_epoch(&mut self.epochs, log).start_consensus(self.clocks, &self.root, records, nonce);
+        let result = get_copy(&mut self.epochs, log).start_consensus(self.clocks, &self.root, records, nonce);
         if let Err(error) = result {
             self.effects.failure = Some(NodeFailure::Start { log, error });
         }
@@ -97,14 +106,14 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
 
     /// `needs_snapshot` requests a [`LogEffect::ReplaceWal`].
     pub fn handle_wal_synced(&mut self, log: LogId, sync_id: Option<SyncId>, needs_snapshot: bool) {
-        if let Ok(consensus) = get_epoch(&mut self.epochs, log).get_consensus() {
+        if let Ok(consensus) = get_copy(&mut self.epochs, log).get_consensus() {
             sync_id.into_iter().for_each(|sync_id| consensus.ledger.handle_wal_synced(sync_id));
             consensus.needs_wal_snapshot |= needs_snapshot;
         }
     }
 
     pub fn handle_disk_full(&mut self, log: LogId, is_disk_full: bool) {
-        get_epoch(&mut self.epochs, log).edit_view().is_disk_full = is_disk_full;
+        get_copy(&mut self.epochs, log).edit_view().is_disk_full = is_disk_full;
     }
 
     pub fn handle_log_synced(&mut self, log: LogId, size: u64) {
@@ -115,12 +124,19 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
 
     /// Requests the records that extend `start` to `end`, for a damaged span of the stored log.
     pub fn handle_damage(&mut self, start: CompactRange, end: Checkpoint) {
-        get_epoch(&mut self.epochs, end.log).transfer.push_input(Origin::Local, TransferInput::Damage { start, end });
+        get_copy(&mut self.epochs, end.log).transfer.push_input(Origin::Local, TransferInput::Damage { start, end });
     }
 
     /// `None` reports a timeout or a transport error.
-    pub fn handle_source_reply(&mut self, log: LogId, source: SourceId, reply: Option<SourceReply>) {
-        get_epoch(&mut self.epochs, log).transfer.push_input(Origin::Local, TransferInput::Reply(source, reply));
+    pub fn handle_source_reply(&mut self, log: LogId, kind: CopyKind, source: SourceId, reply: Option<SourceReply>) {
+        match kind {
+            CopyKind::Full => {
+                get_copy(&mut self.epochs, log).transfer.push_input(Origin::Local, TransferInput::Reply(source, reply))
+            }
+            CopyKind::ControlEntries => {
+                get_copy(&mut self.control_copies, log).push_input(ControlInput::Reply(source, reply))
+            }
+        }
     }
 
     /// Replaces the connection of `peer`, an authenticated other member of the log's validator set. `process_id` is from
@@ -131,7 +147,7 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
         peer: ValidatorId,
         process_id: Option<u64>,
     ) -> Result<(), InputRejection> {
-        let epoch = get_epoch(&mut self.epochs, log);
+        let epoch = get_copy(&mut self.epochs, log);
         let result =
             epoch.get_consensus().and_then(|consensus| consensus.connect_peer(peer, process_id, &mut self.effects));
         match result {
@@ -142,7 +158,7 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
     }
 
     pub fn handle_peer_disconnected(&mut self, log: LogId, peer: ValidatorId) {
-        if let Ok(consensus) = get_epoch(&mut self.epochs, log).get_consensus() {
+        if let Ok(consensus) = get_copy(&mut self.epochs, log).get_consensus() {
             consensus.disconnect_peer(peer);
         }
     }
@@ -203,18 +219,18 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
     }
 
     /// Takes a submission that has passed [`NodeView::check_submission`].
-    pub fn handle_submission(&mut self, ticket: Ticket, submission: SharedSubmission) {
+    pub fn handle_submission(&mut self, reply_address: ReplyAddress, submission: SharedSubmission) {
         match self.epochs.get_mut(&submission.submission.log) {
-            Some(epoch) => epoch.handle_submission(ticket, submission, &mut self.effects),
-            None => {
-                self.effects.replies.push((ticket, SubmissionReply::create_refusal(&submission, Refusal::NotReady)))
-            }
+            Some(epoch) => epoch.handle_submission(reply_address, submission, &mut self.effects),
+            None => self
+                .effects
+                .replies
+                .push((reply_address, SubmissionReply::create_refusal(&submission, Refusal::NotReady))),
         }
     }
 
     pub fn handle_query(&mut self, query_id: u64, Query(kind): Query) {
-        let mut queue_input =
-            |log, input| get_epoch(&mut self.epochs, log).queue_finality_input(Origin::Clients, input);
+        let mut queue_input = |log, input| get_copy(&mut self.epochs, log).queue_finality_input(Origin::Clients, input);
         let result = match kind {
             QueryKind::Index(log, query) => match queue_input(log, FinalityInput::Query(query_id, query)) {
                 Ok(()) => return,
@@ -235,7 +251,7 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
 
     /// Takes [`ReadEffects::lease_request`].
     pub fn handle_lease_request(&mut self, log: LogId) {
-        if let Ok(consensus) = get_epoch(&mut self.epochs, log).get_consensus() {
+        if let Ok(consensus) = get_copy(&mut self.epochs, log).get_consensus() {
             consensus.renew_lease(&mut self.effects);
         }
     }
@@ -244,7 +260,7 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
         let (epochs, effects) = (&mut self.epochs, &mut self.effects);
         match work {
             FinishedWork::Verification(log, result) => {
-                if let Ok(consensus) = get_epoch(epochs, log).get_consensus() {
+                if let Ok(consensus) = get_copy(epochs, log).get_consensus() {
                     consensus.ledger.handle_verified(result);
                 }
             }
@@ -255,17 +271,18 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
                 self.root = root;
             }
             FinishedWork::Finality(log, result) => {
-                for signed in get_epoch(epochs, log).finish_finality_job(result, effects) {
+                for signed in get_copy(epochs, log).finish_finality_job(result, effects) {
                     if !self.root.revocations.contains(&signed) {
                         self.root_stage.push_input(Origin::Local, RootInput::Revocation(signed));
                     }
                 }
             }
-            FinishedWork::Transfer(log, result) => get_epoch(epochs, log).finish_transfer_job(result, effects),
+            FinishedWork::Transfer(log, result) => get_copy(epochs, log).finish_transfer_job(result, effects),
+            FinishedWork::Control(log, result) => get_copy(&mut self.control_copies, log).finish_job(result, effects),
         }
     }
 
-    pub fn poll_effects(&mut self) -> Effects<Log, Ticket> {
+    pub fn poll_effects(&mut self) -> Effects<Log, ReplyAddress> {
         if self.root_stage.is_job_due() {
             self.effects.jobs.push(Job(Work::Root(self.root_stage.start_job(self.clocks, ()))));
         }
@@ -279,7 +296,9 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
     }
 
     pub fn get_deadline(&self) -> Deadline {
-        let monotonic_time = self.get_open_retry_time().into_iter().chain(self.gateway_survey.get_deadline()).min();
+        let control_times = self.control_copies.values().filter_map(ControlCopy::get_deadline);
+        let monotonic_time =
+            control_times.chain(self.get_open_retry_time()).chain(self.gateway_survey.get_deadline()).min();
         let mut deadline = Deadline { monotonic_time, mission_time: None };
         for Deadline { monotonic_time, mission_time } in self.epochs.values().map(Epoch::get_deadline) {
             deadline.monotonic_time = deadline.monotonic_time.into_iter().chain(monotonic_time).min();
@@ -294,7 +313,7 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
         peer: ValidatorId,
         message: PeerMessage,
     ) -> Result<(), InputRejection> {
-        let (epoch, origin) = (get_epoch(&mut self.epochs, log), Origin::Peer(peer));
+        let (epoch, origin) = (get_copy(&mut self.epochs, log), Origin::Peer(peer));
         let consensus = epoch.get_consensus()?;
         consensus.record_message(peer)?;
         match message {
@@ -361,6 +380,9 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
             epoch.advance_survey(self.gateway_survey.phase);
             epoch.poll_effects(self.clocks, &self.root.snapshot, &mut self.effects);
         }
+        for copy in self.control_copies.values_mut() {
+            self.effects.jobs.extend(copy.poll_job(self.clocks, &self.root.snapshot));
+        }
         let is_current = |view: &NodeView<_>| {
             self.epochs.values().zip(view.copies.values()).all(|(epoch, published)| Arc::ptr_eq(&epoch.view, published))
         };
@@ -378,9 +400,6 @@ impl<Log: EpochLog, Ticket> ValidatorNode<Log, Ticket> {
     }
 }
 
-fn get_epoch<Log: EpochLog, Ticket>(
-    epochs: &mut BTreeMap<LogId, Epoch<Log, Ticket>>,
-    log: LogId,
-) -> &mut Epoch<Log, Ticket> {
-    epochs.get_mut(&log).unwrap_or_else(|| panic!("the driver names {log}, which is not open"))
+fn get_copy<T>(copies: &mut BTreeMap<LogId, T>, log: LogId) -> &mut T {
+    copies.get_mut(&log).unwrap_or_else(|| panic!("the driver names {log}, which is not open"))
 }

@@ -28,16 +28,23 @@ pub trait EpochLog: LedgerLog {
     fn reserve_space(&mut self) -> Result<(), SourceError>;
 
     /// Durably keeps the active branch as an orphaned one, and continues with its submissions before `fork_index`.
-    fn set_branch_aside(&mut self, fork_index: u64) -> Result<(), SourceError>;
+    fn detach_branch(&mut self, fork_index: u64) -> Result<(), SourceError>;
 
     /// Makes the log durable, and then [`crate::EpochView::get_state`] of the newest published view.
     fn sync_epoch(&mut self) -> Result<(), SourceError>;
 }
 
-/// The control entries of another center's log, with their proofs. Every `read_*` method may wait for the disk.
+/// The control entries of another center's log, with their proofs. Every method but the first two may wait for the disk.
 pub trait ControlStore: Send + Sync {
     /// Returns the index below which every control entry is stored.
     fn get_complete_size(&self) -> u64;
+    fn set_complete_size(&self, size: u64);
+    /// Each proof replaces any earlier one of its index. With them, every control entry below `final_size` has a
+    /// root-final proof.
+    fn store_proofs(&self, registry: &Registry, proofs: Vec<EntryProof>, final_size: u64) -> io::Result<()>;
+    /// Reads the store again after an error, without its damaged part.
+    fn reload_proofs(&self) -> io::Result<()>;
+    fn read_final_size(&self) -> u64;
     /// Returns the proof as it was stored. A client evaluates it under its own root head.
     fn read_proof(&self, index: u64) -> io::Result<Option<Box<EntryProof>>>;
     fn read_history(&self, command: &CommandId) -> io::Result<Option<CommandHistory>>;

@@ -114,7 +114,7 @@ pub struct NodeView<Reader> {
     pub(crate) revocations: Arc<[SignedGovernance]>,
     /// The center's logs, of which there is at least one, and the full mirrors. Closed epochs stay for reads.
     pub copies: BTreeMap<LogId, Arc<EpochView<Reader>>>,
-    pub(crate) control_stores: Arc<BTreeMap<LogId, Arc<dyn ControlStore>>>,
+    pub control_stores: Arc<BTreeMap<LogId, Arc<dyn ControlStore>>>,
 }
 
 impl<Reader> NodeView<Reader> {

@@ -36,9 +36,9 @@ enum Answer {
 
 /// The way from the consensus thread to one connection. The connection's permits bound its queue.
 #[derive(Clone)]
-pub(crate) struct Ticket(mpsc::UnboundedSender<Answer>);
+pub(crate) struct ReplyAddress(mpsc::UnboundedSender<Answer>);
 
-impl Ticket {
+impl ReplyAddress {
     pub fn send_reply(&self, reply: SubmissionReply) {
         self.send_answer(Answer::Submission(reply));
     }
@@ -51,7 +51,7 @@ impl Ticket {
 struct Session {
     node: Arc<Node>,
     client: PrincipalId,
-    ticket: Ticket,
+    reply_address: ReplyAddress,
     request_permits: Arc<Semaphore>,
     submission_permits: Semaphore,
 }
@@ -63,7 +63,7 @@ pub(crate) async fn serve_client(node: Arc<Node>, connection: Connection, client
     let session = Session {
         node,
         client,
-        ticket: Ticket(sender),
+        reply_address: ReplyAddress(sender),
         request_permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
         submission_permits: Semaphore::new(MAX_SUBMISSION_COUNT),
     };
@@ -114,7 +114,7 @@ impl Session {
 
     async fn start_request(&self, id: u64, mirrored_log: Option<LogId>, request: Request) -> anyhow::Result<()> {
         let permit = self.request_permits.clone().acquire_owned().await?;
-        let (node, ticket) = (self.node.clone(), self.ticket.clone());
+        let (node, reply_address) = (self.node.clone(), self.reply_address.clone());
         tokio::spawn(async move {
             let mut result = answer_read(&node, ClientRead::new(mirrored_log, request)).await;
             if let Ok(Response::Status(status)) = &mut result {
@@ -122,22 +122,22 @@ impl Session {
                 status.available_disk_bytes = node.measure_available_disk_bytes();
             }
             let frame = Frame::encode_message(&ServerMessage::Response { id, result });
-            ticket.send_answer(Answer::Response(frame, permit));
+            reply_address.send_answer(Answer::Response(frame, permit));
         });
         Ok(())
     }
 
     async fn route_submissions(&self, submissions: Vec<SharedSubmission>) {
-        let (view, ticket, mut accepted) = (self.node.get_view(), self.ticket.clone(), Vec::new());
+        let (view, reply_address, mut accepted) = (self.node.get_view(), self.reply_address.clone(), Vec::new());
         for signed in submissions {
             match view.check_submission(self.client, &signed) {
                 Ok(()) => accepted.push(signed),
-                Err(refusal) => ticket.send_reply(SubmissionReply::create_refusal(&signed, refusal)),
+                Err(refusal) => reply_address.send_reply(SubmissionReply::create_refusal(&signed, refusal)),
             }
         }
         if !accepted.is_empty() {
             let input = self.node.driver.send_input(move |driver| {
-                accepted.into_iter().for_each(|signed| driver.machine.handle_submission(ticket.clone(), signed));
+                accepted.into_iter().for_each(|signed| driver.machine.handle_submission(reply_address.clone(), signed));
             });
             input.await;
         }

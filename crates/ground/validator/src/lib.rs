@@ -6,7 +6,7 @@
 //! | `consensus` | 1 | peer sockets and the state machine; never waits for the disk |
 //! | `verify` | a pool | large batches of signatures |
 //! | `root` | 1 | verifies root heads and revocations |
-//! | `mirrors` | 1 | opens mirrors |
+//! | `mirrors` | 1 | opens mirrors, and verifies and stores the control entries of other centers |
 //! | `wal` | 1 per active epoch | group commit of the write-ahead log |
 //! | `log-sync` | 1 per epoch | syncs the entry log and stores the root head |
 //! | `finality` | 1 per epoch | anchors, fork detection, command bundles |

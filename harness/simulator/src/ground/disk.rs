@@ -121,7 +121,7 @@ impl EpochLog for LogWriter {
         Ok(())
     }
 
-    fn set_branch_aside(&mut self, fork_index: u64) -> Result<(), SourceError> {
+    fn detach_branch(&mut self, fork_index: u64) -> Result<(), SourceError> {
         let prefix = self.branch.lock_log().copy_prefix(fork_index.saturating_sub(1));
         let mut files = self.files.lock();
         (files.synced_size, self.branch) = (prefix.get_size(), SharedLog::new(prefix));

@@ -1,6 +1,7 @@
 //! The ground tier: every center's validators, their network, and the clients that submit and read.
 
 mod client;
+mod control_store;
 mod disk;
 mod fork;
 mod governance;
@@ -15,6 +16,7 @@ mod validator;
 
 pub use fork::ForkOptions;
 pub(crate) use submissions::{Item, Origin};
+pub use transfers::TransferCounts;
 pub use validator::Branch;
 
 use crate::context::Context;
@@ -326,10 +328,12 @@ impl Ground {
                     self.check_probe_answer(context, id, log, end_index, &answer)
                 }
                 Output::Client(ConnectionId::Unread, _) => {}
-                Output::SourceRequest(log, source, request) => {
-                    self.transfers.send_request(context, (log, id, source), request)
+                Output::SourceRequest(log, kind, source, request) => {
+                    self.transfers.send_request(context, (log, kind, id, source), request)
                 }
                 Output::CopyJob(job) => self.transfers.schedule_job(context, &self.validators[&id], job),
+                Output::Repaired => self.transfers.counts.repair_count += 1,
+                Output::Disconnected(peer) => self.close_peer_connection(context, id, peer),
                 Output::ConsensusChanged => context.schedule_after(0, GroundEvent::PeerConnectionsChanged),
                 Output::LogChanged(log) => {
                     self.transfers.record_change(context, &self.validators[&id], log);

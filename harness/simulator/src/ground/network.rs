@@ -35,6 +35,13 @@ impl Ground {
         inputs.into_iter().try_for_each(|(id, input)| self.deliver_input(context, id, input))
     }
 
+    /// The validator dials again at once.
+    pub(super) fn close_peer_connection(&mut self, context: &mut Context, id: InstanceId, peer: ValidatorId) {
+        let is_closed = |first: InstanceId, second: InstanceId| first == id && second.number == peer;
+        self.peer_connections.retain(|&(first, second)| !is_closed(first, second) && !is_closed(second, first));
+        context.schedule_after(0, GroundEvent::PeerConnectionsChanged);
+    }
+
     pub(super) fn update_gateway_connections(&mut self, context: &mut Context) -> anyhow::Result<()> {
         let previous = std::mem::take(&mut self.gateway_connections);
         let mut greeted_pairs = BTreeSet::new();

@@ -2,28 +2,40 @@
 //!
 //! A validator polls its sources several times a second, for days of virtual time. So the job of a mirror that has caught
 //! up is suspended until the log changes. Other polls take longer the more often they repeat without a change at either
-//! end, and are answered at once after one.
+//! end, and are answered at once after one. Nothing waits for a control copy, so its jobs run only a few seconds per period.
 
-use super::disk::LogWriter;
+use super::disk::{LogWriter, SharedLog};
 use super::reader::holds_checkpoint;
 use super::validator::{Input, InstanceId, Validator};
 use super::{Ground, GroundEvent};
 use crate::context::Context;
-use orbital_protocol::{Checkpoint, LogId, MissionTime};
+use orbital_protocol::{Checkpoint, LogId, LogView, MissionTime, NodeId, codec};
 use orbital_transfer::{LogRequest, SourceId, SourceReply};
-use orbital_validator_proto::{Job, JobKind};
-use std::collections::BTreeMap;
+use orbital_validator_proto::{CopyKind, Job, JobKind, NodeView};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// After a change, this many requests to one source take only their round trip. Each further one takes 8 times longer.
 const PUNCTUAL_REQUEST_COUNT: u32 = 8;
 const MAX_IDLE_DELAY_MS: u64 = 6 * 3_600_000;
+const CONTROL_PERIOD_MS: u64 = 2 * 3_600_000;
+/// Enough to poll five sources.
+const CONTROL_ACTIVE_MS: u64 = 5_000;
 
-/// A requester has one request per log and source at a time.
-pub(crate) type RequestId = (LogId, InstanceId, SourceId);
+/// What the validators have transferred so far.
+#[derive(Clone, Debug, Default)]
+pub struct TransferCounts {
+    /// The encoded requests and responses that each center has sent to the others. Polls of an idle log are left out.
+    pub wan_byte_counts: BTreeMap<(NodeId, CopyKind), u64>,
+    pub repair_count: u64,
+}
+
+/// A requester has one request per copy and source at a time.
+pub(crate) type RequestId = (LogId, CopyKind, InstanceId, SourceId);
 
 #[derive(Default)]
 pub(super) struct Transfers {
-    logs: BTreeMap<LogId, LogTransfers>,
+    logs: BTreeMap<(LogId, CopyKind), LogTransfers>,
+    pub counts: TransferCounts,
 }
 
 #[derive(Default)]
@@ -42,10 +54,10 @@ impl Transfers {
     pub fn send_request(
         &mut self,
         context: &mut Context,
-        id @ (log, requester, source): RequestId,
+        id @ (log, kind, requester, source): RequestId,
         request: LogRequest,
     ) {
-        let transfers = self.logs.entry(log).or_default();
+        let transfers = self.logs.entry((log, kind)).or_default();
         let request_count = transfers.request_counts.entry((requester, source)).or_default();
         let idle_count = request_count.checked_sub(PUNCTUAL_REQUEST_COUNT);
         *request_count += 1;
@@ -56,11 +68,16 @@ impl Transfers {
     }
 
     pub fn schedule_job(&mut self, context: &mut Context, validator: &Validator, job: Job<LogWriter>) {
-        let JobKind::Transfer(log) = job.get_kind() else { unreachable!("only the jobs of copies are scheduled here") };
+        let kind = job.get_kind();
         let Validator { id, start_count, .. } = *validator;
         let event =
             GroundEvent::ValidatorInput { sender: id, recipient: id, start_count, input: Box::new(Input::JobDue(job)) };
-        let transfers = self.logs.entry(log).or_default();
+        let JobKind::Transfer(log) = kind else {
+            let phase_ms = context.now.0 % CONTROL_PERIOD_MS;
+            let delay_ms = if phase_ms < CONTROL_ACTIVE_MS { 0 } else { CONTROL_PERIOD_MS - phase_ms };
+            return context.schedule_after(delay_ms, event);
+        };
+        let transfers = self.logs.entry((log, CopyKind::Full)).or_default();
         if has_caught_up(validator, log, transfers.newest_checkpoint) {
             transfers.suspended_jobs.insert(id, event);
         } else {
@@ -71,7 +88,7 @@ impl Transfers {
     /// Takes a new receipt, or a new record of the root, for the copy of `log` at `validator`.
     pub fn record_change(&mut self, context: &mut Context, validator: &Validator, log: LogId) {
         self.expedite_replies(context, Some((log, validator.id)));
-        let transfers = self.logs.entry(log).or_default();
+        let transfers = self.logs.entry((log, CopyKind::Full)).or_default();
         let receipt = validator.get_view().and_then(|view| view.copies[&log].active_branch.receipt.as_ref());
         let checkpoint = receipt.map(|receipt| receipt.checkpoint);
         let has_grown = checkpoint.map(|tree| tree.size) > transfers.newest_checkpoint.map(|tree| tree.size);
@@ -92,13 +109,13 @@ impl Transfers {
                 && context.are_centers_linked(requester.log.center, source.center)
                 && context.conditions.is_validator_online(source.center, source.number)
         };
-        for (&log, transfers) in &mut self.logs {
+        for (&(log, kind), transfers) in &mut self.logs {
             if change.is_some_and(|(changed_log, _)| changed_log != log) {
                 continue;
             }
             transfers.request_counts.retain(|&(requester, source), _| !is_affected(context, requester, source));
             for (&(requester, source), (_, reply_time)) in &mut transfers.requests {
-                let id = (log, requester, source);
+                let id = (log, kind, requester, source);
                 if compute_reply_time(context, id) < *reply_time && is_affected(context, requester, source) {
                     *reply_time = compute_reply_time(context, id);
                     context.schedule_at(*reply_time, GroundEvent::SourceReplyDue(id));
@@ -123,7 +140,7 @@ fn has_caught_up(validator: &Validator, log: LogId, checkpoint: Option<Checkpoin
         && checkpoint.is_none_or(|checkpoint| copy.active_branch.get_certified_size() >= checkpoint.size)
 }
 
-fn compute_reply_time(context: &Context, (_, requester, source): RequestId) -> MissionTime {
+fn compute_reply_time(context: &Context, (.., requester, source): RequestId) -> MissionTime {
     let wan_delay_ms = if requester.log.center == source.center { 0 } else { context.scenario.ground.wan_delay_ms };
     context.now.add_ms(2 * (1 + wan_delay_ms))
 }
@@ -132,9 +149,9 @@ impl Ground {
     pub(super) fn deliver_source_reply(
         &mut self,
         context: &mut Context,
-        id @ (log, requester, source): RequestId,
+        id @ (log, kind, requester, source): RequestId,
     ) -> anyhow::Result<()> {
-        let requests = &mut self.transfers.logs.entry(log).or_default().requests;
+        let requests = &mut self.transfers.logs.entry((log, kind)).or_default().requests;
         if requests.get(&(requester, source)).is_none_or(|(_, reply_time)| *reply_time != context.now) {
             return Ok(());
         }
@@ -143,14 +160,35 @@ impl Ground {
             let response = server.get_view()?.answer_log_request(&self.validators[&requester].key, log, &request);
             Some(SourceReply { key: server.key, response })
         });
-        self.deliver_input(context, requester, Input::SourceReply(log, source, reply))
+        if let Some(reply) = &reply
+            && source.center != requester.log.center
+        {
+            let byte_counts = &mut self.transfers.counts.wan_byte_counts;
+            *byte_counts.entry((requester.log.center, kind)).or_default() += codec::get_encoded_size(&request) as u64;
+            *byte_counts.entry((source.center, kind)).or_default() += codec::get_encoded_size(&reply.response) as u64;
+        }
+        self.deliver_input(context, requester, Input::SourceReply(log, kind, source, reply))
+    }
+
+    pub fn get_transfer_counts(&self) -> &TransferCounts {
+        &self.transfers.counts
+    }
+
+    /// Lists the size up to which each running validator of `center` has a copy of `log`.
+    pub fn list_copy_sizes(&self, center: NodeId, log: LogId) -> Vec<u64> {
+        let views = self.list_validators(self.get_current_log(center)).filter_map(Validator::get_view);
+        let get_size = |view: &Arc<NodeView<SharedLog>>| match view.copies.get(&log) {
+            Some(copy) => copy.active_branch.reader.get_size(),
+            None => view.control_stores.get(&log).map_or(0, |store| store.get_complete_size()),
+        };
+        views.map(get_size).collect()
     }
 
     /// Twins, and the validators of successive epochs, share a number. The one that holds the root's anchor answers, or
     /// else the oldest. A fork's partition does not stop the transfers that follow the root's ruling.
-    fn find_source(&self, context: &Context, (log, requester, source): RequestId) -> Option<&Validator> {
+    fn find_source(&self, context: &Context, (log, _, requester, source): RequestId) -> Option<&Validator> {
         let (requester, center) = (&self.validators[&requester], requester.log.center);
-        let state = requester.get_view()?.copies[&log].get_root_log();
+        let state = requester.get_view()?.snapshot.state.chain.logs.get(&log)?;
         let is_reachable = |server: &&Validator| {
             let is_on_same_side = match server.id.log.center == center {
                 true => self.can_communicate(server, requester),

@@ -1,12 +1,14 @@
 //! One validator process: the driver of a [`ValidatorNode`] on virtual time.
 
+use super::control_store::MemoryControlStore;
 use super::disk::{LogFiles, LogWriter, SharedLog};
 use super::{ConnectionId, SimulationOptions};
 use crate::context::{Context, Timer};
 use orbital_ledger::{Limits, SharedSubmission, SyncId};
+use orbital_merkle::CompactRange;
 use orbital_protocol::ledger::{ClientMessage, Request, ServerMessage};
 use orbital_protocol::*;
-use orbital_transfer::{LogRequest, SourceId, SourceReply};
+use orbital_transfer::{LogRecord, LogRequest, RecordSource, SourceId, SourceReply};
 use orbital_validator_proto::{
     AnswerEncoder, ClientRead, Clocks, CopyKind, Effects, EpochView, Job, JobKind, LogEffect, NodeConfig, NodeView,
     PeerMessage, ReadEffects, SubmissionReply, ValidatorKey, ValidatorNode,
@@ -21,6 +23,7 @@ use std::time::Duration;
 const MAX_WAL_RECORD_COUNT: usize = 256;
 /// A validator syncs its entry log at this interval. Until then, new entries are durable in the write-ahead log only.
 const LOG_SYNC_INTERVAL_MS: u64 = 2_000;
+const DAMAGED_SPAN_BYTES: usize = 16 << 10;
 const SYNC_DELAY_MS: u64 = 1;
 /// A ledger without a quorum retries every few seconds for hours. After this many timeouts without a submission, a
 /// commit or a change of connections, each further one fires a second later than the last, up to `MAX_TIMER_SLACK_MS`.
@@ -51,7 +54,7 @@ pub(crate) enum Input {
     Peer(ValidatorId, PeerMessage),
     PeerConnection(ValidatorId, bool),
     Gateway(NodeId, FromGateway),
-    SourceReply(LogId, SourceId, Option<SourceReply>),
+    SourceReply(LogId, CopyKind, SourceId, Option<SourceReply>),
     JobDue(Job<LogWriter>),
     WalSynced {
         sync_id: SyncId,
@@ -66,13 +69,16 @@ pub(crate) enum Output {
     /// `None`: to every gateway.
     SendToGateway(Option<NodeId>, ToGateway),
     Client(ConnectionId, ServerMessage),
-    SourceRequest(LogId, SourceId, LogRequest),
+    SourceRequest(LogId, CopyKind, SourceId, LogRequest),
     /// A job for the copy of another center's log. It may be suspended while that log is unchanged.
     CopyJob(Job<LogWriter>),
     /// An input for this process, after a delay in milliseconds.
     Delayed(u64, Input),
     /// Consensus has started or stopped, which opens or closes the connections to the peers.
     ConsensusChanged,
+    /// The connection to this peer was silent for too long.
+    Disconnected(ValidatorId),
+    Repaired,
     /// The log has a new receipt, or the root a new record of it.
     LogChanged(LogId),
     /// The status of an entry of the validator's own log may have changed.
@@ -101,6 +107,8 @@ struct Process {
     reads: BTreeMap<u64, PendingRead>,
     announced_deadline: Option<MissionTime>,
     idle_timeout_count: u64,
+    /// The original records of each span that is reported as damaged.
+    damaged_records: BTreeMap<LogId, Vec<LogRecord>>,
 }
 
 pub(crate) struct Validator {
@@ -166,7 +174,7 @@ impl Validator {
                 true => Limits { max_small_weight: 0, ..Limits::default() },
                 false => Limits::default(),
             },
-            heartbeat_interval: None,
+            heartbeat_interval: options.heartbeat_interval_ms.map(Duration::from_millis),
             progress_delay: Duration::ZERO,
             anchor_grace_ms: ANCHOR_GRACE_MS,
             mirrored_centers: options.has_mirrors.then(Vec::new),
@@ -181,6 +189,7 @@ impl Validator {
             reads: BTreeMap::new(),
             announced_deadline: None,
             idle_timeout_count: 0,
+            damaged_records: BTreeMap::new(),
         });
         self.start_count += 1;
     }
@@ -277,15 +286,36 @@ impl Step<'_> {
             Input::PeerConnection(peer, true) => node.handle_peer_connected(log, peer, None).unwrap_or_default(),
             Input::PeerConnection(peer, false) => node.handle_peer_disconnected(log, peer),
             Input::Gateway(gateway, message) => node.handle_gateway_message(gateway, message),
-            Input::SourceReply(log, source, reply) => node.handle_source_reply(log, source, reply),
+            Input::SourceReply(log, kind, source, reply) => node.handle_source_reply(log, kind, source, reply),
             Input::JobDue(job) => node.handle_job_result(job.run_job()),
             Input::WalSynced { sync_id, record_count } => {
                 let mut files = self.disk[&log].lock();
                 files.synced_record_count = files.synced_record_count.max(record_count);
                 node.handle_wal_synced(log, Some(sync_id), files.wal.len() > MAX_WAL_RECORD_COUNT);
             }
-            Input::LogSyncDue(log) => node.handle_log_synced(log, self.disk[&log].lock().sync_log()),
+            Input::LogSyncDue(log) => {
+                node.handle_log_synced(log, self.disk[&log].lock().sync_log());
+                let probability = self.options.log_damage_probability;
+                if probability > 0.0 && self.context.random.random_bool(probability) {
+                    self.report_damage(log);
+                }
+            }
         }
+    }
+
+    /// Reports a random span as the scrubber would. Reads of it go on to succeed.
+    fn report_damage(&mut self, log: LogId) {
+        let branch = self.disk[&log].lock().get_active_branch().clone();
+        if branch.get_size() == 0 || self.process.damaged_records.contains_key(&log) {
+            return;
+        }
+        let index = self.context.random.random_range(0..branch.get_size());
+        let records = branch.read_chunk_records(index, DAMAGED_SPAN_BYTES).expect("memory is readable");
+        let Some((first, last)) = records.first().zip(records.last()) else { return };
+        let start = CompactRange::read(&branch, 0, first.first_index).expect("the log holds the span");
+        let end = Checkpoint::read(&branch, log, last.get_indexes().end).expect("the log holds the span");
+        self.process.node.handle_damage(start, end);
+        self.process.damaged_records.insert(log, records);
     }
 
     /// Like the process, which listens only then, it ignores clients until its stored logs are open.
@@ -354,7 +384,8 @@ impl Step<'_> {
             pending.read.handle_result(result);
         }
         for job in effects.jobs {
-            if matches!(job.get_kind(), JobKind::Transfer(log) if log.center != self.own_log.center) {
+            if matches!(job.get_kind(), JobKind::Transfer(log) | JobKind::Control(log) if log.center != self.own_log.center)
+            {
                 self.outputs.push(Output::CopyJob(job));
                 continue;
             }
@@ -427,10 +458,18 @@ impl Step<'_> {
                 (files.wal, files.synced_record_count) = (records, files.appended_record_count);
             }
             LogEffect::SyncLog => self.outputs.push(Output::Delayed(SYNC_DELAY_MS, Input::LogSyncDue(log))),
-            LogEffect::RequestSource(source, request) => self.outputs.push(Output::SourceRequest(log, source, request)),
-            LogEffect::Open(CopyKind::ControlEntries) | LogEffect::CloseSources => {}
-            LogEffect::Disconnect(_) | LogEffect::Repair(_) => {
-                anyhow::bail!("{log} has neither a silent peer nor damage")
+            LogEffect::RequestSource(kind, source, request) => {
+                self.outputs.push(Output::SourceRequest(log, kind, source, request))
+            }
+            LogEffect::Open(CopyKind::ControlEntries) => {
+                node.handle_control_store_opened(log, Arc::new(MemoryControlStore::new(config.verifier.clone())))
+            }
+            LogEffect::CloseSources(_) => {}
+            LogEffect::Disconnect(peer) => self.outputs.push(Output::Disconnected(peer)),
+            LogEffect::Repair(records) => {
+                let expected = self.process.damaged_records.remove(&log);
+                anyhow::ensure!(Some(records) == expected, "the repair of {log} differs from the original records");
+                self.outputs.push(Output::Repaired);
             }
         }
         Ok(())

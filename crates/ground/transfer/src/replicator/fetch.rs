@@ -77,7 +77,7 @@ impl Fetch {
             let SearchStep::Finished(fork_index) = step else { return Ok(None) };
             self.search = None;
             self.is_finished = fork_index.is_some() || self.frontier.get_end() >= self.target.size;
-            return Ok(fork_index.map(|fork_index| LogWrite::SetBranchAside { fork_index }));
+            return Ok(fork_index.map(|fork_index| LogWrite::DetachBranch { fork_index }));
         }
         let LogResponse::Records(chunk) = response else { return Err(SourceFault::UnexpectedResponse.into()) };
         let frontier = chunk.extend_sparse_frontier(&self.frontier, &self.target, |range, end| {

@@ -54,7 +54,7 @@ pub enum LogWrite {
     /// Records toward the tree of [`Replicator::handle_catch_up_target`]. They may be appended after the next poll.
     CatchUp(Vec<LogRecord>),
     /// The root's anchor has another entry at `fork_index`.
-    SetBranchAside {
+    DetachBranch {
         fork_index: u64,
     },
     /// The records of the span of [`Replicator::handle_damage`].
@@ -403,7 +403,7 @@ impl Replicator {
         assert!(self.effects.write.is_none(), "poll_effects must be called after each input");
         match write {
             Some(LogWrite::Repair(_)) => self.damage = None,
-            Some(LogWrite::SetBranchAside { .. }) => (self.config.has_orphaned_branch, self.certified_size) = (true, 0),
+            Some(LogWrite::DetachBranch { .. }) => (self.config.has_orphaned_branch, self.certified_size) = (true, 0),
             Some(LogWrite::Append(_) | LogWrite::CatchUp(_)) | None => {}
         }
         self.effects.write = write;

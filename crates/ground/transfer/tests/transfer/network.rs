@@ -159,7 +159,7 @@ impl Network {
                 assert_eq!(records[0].first_index, self.local.log.get_size());
                 self.local.log.append_records(&records).unwrap().unwrap();
             }
-            Some(LogWrite::SetBranchAside { fork_index }) => {
+            Some(LogWrite::DetachBranch { fork_index }) => {
                 self.fork_indexes.push(fork_index);
                 self.local.log = self.local.log.copy_prefix(fork_index.saturating_sub(1));
             }

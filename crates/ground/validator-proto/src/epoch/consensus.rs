@@ -16,7 +16,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 const MAX_SILENT_INTERVAL_COUNT: u32 = 50;
 /// The least time between two rounds of heartbeats that waiting reads cause.
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
-/// Without periodic heartbeats, a validator that may not sign asks its peers for theirs at this interval.
+/// Without more frequent heartbeats, a validator that may not sign asks its peers for theirs at this interval.
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETIRED_PROCESS_COUNT: usize = 8;
 
@@ -33,8 +33,8 @@ struct PeerState {
     has_reported_newer_process: bool,
 }
 
-pub(crate) struct Consensus<Log, Ticket> {
-    pub ledger: Ledger<Log, Ticket>,
+pub(crate) struct Consensus<Log, ReplyAddress> {
+    pub ledger: Ledger<Log, ReplyAddress>,
     peers: Vec<PeerState>,
     pub needs_wal_snapshot: bool,
     log: LogId,
@@ -48,10 +48,10 @@ pub(crate) struct Consensus<Log, Ticket> {
     logged_status: Option<(u64, Mode)>,
 }
 
-impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
+impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
     pub fn new(
         log: LogId,
-        ledger: Ledger<Log, Ticket>,
+        ledger: Ledger<Log, ReplyAddress>,
         clocks: Clocks,
         root: &RootOutput,
         heartbeat_interval: Option<Duration>,
@@ -94,7 +94,7 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
         self.disk_check.may_sign()
     }
 
-    pub fn check_disk(&mut self, survey: SurveyResult, effects: &mut Effects<Log, Ticket>) {
+    pub fn check_disk(&mut self, survey: SurveyResult, effects: &mut Effects<Log, ReplyAddress>) {
         let previous = self.disk_check;
         if previous == DiskCheck::Final {
             return;
@@ -129,7 +129,7 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
         &mut self,
         peer: ValidatorId,
         process_id: Option<u64>,
-        effects: &mut Effects<Log, Ticket>,
+        effects: &mut Effects<Log, ReplyAddress>,
     ) -> Result<(), InputRejection> {
         let PeerState { link, process_ids, .. } = &mut self.peers[peer.get_index()];
         if let Some(process_id) = process_id.filter(|process_id| process_ids.back() != Some(process_id)) {
@@ -157,7 +157,7 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
     }
 
     /// Stops the validator once more peers than can be faulty have seen a newer process with its key.
-    pub fn handle_superseded(&mut self, peer: ValidatorId, effects: &mut Effects<Log, Ticket>) {
+    pub fn handle_superseded(&mut self, peer: ValidatorId, effects: &mut Effects<Log, ReplyAddress>) {
         self.peers[peer.get_index()].has_reported_newer_process = true;
         let report_count = self.peers.iter().filter(|peer| peer.has_reported_newer_process).count();
         if report_count > self.peers.len() - compute_quorum_size(self.peers.len()) {
@@ -166,7 +166,12 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
         self.close_link(peer, effects);
     }
 
-    pub fn handle_heartbeat(&mut self, peer: ValidatorId, heartbeat: Heartbeat, effects: &mut Effects<Log, Ticket>) {
+    pub fn handle_heartbeat(
+        &mut self,
+        peer: ValidatorId,
+        heartbeat: Heartbeat,
+        effects: &mut Effects<Log, ReplyAddress>,
+    ) {
         let link = self.peers[peer.get_index()].link.as_mut().expect("record_message found the connection");
         let previous = link.newest_heartbeat.replace(heartbeat);
         self.lease.record_heartbeat(self.clocks.lease_time, peer, heartbeat);
@@ -182,14 +187,14 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
     }
 
     /// Asks the peers to confirm the lease now, for a read that waits for it.
-    pub fn renew_lease(&mut self, effects: &mut Effects<Log, Ticket>) {
+    pub fn renew_lease(&mut self, effects: &mut Effects<Log, ReplyAddress>) {
         if self.renewal_allowed_at <= self.clocks.monotonic_time {
             self.renewal_allowed_at = self.clocks.monotonic_time + MIN_RENEWAL_INTERVAL;
             self.list_peers().for_each(|peer| self.send_heartbeat(peer, true, effects));
         }
     }
 
-    pub fn send_due_heartbeats(&mut self, effects: &mut Effects<Log, Ticket>) {
+    pub fn send_due_heartbeats(&mut self, effects: &mut Effects<Log, ReplyAddress>) {
         let now = self.clocks.monotonic_time;
         if self.get_disk_check_time().is_some_and(|time| time <= now) {
             self.heartbeat_sent_at = now;
@@ -228,19 +233,19 @@ impl<Log: EpochLog, Ticket> Consensus<Log, Ticket> {
     }
 
     fn get_disk_check_time(&self) -> Option<Duration> {
-        (!self.may_sign() && self.heartbeat_interval.is_none()).then(|| self.heartbeat_sent_at + DISK_CHECK_INTERVAL)
+        (!self.may_sign()).then(|| self.heartbeat_sent_at + DISK_CHECK_INTERVAL)
     }
 
-    fn list_peers(&self) -> impl Iterator<Item = ValidatorId> + use<Log, Ticket> {
+    fn list_peers(&self) -> impl Iterator<Item = ValidatorId> + use<Log, ReplyAddress> {
         (0..self.peers.len()).map(ValidatorId::from_index)
     }
 
-    fn close_link(&mut self, peer: ValidatorId, effects: &mut Effects<Log, Ticket>) {
+    fn close_link(&mut self, peer: ValidatorId, effects: &mut Effects<Log, ReplyAddress>) {
         self.disconnect_peer(peer);
         effects.log_effects.push((self.log, LogEffect::Disconnect(peer)));
     }
 
-    fn send_heartbeat(&self, peer: ValidatorId, requests_echo: bool, effects: &mut Effects<Log, Ticket>) {
+    fn send_heartbeat(&self, peer: ValidatorId, requests_echo: bool, effects: &mut Effects<Log, ReplyAddress>) {
         let Some(link) = &self.peers[peer.get_index()].link else { return };
         let echoed_heartbeat = if self.may_sign() { link.newest_heartbeat } else { None };
         let heartbeat = Heartbeat {

@@ -8,8 +8,7 @@ mod transfer;
 
 pub(crate) use finality::{FinalityInput, FinalityStage};
 pub use lease::LEASE_DURATION;
-pub use transfer::log_source_fault;
-pub(crate) use transfer::{TransferInput, TransferStage};
+pub(crate) use transfer::{TransferInput, TransferStage, log_source_fault};
 
 use crate::{
     gateway_survey::SurveyPhase,
@@ -31,17 +30,17 @@ use transfer::{TransferContext, TransferEvent};
 const MAX_QUEUED_INPUT_COUNT: usize = 256;
 
 /// Who holds the log's writer. The states follow each other in this order, so consensus never starts again.
-enum WriterState<Log, Ticket> {
+enum WriterState<Log, ReplyAddress> {
     Unused(Log),
     AwaitingWal(Log),
-    Consensus(Box<Consensus<Log, Ticket>>),
+    Consensus(Box<Consensus<Log, ReplyAddress>>),
     Transfer,
 }
 
-pub(crate) struct Epoch<Log: EpochLog, Ticket> {
+pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
     config: Arc<NodeConfig>,
     pub view: Arc<EpochView<Log::Reader>>,
-    writer: WriterState<Log, Ticket>,
+    writer: WriterState<Log, ReplyAddress>,
     pub finality: StageSlot<FinalityStage<Log::Reader>>,
     pub transfer: StageSlot<TransferStage<Log>>,
     progress: Progress<Log::Reader>,
@@ -62,7 +61,7 @@ pub(crate) struct Epoch<Log: EpochLog, Ticket> {
     fetched_records: Option<Vec<orbital_transfer::LogRecord>>,
 }
 
-impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
+impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
     pub fn new(config: Arc<NodeConfig>, clocks: Clocks, head: &Arc<RootSnapshot>, opened: OpenedLog<Log>) -> Self {
         let OpenedLog { log, writer, knowledge, matching_heads, active_branch, orphaned_branches } = opened;
         let mut knowledge = knowledge.unwrap_or_else(|| RootKnowledge::from_snapshot(head.clone()));
@@ -116,7 +115,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
         Arc::make_mut(&mut self.view)
     }
 
-    pub fn get_consensus(&mut self) -> Result<&mut Consensus<Log, Ticket>, InputRejection> {
+    pub fn get_consensus(&mut self) -> Result<&mut Consensus<Log, ReplyAddress>, InputRejection> {
         match &mut self.writer {
             WriterState::Consensus(consensus) => Ok(consensus),
             _ => Err(InputRejection::ConsensusStopped),
@@ -124,7 +123,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
     }
 
     /// Runs consensus for as long as this validator may sign in the epoch.
-    pub fn follow_root(&mut self, root: &RootOutput, effects: &mut Effects<Log, Ticket>) {
+    pub fn follow_root(&mut self, root: &RootOutput, effects: &mut Effects<Log, ReplyAddress>) {
         let view = &self.view;
         // A validator that has changed branches must never sign in this epoch again, even if it has lost the ruling.
         let may_sign = view.own_id.is_some() && view.orphaned_branches.is_empty();
@@ -173,7 +172,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
     }
 
     /// Ends consensus for good, and passes the writer to the transfer stage.
-    fn stop_consensus(&mut self, effects: &mut Effects<Log, Ticket>) {
+    fn stop_consensus(&mut self, effects: &mut Effects<Log, ReplyAddress>) {
         let stop_effects = [LogEffect::StopConsensus, LogEffect::SyncLog].map(|effect| (self.view.log, effect));
         let writer = match std::mem::replace(&mut self.writer, WriterState::Transfer) {
             WriterState::Transfer => return,
@@ -193,9 +192,9 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
 
     pub fn handle_submission(
         &mut self,
-        ticket: Ticket,
+        reply_address: ReplyAddress,
         submission: SharedSubmission,
-        effects: &mut Effects<Log, Ticket>,
+        effects: &mut Effects<Log, ReplyAddress>,
     ) {
         let reply = match &mut self.writer {
             WriterState::Consensus(consensus) if self.view.prover.is_acknowledging() && consensus.may_sign() => {
@@ -203,12 +202,12 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
                     true => {
                         SubmissionReply::create_refusal(&submission, Refusal::StorageFailure("the disk is full".into()))
                     }
-                    false => return consensus.ledger.handle_submission(ticket, submission),
+                    false => return consensus.ledger.handle_submission(reply_address, submission),
                 }
             }
             _ => SubmissionReply::Lookup(submission),
         };
-        effects.replies.push((ticket, reply));
+        effects.replies.push((reply_address, reply));
     }
 
     /// Queues an input that its sender repeats if it is lost.
@@ -224,7 +223,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
     pub fn finish_finality_job(
         &mut self,
         result: StageResult<FinalityStage<Log::Reader>>,
-        effects: &mut Effects<Log, Ticket>,
+        effects: &mut Effects<Log, ReplyAddress>,
     ) -> Vec<SignedGovernance> {
         let (output, log) = (self.finality.finish_job(result), self.view.log);
         if matches!(self.writer, WriterState::Consensus(_)) {
@@ -256,7 +255,11 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
         output.revocations
     }
 
-    pub fn finish_transfer_job(&mut self, result: StageResult<TransferStage<Log>>, effects: &mut Effects<Log, Ticket>) {
+    pub fn finish_transfer_job(
+        &mut self,
+        result: StageResult<TransferStage<Log>>,
+        effects: &mut Effects<Log, ReplyAddress>,
+    ) {
         let (output, log) = (self.transfer.finish_job(result), self.view.log);
         for event in output.events {
             match event {
@@ -282,7 +285,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             effects.log_effects.push((log, LogEffect::SyncLog));
         }
         if self.transfer_deadline.is_some() && output.deadline.is_none() {
-            effects.log_effects.push((log, LogEffect::CloseSources));
+            effects.log_effects.push((log, LogEffect::CloseSources(CopyKind::Full)));
         }
         self.transfer_deadline = output.deadline;
         if output.is_mirror_survey_finished {
@@ -309,7 +312,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
             [gateway_survey, self.mirror_survey] == [SurveyPhase::Finished; 2] && !has_unread_receipt;
     }
 
-    pub fn poll_effects(&mut self, clocks: Clocks, head: &Arc<RootSnapshot>, effects: &mut Effects<Log, Ticket>) {
+    pub fn poll_effects(&mut self, clocks: Clocks, head: &Arc<RootSnapshot>, effects: &mut Effects<Log, ReplyAddress>) {
         let log = self.view.log;
         if !self.transfer.is_idle() || self.get_fetched_end() >= self.catch_up_target.map(|target| target.size) {
             self.append_fetched_records();
@@ -382,7 +385,7 @@ impl<Log: EpochLog, Ticket> Epoch<Log, Ticket> {
         }
     }
 
-    fn poll_consensus(&mut self, clocks: Clocks, effects: &mut Effects<Log, Ticket>) -> Result<(), LedgerError> {
+    fn poll_consensus(&mut self, clocks: Clocks, effects: &mut Effects<Log, ReplyAddress>) -> Result<(), LedgerError> {
         let (log, report_at) = (self.view.log, clocks.monotonic_time + self.config.progress_delay);
         while let WriterState::Consensus(consensus) = &mut self.writer
             && let Some(effect) = consensus.ledger.poll_effect()?

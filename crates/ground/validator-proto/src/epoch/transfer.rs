@@ -1,7 +1,8 @@
 //! The stage that runs one [`Replicator`], stores what the sources send, and rolls back a branch that has lost a fork.
 
 use crate::{
-    Branch, Clocks, EpochLog, EpochView, LogEffect, NodeConfig, job::Stage, storage::list_branches, view::CopyLag,
+    Branch, Clocks, CopyKind, EpochLog, EpochView, LogEffect, NodeConfig, job::Stage, storage::list_branches,
+    view::CopyLag,
 };
 use orbital_ledger::AppendedBatch;
 use orbital_merkle::{CompactRange, SourceError};
@@ -116,7 +117,7 @@ impl<Log: EpochLog> TransferStage<Log> {
     fn apply_effects(&mut self, now: Duration, epoch: &EpochView<Log::Reader>) {
         let (effects, log) = (self.machine.poll_effects(now, &self.reader), epoch.log);
         for (source, request) in effects.requests {
-            self.events.push(TransferEvent::Effect(LogEffect::RequestSource(source, request)));
+            self.events.push(TransferEvent::Effect(LogEffect::RequestSource(CopyKind::Full, source, request)));
         }
         // The receipt is for the branch before the write.
         self.events.extend(effects.receipt.map(TransferEvent::Receipt));
@@ -151,7 +152,7 @@ impl<Log: EpochLog> TransferStage<Log> {
                 )
             }
             LogWrite::CatchUp(records) => TransferEvent::CatchUp(records),
-            LogWrite::SetBranchAside { fork_index } => self.set_branch_aside(epoch, fork_index)?,
+            LogWrite::DetachBranch { fork_index } => self.detach_branch(epoch, fork_index)?,
             LogWrite::Repair(records) => TransferEvent::Effect(LogEffect::Repair(records)),
         };
         self.events.push(event);
@@ -171,7 +172,7 @@ impl<Log: EpochLog> TransferStage<Log> {
         Ok(writer)
     }
 
-    fn set_branch_aside(
+    fn detach_branch(
         &mut self,
         epoch: &EpochView<Log::Reader>,
         fork_index: u64,
@@ -180,7 +181,7 @@ impl<Log: EpochLog> TransferStage<Log> {
         // This write keeps the receipt that proves the losing entries.
         writer.sync_epoch()?;
         let orphaned_count = writer.get_view().get_size() - fork_index;
-        writer.set_branch_aside(fork_index)?;
+        writer.detach_branch(fork_index)?;
         tracing::warn!(log = %epoch.log, fork_index, orphaned_count, "set the losing branch aside");
         let (active, orphaned) = list_branches(writer, &epoch.get_state().receipts);
         let end = (active.reader.get_size(), writer.get_last_time());
@@ -254,7 +255,7 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
     }
 }
 
-pub fn log_source_fault(log: LogId, source: SourceId, fault: &SourceFault) {
+pub(crate) fn log_source_fault(log: LogId, source: SourceId, fault: &SourceFault) {
     match fault {
         SourceFault::Unavailable => tracing::debug!(%log, %source, %fault, "rejected a response"),
         _ => tracing::warn!(%log, %source, %fault, "rejected a response"),

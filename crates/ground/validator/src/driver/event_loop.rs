@@ -7,10 +7,11 @@ use super::{
     workers::{Worker, Workers},
 };
 use crate::{
-    clients::Ticket,
+    clients::ReplyAddress,
     epoch::{Epoch, StoredLog},
-    mirror::ControlCopy,
+    mirror::ControlFile,
     node::Node,
+    transfer::SourceLinks,
 };
 use orbital_net::Frame;
 use orbital_protocol::{LogId, NodeId};
@@ -24,11 +25,12 @@ const MAX_INLINE_JOB_WEIGHT: usize = 8 << 10;
 const MAX_SLEEP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Driver {
-    pub machine: ValidatorNode<StoredLog, Ticket>,
+    pub machine: ValidatorNode<StoredLog, ReplyAddress>,
     pub is_stopping: bool,
     pub(super) node: Arc<Node>,
     /// The connections and the write-ahead log of each epoch that runs consensus. `None` while the latter is being read.
     pub(super) consensus: BTreeMap<LogId, Option<(Mesh, WalWriter)>>,
+    source_links: BTreeMap<(LogId, CopyKind), Arc<SourceLinks>>,
     workers: Workers,
     pooled_job_count: usize,
     query_count: u64,
@@ -44,6 +46,7 @@ impl Driver {
             is_stopping: false,
             node,
             consensus: BTreeMap::new(),
+            source_links: BTreeMap::new(),
             workers: Workers::default(),
             pooled_job_count: 0,
             query_count: 0,
@@ -111,7 +114,7 @@ impl Driver {
         Instant::from_std(self.node.started_at + time)
     }
 
-    fn apply_effects(&mut self, effects: Effects<StoredLog, Ticket>) -> anyhow::Result<()> {
+    fn apply_effects(&mut self, effects: Effects<StoredLog, ReplyAddress>) -> anyhow::Result<()> {
         if let Some(view) = effects.view {
             self.node.publish_view(view);
         }
@@ -121,8 +124,8 @@ impl Driver {
         for (gateway, message) in effects.gateway_messages {
             self.node.gateways.send_message(gateway, &message);
         }
-        for (ticket, reply) in effects.replies {
-            ticket.send_reply(reply);
+        for (reply_address, reply) in effects.replies {
+            reply_address.send_reply(reply);
         }
         for (query_id, result) in effects.query_results {
             let _canceled = self.query_senders.remove(&query_id).expect("each query has one result").send(result);
@@ -139,14 +142,15 @@ impl Driver {
             (LogEffect::StartConsensus, _) => self.start_consensus(log)?,
             (LogEffect::StopConsensus, _) => drop(self.consensus.remove(&log)),
             (LogEffect::SyncLog, _) => self.node.get_epoch(log).log_sync.request_sync(),
-            (LogEffect::RequestSource(source, request), _) => {
-                let (node, epoch) = (self.node.clone(), self.node.get_epoch(log));
+            (LogEffect::RequestSource(kind, source, request), _) => {
+                let node = self.node.clone();
+                let links = self.get_source_links(log, kind);
                 self.node.runtime.spawn(async move {
-                    let reply = epoch.source_links.send_request(&node, source, request).await;
-                    node.driver.send_event(move |driver| driver.machine.handle_source_reply(log, source, reply));
+                    let reply = links.send_request(&node, source, request).await;
+                    node.driver.send_event(move |driver| driver.machine.handle_source_reply(log, kind, source, reply));
                 });
             }
-            (LogEffect::CloseSources, _) => self.node.get_epoch(log).source_links.close_connections(&self.node),
+            (LogEffect::CloseSources(kind), _) => self.get_source_links(log, kind).close_connections(&self.node),
             (LogEffect::Repair(records), _) => self.node.get_epoch(log).maintenance.deliver_repair(records),
             (_, None) => unreachable!("consensus does not run for {log}"),
             (LogEffect::Send(peer, message), Some((mesh, _))) => {
@@ -160,6 +164,10 @@ impl Driver {
         Ok(())
     }
 
+    fn get_source_links(&mut self, log: LogId, kind: CopyKind) -> Arc<SourceLinks> {
+        self.source_links.entry((log, kind)).or_insert_with(|| Arc::new(SourceLinks::new(log))).clone()
+    }
+
     /// A mirror that fails to open does not stop the validator.
     fn open_copy(&mut self, log: LogId, kind: CopyKind) -> std::io::Result<()> {
         let (node, is_mirror) = (self.node.clone(), log.center != self.node.config.center);
@@ -168,7 +176,7 @@ impl Driver {
             let result = match kind {
                 CopyKind::Full => Epoch::open(&node, log)
                     .map(|opened| node.driver.send_event(|driver| driver.machine.handle_log_opened(opened))),
-                CopyKind::ControlEntries => ControlCopy::open(&node, log).map(|copy| {
+                CopyKind::ControlEntries => ControlFile::open(&node, log).map(|copy| {
                     node.driver.send_event(move |driver| driver.machine.handle_control_store_opened(log, copy))
                 }),
             };
@@ -221,6 +229,7 @@ impl Driver {
             JobKind::Root => self.workers.spawn_task(&self.node, Worker::Root, run_job)?,
             JobKind::Finality(log) => self.workers.spawn_task(&self.node, Worker::Finality(log), run_job)?,
             JobKind::Transfer(log) => self.workers.spawn_task(&self.node, Worker::Transfer(log), run_job)?,
+            JobKind::Control(_) => self.workers.spawn_task(&self.node, Worker::Mirrors, run_job)?,
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ pub(super) enum Worker {
     Root,
     Finality(LogId),
     Transfer(LogId),
-    /// Opens mirrors.
+    /// Opens mirrors, and runs the jobs of all control copies.
     Mirrors,
 }
 

@@ -12,7 +12,6 @@ pub use stored_head::{
 use crate::{
     maintenance::MaintenanceSignals,
     node::{Node, join_thread},
-    transfer::SourceLinks,
 };
 use anyhow::Context;
 use log_sync::LogSync;
@@ -54,7 +53,6 @@ pub(crate) struct Epoch {
     /// The number of orphaned branches on the disk. It is locked while the active one is scrubbed, archived or set aside.
     pub orphaned_branch_count: Mutex<usize>,
     pub log_sync: LogSync,
-    pub source_links: SourceLinks,
     pub threads: Mutex<Vec<JoinHandle<()>>>,
     pub maintenance: MaintenanceSignals,
 }
@@ -91,8 +89,6 @@ impl Epoch {
             archive,
             orphaned_branch_count: Mutex::new(writer.get_orphaned_branches().len()),
             log_sync,
-            source_links: SourceLinks::new(log),
-
             threads: Mutex::default(),
             maintenance: MaintenanceSignals::default(),
         });

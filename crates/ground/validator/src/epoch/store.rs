@@ -135,7 +135,7 @@ impl EpochLog for StoredLog {
         Ok(())
     }
 
-    fn set_branch_aside(&mut self, fork_index: u64) -> Result<(), SourceError> {
+    fn detach_branch(&mut self, fork_index: u64) -> Result<(), SourceError> {
         let mut orphaned_branch_count = self.epoch.orphaned_branch_count.lock();
         self.writer.detach_branch(fork_index)?;
         self.epoch.maintenance.wake_signal.notify_one();

@@ -2,12 +2,12 @@
 //!
 //! A full copy is an epoch without consensus, so it is scrubbed, archived and served like the center's own logs.
 
-mod control_copy;
+mod control_file;
 mod operations;
 
-pub(crate) use control_copy::ControlCopy;
-pub use control_copy::ControlItem;
-pub use control_copy::{get_control_directory, read_mirrored_operations};
+pub(crate) use control_file::ControlFile;
+pub use control_file::ControlItem;
+pub use control_file::{get_control_directory, read_mirrored_operations};
 pub(crate) use operations::KnownOperations;
 
 use crate::node::Node;

@@ -1,35 +1,27 @@
-//! The control entries of another center's log, each with its proof. Drives one [`ControlFollower`].
+//! The file with the control entries of another center's log, each with its proof.
 
-use crate::{
-    node::{Node, run_blocking},
-    spill::create_spill_storage,
-    transfer::SourceLinks,
-};
+use crate::{node::Node, spill::create_spill_storage};
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use orbital_finality::{CommandHistory, CommandIndex, SpillSet};
-use orbital_protocol::{CommandId, EntryProof, Leaf, LogId, LoggedOperation, codec};
+use orbital_protocol::{CommandId, EntryProof, Leaf, LogId, LoggedOperation, Registry, codec};
 use orbital_storage::{Directory, ItemFile};
-use orbital_transfer::{ControlEffects, ControlFollower};
-use orbital_validator_proto::{ControlStore, log_source_fault};
+use orbital_validator_proto::ControlStore;
 use parking_lot::Mutex;
 use std::{
     io,
     path::{Path, PathBuf},
     sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
-    time::Duration,
 };
-use tokio::{sync::Notify, task::JoinSet, time::Instant};
 
 const FORMAT_VERSION: u8 = 1;
 const DIRECTORY_NAME: &str = "control";
 /// The file is rewritten once it has this many replaced items, plus one for every two current ones.
 const MIN_REPLACED_ITEM_COUNT: usize = 16;
-const RELOAD_DELAY: Duration = Duration::from_secs(5);
 
 /// One item of the file `control/CENTER-EPOCH`, after its version byte.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -71,7 +63,7 @@ impl ControlIndex {
         })
     }
 
-    fn add_item(&mut self, node: &Node, offset: u64, item: &ControlItem) {
+    fn add_item(&mut self, node: &Node, registry: &Registry, offset: u64, item: &ControlItem) {
         self.item_count += 1;
         match item {
             ControlItem::FinalSize(size) => self.final_size = *size,
@@ -84,7 +76,7 @@ impl ControlIndex {
                 self.entry_count += usize::from(is_new);
                 self.offsets.insert_item((proof.index, offset));
                 if let Ok(leaf) = codec::decode::<Leaf>(&proof.leaf_bytes) {
-                    self.commands.add_leaf(&node.verifier, &node.get_snapshot().state.registry, proof.index, &leaf);
+                    self.commands.add_leaf(&node.verifier, registry, proof.index, &leaf);
                     node.operations.add_leaf(&leaf);
                 }
             }
@@ -92,92 +84,47 @@ impl ControlIndex {
     }
 }
 
-pub(crate) struct ControlCopy {
+pub(crate) struct ControlFile {
+    /// The node's view holds this file.
+    node: Weak<Node>,
     log: LogId,
     store: Mutex<(ItemFile, ControlIndex)>,
     complete_size: AtomicU64,
-    /// Signals that a read found a damaged item.
-    damage_signal: Notify,
+    is_damage_reported: AtomicBool,
 }
 
-impl ControlCopy {
-    /// Loads the stored proofs, and follows the log until the runtime stops.
+impl ControlFile {
+    /// Loads the stored proofs.
     pub fn open(node: &Arc<Node>, log: LogId) -> anyhow::Result<Arc<Self>> {
-        let store = Mutex::new(load_store(node, log)?);
-        let copy = Arc::new(Self { log, store, complete_size: AtomicU64::new(0), damage_signal: Notify::new() });
-        node.runtime.spawn(copy.clone().keep_following(node.clone()));
-        Ok(copy)
+        Ok(Arc::new(Self {
+            node: Arc::downgrade(node),
+            log,
+            store: Mutex::new(load_store(node, log)?),
+            complete_size: AtomicU64::new(0),
+            is_damage_reported: AtomicBool::new(false),
+        }))
+    }
+
+    fn get_node(&self) -> Arc<Node> {
+        self.node.upgrade().expect("the driver holds the node until its jobs have finished")
+    }
+
+    fn report_damage(&self) {
+        let log = self.log;
+        if !self.is_damage_reported.swap(true, Ordering::Relaxed)
+            && let Some(node) = self.node.upgrade()
+        {
+            node.driver.send_event(move |driver| driver.machine.handle_control_store_damage(log));
+        }
     }
 
     /// May wait for the disk. After an error the index is rebuilt.
     fn read_index<T>(&self, read: impl FnOnce(&ControlIndex) -> io::Result<T>) -> io::Result<T> {
-        let result = read(&self.store.lock().1);
-        if result.is_err() {
-            self.damage_signal.notify_one();
-        }
-        result
+        read(&self.store.lock().1).inspect_err(|_| self.report_damage())
     }
 
-    /// After a storage error, loading the file again drops its damaged part, which is then fetched again.
-    async fn keep_following(self: Arc<Self>, node: Arc<Node>) {
-        drop(node.view.subscribe().wait_for(Option::is_some).await);
-        while let Err(error) = self.follow_log(&node).await {
-            tracing::error!(log = %self.log, "cannot mirror control entries: {error:#}");
-            tokio::time::sleep(RELOAD_DELAY).await;
-            let (copy, node) = (self.clone(), node.clone());
-            let reload_store = move || {
-                let mut store = copy.store.lock();
-                *store = load_store(&node, copy.log)?;
-                anyhow::Ok(())
-            };
-            if let Err(error) = run_blocking(reload_store).await {
-                tracing::error!(log = %self.log, "cannot load mirrored control entries: {error:#}");
-            }
-        }
-    }
-
-    async fn follow_log(self: &Arc<Self>, node: &Arc<Node>) -> anyhow::Result<()> {
-        let (mut snapshots, links) = (node.snapshot.subscribe(), Arc::new(SourceLinks::new(self.log)));
-        let (head, stored_size) = (snapshots.borrow_and_update().clone(), self.store.lock().1.final_size);
-        let own_id = orbital_transfer::SourceId { center: node.config.center, number: node.config.number };
-        let mut follower = ControlFollower::new(node.verifier.clone(), head, self.log, stored_size, own_id);
-        let (started_at, mut exchanges) = (Instant::now(), JoinSet::new());
-        loop {
-            let (deadline, mut reply) = (follower.get_deadline(), None);
-            tokio::select! {
-                biased;
-                () = self.damage_signal.notified() => anyhow::bail!("a stored proof is corrupt"),
-                result = snapshots.changed() => {
-                    result?;
-                    follower.handle_head(snapshots.borrow_and_update().clone());
-                }
-                Some(result) = exchanges.join_next() => reply = Some(result?),
-                () = tokio::time::sleep_until(started_at + deadline.unwrap_or_default()), if deadline.is_some() => {}
-            }
-            let (copy, step_node, now) = (self.clone(), node.clone(), started_at.elapsed());
-            let run_step = move || {
-                if let Some((source, reply)) = reply {
-                    follower.handle_reply(now, source, reply);
-                }
-                let ControlEffects { requests, proofs, source_faults } = follower.poll_effects(now);
-                source_faults.iter().for_each(|(source, fault)| log_source_fault(copy.log, *source, fault));
-                copy.store_proofs(&step_node, proofs, follower.get_final_size())?;
-                anyhow::Ok((follower, requests))
-            };
-            let requests;
-            (follower, requests) = run_blocking(run_step).await?;
-            self.complete_size.store(follower.get_complete_size(), Ordering::Relaxed);
-            for (source, request) in requests {
-                let (node, links) = (node.clone(), links.clone());
-                exchanges.spawn(async move { (source, links.send_request(&node, source, request).await) });
-            }
-            if follower.get_deadline().is_none() {
-                links.close_connections(node);
-            }
-        }
-    }
-
-    fn store_proofs(&self, node: &Node, proofs: Vec<EntryProof>, final_size: u64) -> anyhow::Result<()> {
+    fn append_proofs(&self, registry: &Registry, proofs: Vec<EntryProof>, final_size: u64) -> anyhow::Result<()> {
+        let node = &self.get_node();
         let (file, index) = &mut *self.store.lock();
         if index.item_count > index.entry_count * 3 / 2 + MIN_REPLACED_ITEM_COUNT {
             let mut new_offsets = SpillSet::new(create_spill_storage(&node.directory));
@@ -189,15 +136,34 @@ impl ControlCopy {
         let size_item = (final_size > index.final_size).then_some(ControlItem::FinalSize(final_size));
         for item in proofs.into_iter().map(|proof| ControlItem::Proof(Box::new(proof))).chain(size_item) {
             let offset = file.append_item(&codec::encode_versioned(FORMAT_VERSION, &item))?;
-            index.add_item(node, offset, &item);
+            index.add_item(node, registry, offset, &item);
         }
         Ok(())
     }
 }
 
-impl ControlStore for ControlCopy {
+impl ControlStore for ControlFile {
     fn get_complete_size(&self) -> u64 {
         self.complete_size.load(Ordering::Relaxed)
+    }
+
+    fn set_complete_size(&self, size: u64) {
+        self.complete_size.store(size, Ordering::Relaxed);
+    }
+
+    fn store_proofs(&self, registry: &Registry, proofs: Vec<EntryProof>, final_size: u64) -> io::Result<()> {
+        self.append_proofs(registry, proofs, final_size).map_err(convert_error)
+    }
+
+    fn reload_proofs(&self) -> io::Result<()> {
+        let mut store = self.store.lock();
+        *store = load_store(&self.get_node(), self.log).map_err(convert_error)?;
+        self.is_damage_reported.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn read_final_size(&self) -> u64 {
+        self.store.lock().1.final_size
     }
 
     fn read_proof(&self, index: u64) -> io::Result<Option<Box<EntryProof>>> {
@@ -205,7 +171,7 @@ impl ControlStore for ControlCopy {
         let offset = match control_index.read_offsets(index).next() {
             Some(Ok((found_index, offset))) if found_index == index => offset,
             Some(Err(error)) => {
-                self.damage_signal.notify_one();
+                self.report_damage();
                 return Err(error);
             }
             _ => return Ok(None),
@@ -217,7 +183,7 @@ impl ControlStore for ControlCopy {
         {
             Some(Ok(ControlItem::Proof(proof))) => Ok(Some(proof)),
             _ => {
-                self.damage_signal.notify_one();
+                self.report_damage();
                 Err(io::Error::other(format!("the stored proof of entry {index} of {} is corrupt", self.log)))
             }
         }
@@ -236,13 +202,17 @@ impl ControlStore for ControlCopy {
     }
 }
 
+fn convert_error(error: anyhow::Error) -> io::Error {
+    io::Error::other(format!("{error:#}"))
+}
+
 fn load_store(node: &Node, log: LogId) -> anyhow::Result<(ItemFile, ControlIndex)> {
     let (directory, name) =
         (node.directory.open_subdirectory(DIRECTORY_NAME)?, format!("{}-{}", log.center, log.epoch));
     let (mut index, mut result) = (ControlIndex::new(node), Ok(()));
     let file =
         ItemFile::open(&directory, &name, |offset, payload| match codec::decode_versioned(FORMAT_VERSION, payload) {
-            Ok(item) => index.add_item(node, offset, &item),
+            Ok(item) => index.add_item(node, &node.get_snapshot().state.registry, offset, &item),
             Err(error) => result = Err(error),
         })?;
     result.with_context(|| format!("cannot decode {}", directory.get_path().join(name).display()))?;

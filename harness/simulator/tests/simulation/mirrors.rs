@@ -1,0 +1,65 @@
+//! Copies at other centers, and what waits for them.
+
+use crate::*;
+use orbital_simulator::DiskState;
+use orbital_validator_proto::CopyKind;
+
+const LOG: LogId = LogId { center: CENTERS[0], epoch: 0 };
+
+fn create_options() -> SimulationOptions {
+    SimulationOptions { has_mirrors: true, ..SimulationOptions::default() }
+}
+
+#[test]
+fn copy_and_repair_logs_and_count_the_bytes_between_centers() {
+    let options =
+        SimulationOptions { log_damage_probability: 0.01, heartbeat_interval_ms: Some(60_000), ..create_options() };
+    let mut simulation = Simulation::new(&create_scenario(&[(1.0, CENTERS[0], 1)], Vec::new()), &options);
+    simulation.run_to_hour(1.5);
+    simulation.isolate_validator(CENTERS[0], ValidatorId(3), 3_600_000).unwrap();
+    simulation.run_to_hour(7.9);
+    let final_size = simulation.get_client_head(CENTERS[0]).state.chain.logs[&LOG].get_size();
+    simulation.run_to_hour(8.1);
+    for center in &CENTERS[1..] {
+        let sizes = simulation.list_copy_sizes(*center, LOG);
+        assert!(sizes.len() == 7 && sizes.iter().all(|size| (1..=*size).contains(&final_size)), "{center}: {sizes:?}");
+    }
+    let counts = simulation.get_transfer_counts();
+    println!("{counts:?}");
+    let byte_counts =
+        [CopyKind::Full, CopyKind::ControlEntries].map(|kind| counts.wan_byte_counts[&(CENTERS[0], kind)]);
+    assert!(counts.repair_count > 0 && !byte_counts.contains(&0));
+    assert_eq!(simulation.create_report().violations, []);
+}
+
+#[test]
+fn finalize_a_burn_in_the_same_pass_with_a_healthy_or_a_dead_mirror() {
+    let measure_finality_s = |has_mirrors, dead_count| {
+        let kind = FaultKind::ValidatorDown { nodes: vec![CENTERS[1]], validators: list_validators(1..=dead_count) };
+        let scenario = create_scenario(&[(1.0, CENTERS[0], 1)], vec![create_fault(kind, 0.99, None)]);
+        let mut simulation = Simulation::new(&scenario, &SimulationOptions { has_mirrors, ..create_options() });
+        simulation.run_to_hour(4.0);
+        simulation.create_report().commands[0].root_final_s.unwrap()
+    };
+    let expected = measure_finality_s(false, 2);
+    for dead_count in [2, 7] {
+        assert!(measure_finality_s(true, dead_count) < expected + 60.0, "dead_count {dead_count}");
+    }
+}
+
+#[test]
+fn sign_no_second_history_after_all_validators_lose_unanchored_entries() {
+    for disk_state in [DiskState::Stale, DiskState::Empty] {
+        let mut simulation = Simulation::new(&create_scenario(&[], Vec::new()), &create_options());
+        simulation.run_to_hour(0.01);
+        simulation.log_note(CENTERS[0], Branch::First, "before the snapshot");
+        simulation.restart_validators(CENTERS[0], &list_validators(1..=7), DiskState::Intact).unwrap();
+        simulation.log_note(CENTERS[0], Branch::First, "after the snapshot");
+        simulation.restart_validators(CENTERS[0], &list_validators(1..=7), disk_state).unwrap();
+        simulation.run_until(simulation.get_time().add_ms(10)).unwrap();
+        let expected = simulation.list_copy_sizes(CENTERS[0], LOG);
+        simulation.submit_entry(CENTERS[0], Branch::First, Entry::OperatorAction { bytes: vec![1] }).unwrap();
+        simulation.run_to_hour(0.1);
+        assert_eq!(simulation.list_copy_sizes(CENTERS[0], LOG), expected);
+    }
+}
