@@ -281,7 +281,7 @@ impl<'a> SubmitConnection<'a> {
                 log: submission.log,
                 client: submission.client,
                 sequence: submission.sequence,
-                stream: Default::default(),
+                stream: submission.stream,
                 first_index,
                 entry_count,
                 time: run.time,
