@@ -53,16 +53,21 @@ class LogReader:
     def search_entries(self, parameters: Json) -> Iterator[VerifiedEntry]:
         is_descending = parameters.get("order") != "ascending"
         limit, previous = FIRST_PAGE_SIZE, None
+        # Of the entries at `previous`. A forked position has one per branch.
+        leaf_hashes: set[str] = set()
         incomplete_from = None
         while True:
             page = self._transport.send_request("GET", f"{self.path}/batches", {"limit": limit} | parameters)
             for entry in self._verify_batches(page["items"], parameters, self._newest_head, is_descending):
-                if previous is not None:
+                if previous is not None and entry.position != previous:
                     is_ordered = entry.position < previous if is_descending else entry.position > previous
                     require(is_ordered, "entries are repeated or out of order")
+                    leaf_hashes.clear()
+                require(entry.leaf_hash not in leaf_hashes, "entries are repeated or out of order")
+                leaf_hashes.add(entry.leaf_hash)
                 previous = entry.position
                 yield entry
-            if not page["is_complete"]:
+            if not page["is_current"]:
                 incomplete_from = page["indexed_until"]
             if page["next_cursor"] is None:
                 break

@@ -51,7 +51,7 @@ def test_divide_page_of_large_entries(deployment, operator):
     [
         ({"satellite": 206}, dict, ProofError, "does not match the filter"),
         ({}, lambda page: page | {"items": page["items"] * 2}, ProofError, "repeated"),
-        ({}, lambda page: page | {"is_complete": False}, ApiError, "cannot search"),
+        ({}, lambda page: page | {"is_current": False}, ApiError, "cannot search"),
     ],
 )
 def test_raise_for_wrong_or_partial_search(operator, monkeypatch, parameters, change_page, error_type, message):

@@ -3,7 +3,7 @@
 use super::entry_text::format_entry;
 use super::{client_session::ClientArguments, input::parse_hash, progress::start_spinner};
 use orbital_client::{ClientError, EntryLocation, Refusal};
-use orbital_protocol::{EntryStatus, Hash};
+use orbital_protocol::{EntryStatus, Hash, VerifiedEntry};
 use std::path::PathBuf;
 
 /// Read an entry, verify its status against the newest root head, and optionally save the proof.
@@ -27,6 +27,14 @@ pub struct Arguments {
     client: ClientArguments,
 }
 
+#[derive(serde::Serialize)]
+struct EntryReport {
+    #[serde(flatten)]
+    entry: VerifiedEntry,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    other_branches: Vec<VerifiedEntry>,
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.client.run_session(async |session| {
         let location = EntryLocation { log: session.select_log(arguments.epoch)?, index: arguments.index };
@@ -47,7 +55,22 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if let Some(path) = &arguments.proof {
             orbital_config::write_text(path, &proven.proof.to_json())?;
         }
-        let context = session.create_text_context(proven.entry.leaf.entry.get_order()).await;
-        session.print_result(&proven.entry, format_entry(&proven.entry, &context)?)
+        let rivals = session.client.list_rival_entries(&proven).await;
+        let report =
+            EntryReport { entry: proven.entry, other_branches: rivals.into_iter().map(|rival| rival.entry).collect() };
+        let entries = std::iter::once(&report.entry).chain(&report.other_branches);
+        let context = session.create_text_context(entries.filter_map(|entry| entry.leaf.entry.get_order())).await;
+        let mut text = format_entry(&report.entry, &context)?;
+        for entry in &report.other_branches {
+            let leaf_hash = entry.leaf.compute_hash();
+            text += &format!(
+                "
+
+On another branch (--leaf-hash {leaf_hash}):
+{}",
+                format_entry(entry, &context)?
+            );
+        }
+        session.print_result(&report, text)
     })
 }

@@ -53,6 +53,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             };
             let mut batch = match result {
                 Err(ClientError::EntryNotFound(_)) => break,
+                Err(ClientError::Forked(_) | ClientError::Orphaned(_)) if !arguments.follow => break,
                 Err(error @ ClientError::MirrorEnded(_)) if !arguments.follow => {
                     eprintln!("warning: {error}");
                     break;
@@ -78,7 +79,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             remaining_count -= batch.leaves.len() as u64;
             location.index += batch.leaves.len() as u64;
         }
-        print_non_final_entries(session, location, remaining_count).await
+        print_unproven_entries(session, location, &mut remaining_count).await?;
+        print_branches(session, EntryLocation { index: arguments.from, ..location }, remaining_count).await
     })
 }
 
@@ -100,28 +102,55 @@ fn find_closing_size(session: &ClientSession, location: EntryLocation) -> Option
         .map(|state| state.get_size())
 }
 
-/// Prints the entries that were ground-final when governance closed the epoch.
-async fn print_non_final_entries(
+/// Prints the entries below the last anchor that cannot be compared with it, because later ones are lost.
+async fn print_unproven_entries(
     session: &ClientSession,
     mut location: EntryLocation,
-    mut remaining_count: u64,
+    remaining_count: &mut u64,
 ) -> anyhow::Result<()> {
     let Some(anchor_size) = find_closing_size(session, location) else { return Ok(()) };
-    while remaining_count > 0 {
-        let leaves =
-            match session.client.read_non_final_entries(location, remaining_count.try_into().unwrap_or(u32::MAX)).await
-            {
-                Ok(leaves) if leaves.is_empty() => break,
-                Err(error @ ClientError::MirrorEnded(_)) => {
-                    eprintln!("warning: {error}");
-                    break;
-                }
-                result => result?,
-            };
-        print_leaves(location, &leaves, |index| if index < anchor_size { "unproven" } else { "orphaned" }, session)
-            .await?;
-        remaining_count -= leaves.len() as u64;
+    while *remaining_count > 0 && location.index < anchor_size {
+        let leaves = match session
+            .client
+            .read_non_final_entries(location, (*remaining_count).try_into().unwrap_or(u32::MAX))
+            .await
+        {
+            Ok(leaves) if leaves.is_empty() => break,
+            Err(error @ ClientError::MirrorEnded(_)) => {
+                eprintln!("warning: {error}");
+                break;
+            }
+            result => result?,
+        };
+        print_leaves(location, &leaves, |_| "unproven", session).await?;
+        *remaining_count -= leaves.len() as u64;
         location.index += leaves.len() as u64;
+    }
+    Ok(())
+}
+
+/// Prints the contested or orphaned entries from `start` on, branch by branch.
+async fn print_branches(session: &ClientSession, start: EntryLocation, mut remaining_count: u64) -> anyhow::Result<()> {
+    let client = &session.client;
+    if remaining_count == 0 || !client.get_session().may_have_branches(start.log) {
+        return Ok(());
+    }
+    let trees = client.collect_certified_trees(start.log).await?;
+    let branches = client.find_branches(&trees).await;
+    if !trees.has_quorum || branches.iter().any(Result::is_err) {
+        eprintln!("warning: {} may have further branches, which cannot be read", start.log);
+    }
+    let is_contested = client.get_session().is_contested(start.log);
+    let get_status = |index| if is_contested && index >= trees.anchor.size { "contested" } else { "orphaned" };
+    for branch in branches.into_iter().flatten() {
+        let mut index = start.index.max(branch.first_index);
+        while remaining_count > 0 && index < branch.tree.size {
+            let batch =
+                client.read_branch_entries(branch.tree, index, remaining_count.try_into().unwrap_or(u32::MAX)).await?;
+            print_leaves(batch.start, &batch.leaves, get_status, session).await?;
+            remaining_count -= batch.leaves.len() as u64;
+            index += batch.leaves.len() as u64;
+        }
     }
     Ok(())
 }

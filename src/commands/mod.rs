@@ -22,6 +22,7 @@ mod key;
 mod log;
 mod mission_gate;
 mod plan;
+mod relog;
 #[cfg(feature = "harness")]
 mod scenario;
 mod serve;
@@ -64,6 +65,7 @@ pub enum Command {
     Verify(verify::Arguments),
     Checkpoint(checkpoint::Arguments),
     Governance(governance::Arguments),
+    Relog(relog::Arguments),
     Audit(audit::Arguments),
     Store(store::Arguments),
     Validator(validator::Arguments),
@@ -105,6 +107,7 @@ impl Command {
             Self::Verify(arguments) => verify::run_command(arguments),
             Self::Checkpoint(arguments) => checkpoint::run_command(arguments),
             Self::Governance(arguments) => governance::run_command(arguments),
+            Self::Relog(arguments) => relog::run_command(arguments),
             Self::Audit(arguments) => audit::run_command(arguments),
             Self::Store(arguments) => store::run_command(arguments),
             Self::Validator(arguments) => validator::run_command(arguments),

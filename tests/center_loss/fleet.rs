@@ -1,12 +1,13 @@
 //! A whole fleet on real processes, operated through the command line.
 
 use orbital_client::Client;
-use orbital_cluster::{Cluster, ProcessId, Supervisor, TemporaryDirectory};
+use orbital_cluster::{ChildProcess, Cluster, ProcessId, Supervisor, TemporaryDirectory};
 use orbital_config::{ClientProfile, ConfigFile};
 use orbital_protocol::NodeId;
 use serde_json::Value;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -68,10 +69,53 @@ impl TestFleet {
         Client::from_profile(&ClientProfile::read_file(&self.cluster.get_profile_path(name)).unwrap()).unwrap()
     }
 
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.get_path().join(name)
+    }
+
+    pub fn spawn_orbital(&self, arguments: &str, output_name: &str) -> ChildProcess {
+        let mut command = create_command(&self.directory, arguments);
+        command.stdout(std::fs::File::create(self.get_path(output_name)).unwrap());
+        ChildProcess::spawn_command(command).unwrap()
+    }
+
+    pub fn list_validators(&self, center: NodeId) -> Vec<ProcessId> {
+        self.list_processes(center).into_iter().filter(|id| matches!(id, ProcessId::Validator { .. })).collect()
+    }
+
+    pub fn list_gateways(&self) -> Vec<ProcessId> {
+        self.cluster.get_process_ids().into_iter().filter(|id| matches!(id, ProcessId::Gateway { .. })).collect()
+    }
+
+    pub fn kill_processes(&mut self, ids: &[ProcessId]) {
+        ids.iter().for_each(|id| self.supervisor.kill_process(*id));
+    }
+
+    pub fn start_processes(&mut self, ids: &[ProcessId]) {
+        ids.iter().for_each(|id| self.supervisor.start_process(*id).unwrap());
+    }
+
+    pub fn restart_as_byzantine(&mut self, id: ProcessId) {
+        let trigger_path = self.get_path("byzantine-trigger");
+        std::fs::write(&trigger_path, []).unwrap();
+        self.supervisor.kill_process(id);
+        let arguments = ["byzantine-validator", "--trigger-file", trigger_path.to_str().unwrap()];
+        self.supervisor.start_process_with(id, &arguments, &[]).unwrap();
+    }
+
+    /// Replaces the directory `target` of a stopped node by a copy of its directory `source`.
+    pub fn copy_directory(&self, id: ProcessId, source: &str, target: &str) {
+        let directory = self.cluster.get_process_directory(id);
+        let _is_absent = std::fs::remove_dir_all(directory.join(target));
+        assert!(Command::new("cp").args(["-R", source, target]).current_dir(directory).status().unwrap().success());
+    }
+
     /// Kills the validators and the gateway of `center`, and deletes their data and keys.
     pub fn destroy_center(&mut self, center: NodeId) {
         let ids = self.list_processes(center);
-        ids.iter().for_each(|id| self.supervisor.pause_process(*id).unwrap());
+        ids.iter()
+            .filter(|id| self.supervisor.is_running(**id))
+            .for_each(|id| self.supervisor.pause_process(*id).unwrap());
         for id in ids {
             self.supervisor.kill_process(id);
             self.cluster.wipe_data(id).unwrap();

@@ -4,6 +4,7 @@
 
 mod fleet;
 mod load;
+mod mission_gate;
 
 use fleet::{TestFleet, TestServer, wait_until};
 use load::{ENTRIES_PER_S, ENTRIES_PER_SUBMISSION, Load, LoggedSubmission, compute_digest};

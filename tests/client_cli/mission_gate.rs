@@ -3,7 +3,7 @@
 use crate::{TestCluster, create_command, get_stdout};
 use orbital_cluster::{ChildProcess, wait_until};
 use orbital_mission_gate::{Endpoint, GateConfig};
-use orbital_protocol::{HOUSEKEEPING_APID, Hash, create_telecommand_packet};
+use orbital_protocol::{BURN_APID, HOUSEKEEPING_APID, Hash, create_telecommand_packet};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::collections::BTreeSet;
@@ -33,17 +33,23 @@ fn create_packet(tag: u32) -> Vec<u8> {
 
 impl TestGate {
     fn start_gate(cluster: &TestCluster) -> Self {
+        Self::start_gate_with(cluster, "", "2min")
+    }
+
+    fn start_gate_with(cluster: &TestCluster, settings: &str, timeout: &str) -> Self {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         let port = r#"satellite = 1, input.udp = "127.0.0.1:0""#;
         let output = format!("output.udp = \"{}\"", socket.local_addr().unwrap());
         cluster.write_file(
             "gate.toml",
-            format!("version = 1\ncommand = [{{{port}}}]\ntelemetry = [{{{port}, {output}}}]"),
+            format!("version = 1\n{settings}\ncommand = [{{{port}}}]\ntelemetry = [{{{port}, {output}}}]"),
         );
         let output_path = cluster.directory.path().join("gate.jsonl");
-        let mut command =
-            create_command(cluster.directory.path(), "mission-gate --config gate.toml --json --timeout 2min");
+        let mut command = create_command(
+            cluster.directory.path(),
+            &format!("mission-gate --config gate.toml --json --timeout {timeout}"),
+        );
         command.stdout(std::fs::File::create(&output_path).unwrap());
         let process = ChildProcess::spawn_command(command).unwrap();
         assert!(wait_until(TIMEOUT, || !read_events(&output_path).is_empty()));
@@ -150,4 +156,42 @@ fn pass_on_and_queue_packets_when_started_during_outage() {
     gate.wait_for_event("command-logged");
     gate.end_gate(Signal::TERM);
     assert_eq!(list_logged_values(&cluster, "/digest"), [digest]);
+}
+
+#[test]
+fn log_digests_and_commands_at_other_center_during_outage() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator-1002"));
+    let gate = TestGate::start_gate_with(&cluster, "", "2s");
+    let burn = create_telecommand_packet(BURN_APID, &[1]).unwrap();
+    gate.socket.send_to(&burn, gate.command_address).unwrap();
+    let digest = gate.exchange_telemetry(2);
+    gate.wait_for_event("command-logged");
+    let events = gate.end_gate(Signal::TERM);
+    assert!(events.contains(&serde_json::json!({"event": "center-changed", "previous_center": 1001, "center": 1002})));
+    let log = get_stdout(cluster.run_client("log --center 1002 --json"));
+    assert_eq!([digest, format!("\"{}\"", hex::encode(burn))].map(|text| log.matches(&text).count()), [1, 1]);
+}
+
+#[test]
+fn report_dropped_digests_during_outage_and_log_their_count() {
+    let cluster = TestCluster::create_cluster();
+    let gate = TestGate::start_gate_with(&cluster, "max_queue_bytes = 1", "2min");
+    let mut packet_count = 0;
+    while !read_events(&gate.output_path).iter().any(|event| event["event"] == "telemetry-dropped") {
+        assert!(packet_count < 10_000, "the gate reports no drop");
+        gate.exchange_telemetry(packet_count);
+        packet_count += 1;
+    }
+    get_stdout(cluster.run_orbital("cluster up --only validator"));
+    let count_drops =
+        |events: &[Value]| -> u64 { events.iter().flat_map(|event| event["packet_count"].as_u64()).sum() };
+    let count_logged_drops = || {
+        let parse_action = |text| serde_json::from_slice(&hex::decode(text).unwrap()).unwrap();
+        count_drops(&Vec::from_iter(list_logged_values(&cluster, "/bytes").into_iter().map(parse_action)))
+    };
+    assert!(wait_until(TIMEOUT, || count_logged_drops() > 0));
+    let dropped_count = count_drops(&gate.end_gate(Signal::TERM));
+    assert_eq!(count_logged_drops(), dropped_count);
+    assert_eq!(list_logged_values(&cluster, "/digest").len() as u64 + dropped_count, u64::from(packet_count));
 }

@@ -503,19 +503,25 @@ components:
           command_ids: { type: array, description: The commands of a campaign that the action covers. }
     Page:
       type: object
-      required: [items, next_cursor, indexed_until, is_complete]
+      required: [items, next_cursor, indexed_until, is_current, is_complete]
       properties:
         next_cursor: { oneOf: [{ $ref: "#/components/schemas/Position" }, { type: "null" }] }
         indexed_until: { $ref: "#/components/schemas/Position", description: "Every entry below it is indexed, in all epochs." }
+        is_current:
+          type: boolean
+          description: >-
+            False if the page passes over entries that the server cannot read at present, because the center is down,
+            has a fork that the root has not ruled on, or withholds them.
         is_complete:
           type: boolean
           description: >-
-            True if the page accounts for every entry that was ground-final when the request arrived. False if it passes
-            over entries that the server cannot read, because the center is down, has forked or withholds them.
+            True if the page accounts for every entry that was ground-final when the request arrived. False if is_current
+            is, or if the page passes over an epoch that ended without a closing entry, whose entries may not all survive.
     Entry:
       type: object
-      required: [center, position, status, leaf]
+      required: [center, position, status, leaf, leaf_hash]
       properties:
+        leaf_hash: { $ref: "#/components/schemas/Hash" }
         center: { $ref: "#/components/schemas/Node" }
         position: { $ref: "#/components/schemas/Position" }
         status: { $ref: "#/components/schemas/Status" }
@@ -536,6 +542,10 @@ components:
       $ref: "#/components/schemas/Entry"
       required: [proof]
       properties:
+        other_branches:
+          type: array
+          description: The entries that other branches have at the position. Absent if there is none.
+          items: { $ref: "#/components/schemas/ProvenEntry" }
         proof:
           type: object
           description: A proof file for `orbital verify`.

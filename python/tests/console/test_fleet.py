@@ -79,7 +79,8 @@ def test_follow_fork_and_search_across_its_epochs(two_center_deployment, page):
     page.submit_text("query", final_entry.entry["digest"])
     page.expect_text("#lookup-1001 dl > :first-child dd", str(other_entry.position))
     page.expect_text("#lookup-1002 dl > :first-child dd", str(new_entry.position))
-    assert page.list_texts("#lookup-1002 dl > :first-child dd") == [str(new_entry.position), str(final_entry.position)]
+    positions = [str(entry.position) for entry in (new_entry, lost_entry, final_entry)]
+    page.wait_until(lambda: page.list_texts("#lookup-1002 dl > :first-child dd") == positions)
     proof = json.loads(page.download_proof("#lookup-1002 article:last-child").read_text())
     assert Verifier(deployment.read_genesis()).verify_proof(proof).status == "root-final"
 

@@ -1,7 +1,7 @@
 //! `orbital governance submit`.
 
 use super::{predict_state, read_operation};
-use crate::commands::{client_session::ClientSession, progress::start_spinner};
+use crate::commands::{client_session::ClientSession, progress::start_spinner, relog::relog_orphaned_entries};
 use anyhow::{Context, bail, ensure};
 use orbital_protocol::*;
 use std::{path::Path, time::Duration};
@@ -40,6 +40,7 @@ pub async fn submit_operation(session: &ClientSession, path: &Path, should_wait:
         let _spinner = start_spinner("waiting for the root to finalize the operation".into());
         wait_for_effect(session, &governance, &expected_state.registry).await?;
     }
+    relog_closed_epochs(session, operation, should_wait).await;
     let result = serde_json::json!({
         "log": location.log, "index": location.index, "is_effective": should_wait, "hash": operation.compute_id().hash,
     });
@@ -49,6 +50,25 @@ pub async fn submit_operation(session: &ClientSession, path: &Path, should_wait:
         (false, false) => "It takes effect once it is root-final.",
     };
     session.print_result(&result, format!("Logged in {} at index {}. {effect}", location.log, location.index))
+}
+
+/// Logs what closing an epoch has orphaned again. A failure is only a warning, because the operation is in effect.
+async fn relog_closed_epochs(session: &ClientSession, operation: &GovernanceOperation, is_effective: bool) {
+    for action in &operation.actions {
+        let &GovernanceAction::CloseEpoch { log } = action else { continue };
+        let advice = format!("run `orbital relog {} {}` to log its orphaned entries again", log.center, log.epoch);
+        let head = session.client.get_session().get_head();
+        // Validators that sign two branches can also invent entries, so an operator decides about those.
+        let is_closed = head.state.chain.logs.get(&log).is_some_and(|state| state.status == EpochStatus::Closed);
+        if !is_effective || !is_closed {
+            eprintln!("note: once {log} is closed, {advice}");
+            continue;
+        }
+        match relog_orphaned_entries(session, log, false).await {
+            Ok(report) => eprintln!("{report}"),
+            Err(error) => eprintln!("warning: {error:#}; {advice}"),
+        }
+    }
 }
 
 /// An operation that is not queued may leave no record. It is in effect if the registry becomes `expected_registry`.

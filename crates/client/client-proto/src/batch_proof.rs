@@ -2,7 +2,8 @@
 
 use crate::channel::{Channel, expect_response};
 use crate::query::{Agreement, Query};
-use crate::{Client, ClientError, ProvenEntry, VerifiedBatch};
+use crate::{BranchBatch, Client, ClientError, ProvenEntry, VerifiedBatch};
+use orbital_merkle::CompactRange;
 use orbital_protocol::ledger::{EntryLocation, Refusal, Request};
 use orbital_protocol::{BatchProof, Leaf, LogId, PrincipalId, codec};
 use std::sync::Arc;
@@ -14,17 +15,35 @@ impl Client {
         batch: &VerifiedBatch,
         is_selected: impl Fn(u64, &Leaf) -> bool,
     ) -> Result<Vec<BatchProof>, ClientError> {
-        let EntryLocation { log, index: start_index } = batch.start;
+        self.prove_leaves(batch.start, &batch.leaves, &batch.frontiers[0], is_selected).await
+    }
+
+    /// Like [`Self::prove_batch`]. Each entry that the anchor has replaced needs a proof of its own.
+    pub async fn prove_branch_batch(
+        &self,
+        batch: &BranchBatch,
+        is_selected: impl Fn(u64, &Leaf) -> bool,
+    ) -> Result<Vec<BatchProof>, ClientError> {
+        self.prove_leaves(batch.start, &batch.leaves, &batch.frontier, is_selected).await
+    }
+
+    async fn prove_leaves(
+        &self,
+        EntryLocation { log, index: start_index }: EntryLocation,
+        leaves: &[Leaf],
+        frontier: &CompactRange,
+        is_selected: impl Fn(u64, &Leaf) -> bool,
+    ) -> Result<Vec<BatchProof>, ClientError> {
         let mut selection: Vec<_> =
-            batch.leaves.iter().zip(start_index..).map(|(leaf, index)| is_selected(index, leaf)).collect();
+            leaves.iter().zip(start_index..).map(|(leaf, index)| is_selected(index, leaf)).collect();
         let mut proofs = Vec::new();
         while let Some(offset) = selection.iter().rposition(|is_selected| *is_selected) {
             let location = EntryLocation { log, index: start_index + offset as u64 };
-            let last_entry = self.get_entry(location, Some(batch.leaves[offset].compute_hash())).await?.proof;
+            let last_entry = self.get_entry(location, Some(leaves[offset].compute_hash())).await?.proof;
             let first_offset = offset.min(last_entry.get_status_start_index().saturating_sub(start_index) as usize);
-            let leaves = (0..offset)
-                .map(|offset| (codec::encode(&batch.leaves[offset]), offset >= first_offset && selection[offset]));
-            let proof = BatchProof::new(last_entry, batch.frontiers[0].clone(), leaves);
+            let leaves =
+                (0..offset).map(|offset| (codec::encode(&leaves[offset]), offset >= first_offset && selection[offset]));
+            let proof = BatchProof::new(last_entry, frontier.clone(), leaves);
             // Both trees are certified, so they can differ only in a fork.
             proof.verify_runs().map_err(|_| ClientError::Forked(log))?;
             proofs.push(proof);

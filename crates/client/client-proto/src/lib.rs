@@ -15,6 +15,7 @@
 //! 6. While a center is down, its mirrors answer reads. They prove entries, and never an absence.
 
 mod batch_proof;
+mod branch;
 mod channel;
 mod client;
 mod command;
@@ -39,6 +40,7 @@ mod subscription;
 mod tree;
 mod trust;
 
+pub use branch::{BranchBatch, CertifiedTrees, LogBranch};
 pub use channel::Connection;
 pub use client::Client;
 pub use command::{CommandFollower, CommandReport, CommandStage, OrderOptions, UnreadLog};

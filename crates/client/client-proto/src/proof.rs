@@ -29,14 +29,39 @@ pub struct ProvenEntry {
 }
 
 impl Client {
-    /// Reads the entry at `location`. After a fork, `leaf_hash` selects a branch's entry; without it, validators
-    /// answer from the winning branch.
+    /// Reads the entry at `location`. After a fork, `leaf_hash` selects a branch's entry; without it, the result
+    /// is the winning branch's, or if there is none, the one with the lowest leaf hash. [`Self::list_rival_entries`] has the
+    /// others.
     ///
     /// Fails with [`ClientError::EntryNotFound`] if a quorum has no such index, and with [`Refusal::Unavailable`] if
     /// the root has anchored the index and a quorum does not have its data. The proof that an entry lost needs the
     /// winner's data too. If the root has closed the epoch below the index and no validator can prove the entry, it
     /// fails with [`ClientError::Orphaned`], which follows from the verified head alone.
     pub async fn get_entry(
+        &self,
+        location: EntryLocation,
+        leaf_hash: Option<Hash>,
+    ) -> Result<ProvenEntry, ClientError> {
+        let result = self.get_any_entry(location, leaf_hash).await;
+        let is_ambiguous = match &result {
+            Ok(proven) => {
+                leaf_hash.is_none() && matches!(proven.entry.status, EntryStatus::Contested | EntryStatus::Orphaned)
+            }
+            // The branch may survive only on a mirror.
+            Err(error) => matches!(error, ClientError::EntryNotFound(_) | ClientError::Orphaned(_)),
+        };
+        if !is_ambiguous {
+            return result;
+        }
+        let entries = Box::pin(self.collect_position_entries(location, result.clone().ok())).await;
+        let is_selected = |proven: &ProvenEntry| match leaf_hash {
+            Some(leaf_hash) => leaf_hash == hash_leaf(&proven.proof.leaf_bytes),
+            None => !matches!(proven.proof.verdict, Verdict::Orphaned { winner: Some(_), .. }),
+        };
+        entries.into_iter().find(is_selected).map_or(result, Ok)
+    }
+
+    async fn get_any_entry(
         &self,
         location: EntryLocation,
         leaf_hash: Option<Hash>,

@@ -4,8 +4,8 @@
 //! acts on a [`Refusal`] only by retrying, unless more validators than can be faulty agree on it.
 
 use crate::{
-    CheckpointCertificate, CommandId, Ed25519Signature, EntryProof, ForkEvidence, Hash, LogId, MissionTime, NodeId,
-    PrincipalId, RecordProof, Registry, RootUpdate, SignedGovernance, SignedSubmission, ValidatorId,
+    Checkpoint, CheckpointCertificate, CommandId, Ed25519Signature, EntryProof, ForkEvidence, Hash, LogId, MissionTime,
+    NodeId, PrincipalId, Receipt, RecordProof, Registry, RootUpdate, SignedGovernance, SignedSubmission, ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{PrefixProof, RangeProof};
@@ -23,6 +23,8 @@ pub const MAX_BATCH_BYTES: usize = 1 << 20;
 pub const MAX_WAIT_MS: u32 = 5_000;
 /// The most locations in one [`Response::Locations`].
 pub const MAX_LOCATION_COUNT: u32 = 1_024;
+/// The most receipts in one [`Response::Branches`].
+pub const MAX_BRANCH_COUNT: usize = 16;
 
 /// The TCP address at which validator `number` of `center` is reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +124,10 @@ pub enum Request {
     GetSubmissionSignature(EntryLocation),
     /// Answered by [`Response::Revocations`]: the operations that revoke a principal and are not root-final yet.
     GetRevocations,
+    /// Answered by [`Response::Branches`]: the newest receipt of each branch of `log` that the validator holds.
+    ListBranches { log: LogId },
+    /// Answered by [`Response::BranchEntries`], from any branch that holds `tree`.
+    ReadBranchEntries { tree: Checkpoint, start_index: u64, max_count: u32 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -139,6 +145,15 @@ pub enum Response {
     NoteSignature(Ed25519Signature),
     SubmissionSignature(Ed25519Signature),
     Revocations(Vec<SignedGovernance>),
+    Branches(Vec<Receipt>),
+    BranchEntries(LeafRange),
+}
+
+/// Consecutive encoded `Leaf` values, and their proof in a tree that the client knows.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LeafRange {
+    pub leaves: Vec<Vec<u8>>,
+    pub proof: RangeProof,
 }
 
 /// Consecutive leaves of one log.

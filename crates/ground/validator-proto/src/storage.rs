@@ -109,6 +109,6 @@ pub(crate) fn list_branches<Log: EpochLog>(
     (create_branch(writer.get_reader()), writer.list_orphaned_readers().into_iter().map(create_branch).collect())
 }
 
-fn holds_checkpoint(reader: &impl BranchReader, checkpoint: &Checkpoint) -> bool {
+pub(crate) fn holds_checkpoint(reader: &impl BranchReader, checkpoint: &Checkpoint) -> bool {
     checkpoint.size <= reader.get_size() && Checkpoint::read(reader, checkpoint.log, checkpoint.size) == Ok(*checkpoint)
 }

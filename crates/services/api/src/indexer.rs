@@ -1,5 +1,6 @@
 //! Keeps one search index per log up to date.
 
+use crate::branch_indexer::BranchIndexer;
 use crate::error::{ApiError, ApiResult};
 use orbital_client::{Client, ClientError, EntryLocation, Refusal};
 use orbital_net::ledger::MAX_BATCH_ENTRY_COUNT;
@@ -30,7 +31,7 @@ const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const FORK_MARKER_FILE: &str = "fork-resolved";
 
 #[derive(Debug, thiserror::Error)]
-enum IndexerError {
+pub(crate) enum IndexerError {
     #[error(transparent)]
     Client(#[from] ClientError),
     #[error(transparent)]
@@ -67,6 +68,7 @@ pub(crate) async fn fetch_log_size(client: &Client, log: LogId, known_size: u64)
 pub(crate) struct Indexer {
     pub index: SearchIndex,
     pub log: LogId,
+    pub branches: Arc<BranchIndexer>,
     fork_marker_path: PathBuf,
     /// The first index of the lowest block that a query found corrupt, or `u64::MAX`.
     repair_index: AtomicU64,
@@ -81,6 +83,7 @@ impl Indexer {
         let indexer = Arc::new(Self {
             index: SearchIndex::open(&directory, DEFAULT_BLOCK_SIZE)?,
             log,
+            branches: BranchIndexer::start(client.clone(), directory.clone(), log),
             fork_marker_path: directory.join(FORK_MARKER_FILE),
             repair_index: u64::MAX.into(),
             is_stalled: false.into(),
@@ -95,14 +98,15 @@ impl Indexer {
         let log_size = timeout_at(deadline, fetch_log_size(client, self.log, self.get_valid_size(client))).await;
         loop {
             let indexed_size = self.get_valid_size(client);
+            let is_contested = client.get_session().is_contested(self.log);
             let state = match log_size {
-                _ if client.get_session().is_contested(self.log) => IndexState::Stalled,
-                Ok(Ok(log_size)) if indexed_size >= log_size => IndexState::Current,
+                _ if is_contested => self.branches.get_state(client),
+                Ok(Ok(log_size)) if indexed_size >= log_size => self.branches.get_state(client),
                 Ok(Ok(log_size)) if !self.is_stalled.load(Ordering::Relaxed) => IndexState::CatchingUp { log_size },
                 _ => IndexState::Stalled,
             };
             if !matches!(state, IndexState::CatchingUp { .. }) || Instant::now() >= deadline {
-                return Coverage { indexed_size, state };
+                return Coverage { indexed_size, state: if is_contested { IndexState::Stalled } else { state } };
             }
             sleep(CATCH_UP_POLL_INTERVAL).await;
         }

@@ -4,6 +4,7 @@
 //! sign their own submissions and can verify every proof, so a compromised server can withhold or delay, but not forge.
 
 mod batches;
+mod branch_indexer;
 mod connections;
 mod error;
 mod forecasts;

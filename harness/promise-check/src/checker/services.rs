@@ -73,8 +73,16 @@ impl Checker<'_> {
     }
 
     fn check_packets(&self, record: &Record, center: NodeId) {
-        let logs = self.run.logs.values().filter(|log| log.id.center == center);
-        let may_have_orphans = logs.clone().any(|log| self.run.faults.may_have_orphans(log.id));
+        let logs = self.run.logs.values();
+        let own_digests = HashSet::<_>::from_iter(record.events.iter().filter_map(|timed| match &timed.event {
+            Event::PacketSent(digest) => Some(digest),
+            _ => None,
+        }));
+        // A gate that has changed its center, or whose receipts were orphaned, logs digests again.
+        let may_repeat = logs.clone().any(|log| match log.id.center == center {
+            true => self.run.faults.may_have_orphans(log.id),
+            false => log.packet_digests.iter().any(|digest| own_digests.contains(digest)),
+        });
         let mut logged_ranks = HashMap::<_, Vec<_>>::new();
         for (rank, digest) in logs.flat_map(|log| &log.packet_digests).enumerate() {
             logged_ranks.entry(digest).or_default().push(rank);
@@ -87,12 +95,10 @@ impl Checker<'_> {
                     self.require(Rule::ForwardedWasSent, sent_digests.remove(digest), || format!("{name}: {digest}"));
                     let ranks = logged_ranks.get(digest).map_or(&[][..], Vec::as_slice);
                     self.add_count(format!("forwarded packets, logged {} times", ranks.len()), 1);
-                    if !may_have_orphans {
-                        let is_next = ranks.len() == 1 && ranks.first() > previous_rank;
-                        self.require(Rule::ForwardedIsLogged, is_next, || {
-                            format!("{name}: {digest} is logged at ranks {ranks:?}, after rank {previous_rank:?}")
-                        });
-                    }
+                    let is_next = ranks.len() == 1 && ranks.first() > previous_rank;
+                    self.require(Rule::ForwardedIsLogged, is_next || (may_repeat && !ranks.is_empty()), || {
+                        format!("{name}: {digest} is logged at ranks {ranks:?}, after rank {previous_rank:?}")
+                    });
                     previous_rank = ranks.first();
                 }
                 _ => {}

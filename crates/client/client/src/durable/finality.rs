@@ -52,6 +52,7 @@ impl SharedSubmitter {
         let anchor = state.get_checkpoint(log);
         let is_active = state.status.is_active();
         let mut entry_count = 0;
+        let mut rulings = Vec::new();
         for (numbers, span) in spans {
             if is_active && anchor.size < span.tree.size {
                 continue;
@@ -69,13 +70,16 @@ impl SharedSubmitter {
                 }
             }
             entry_count += unproven_numbers.end - unproven_numbers.start;
+            rulings.push((numbers, unproven_numbers));
+        }
+        if entry_count > 0 {
+            self.events.send_event(DurableEvent::EntriesRequeued { log, entry_count });
+        }
+        for (numbers, unproven_numbers) in rulings {
             self.outbox.update_contents(|contents| {
                 contents.set_stage(numbers, None);
                 contents.set_stage(unproven_numbers, Some(Stage::Pending));
             });
-        }
-        if entry_count > 0 {
-            self.events.send_event(DurableEvent::EntriesRequeued { log, entry_count });
         }
     }
 

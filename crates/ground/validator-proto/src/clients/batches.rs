@@ -6,7 +6,9 @@ use super::{
 };
 use crate::{BranchReader, EpochView};
 use orbital_merkle::RangeProof;
-use orbital_protocol::ledger::{CertifiedTree, EntryBatch, MAX_BATCH_BYTES, MAX_BATCH_ENTRY_COUNT, Refusal, Response};
+use orbital_protocol::ledger::{
+    CertifiedTree, EntryBatch, LeafRange, MAX_BATCH_BYTES, MAX_BATCH_ENTRY_COUNT, Refusal, Response,
+};
 use orbital_protocol::{CheckpointCertificate, RecordProof, codec};
 use std::{sync::Arc, time::Duration};
 
@@ -68,7 +70,18 @@ fn read_batch(
     tree: CertifiedTree,
     root_record: Option<Arc<RecordProof>>,
 ) -> Result<Response, Refusal> {
-    let (tree_size, max_count) = (tree.certificate.get_checkpoint().size, max_count.clamp(1, MAX_BATCH_ENTRY_COUNT));
+    let LeafRange { leaves, proof } =
+        read_leaves(reader, start_index, max_count, tree.certificate.get_checkpoint().size)?;
+    Ok(Response::Entries(Box::new(EntryBatch { leaves, proof, tree, root_record })))
+}
+
+pub(super) fn read_leaves(
+    reader: &impl BranchReader,
+    start_index: u64,
+    max_count: u32,
+    tree_size: u64,
+) -> Result<LeafRange, Refusal> {
+    let max_count = max_count.clamp(1, MAX_BATCH_ENTRY_COUNT);
     let end_index = tree_size.min(start_index + u64::from(max_count));
     // Records are about as large as their leaves, and 64 bytes cover a telemetry entry.
     let record_bytes = MAX_BATCH_BYTES.min(64 * max_count as usize);
@@ -86,6 +99,5 @@ fn read_batch(
         leaves.push(leaf);
     }
     let proof = RangeProof::read(reader, start_index..start_index + leaves.len() as u64, tree_size);
-    let proof = proof.map_err(describe_storage_failure)?;
-    Ok(Response::Entries(Box::new(EntryBatch { leaves, proof, tree, root_record })))
+    Ok(LeafRange { leaves, proof: proof.map_err(describe_storage_failure)? })
 }

@@ -40,6 +40,10 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Request::ReadNonFinalEntries { log, start_index, max_count } => {
                 self.read_non_final_entries(&*get_epoch(log)?, start_index, max_count)
             }
+            Request::ListBranches { log } => branches::list_receipts(&*get_epoch(log)?),
+            Request::ReadBranchEntries { tree, start_index, max_count } => {
+                branches::read_branch_entries(get_epoch(tree.log)?, tree, start_index, max_count)
+            }
             Request::FindCommand { command } => {
                 list_logs(newest_log).try_for_each(|log| get_epoch(log).map(drop))?;
                 self.locate_entries(list_logs(newest_log), IndexQuery::Command(command))

@@ -1,6 +1,7 @@
 //! Answers clients from a [`NodeView`].
 
 mod batches;
+mod branches;
 mod commits;
 mod freshness;
 mod mirror_reads;

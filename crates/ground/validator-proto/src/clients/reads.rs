@@ -49,6 +49,10 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Request::ReadNonFinalEntries { log, start_index, max_count } => {
                 self.read_non_final_entries(&*get_epoch(log)?, start_index, max_count)
             }
+            Request::ListBranches { log } => branches::list_receipts(&*get_epoch(log)?),
+            Request::ReadBranchEntries { tree, start_index, max_count } => {
+                branches::read_branch_entries(get_epoch(tree.log)?, tree, start_index, max_count)
+            }
             Request::FindCommand { command } => self.find_command(command),
             Request::FindGovernance { log, skip_count } => {
                 self.locate_entries([get_epoch(log)?.log], IndexQuery::Governance { skip_count })

@@ -21,6 +21,8 @@ pub(super) struct EntryBody {
     pub position: Position,
     status: EntryStatus,
     pub leaf: Leaf,
+    /// Tells the entries of a forked position apart.
+    leaf_hash: Hash,
     /// The command that an order, a delivery or an outcome names.
     #[serde(skip_serializing_if = "Option::is_none")]
     command_id: Option<CommandId>,
@@ -37,6 +39,7 @@ impl EntryBody {
             status,
             command_id: CommandCatalog::get_command_id(&leaf.entry),
             text: leaf.entry.get_text().map(str::to_owned),
+            leaf_hash: leaf.compute_hash(),
             leaf,
         }
     }
@@ -62,12 +65,19 @@ pub(super) struct ProvenEntryBody {
     #[serde(flatten)]
     entry: EntryBody,
     proof: EntryProof,
+    /// The entries that other branches have at the position.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    other_branches: Vec<ProvenEntryBody>,
 }
 
 impl ProvenEntryBody {
     pub fn new(ProvenEntry { entry, proof }: ProvenEntry) -> Self {
         let VerifiedEntry { status, log, index, leaf, .. } = entry;
-        Self { entry: EntryBody::new(log.center, Position { epoch: log.epoch, index }, status, leaf), proof }
+        Self {
+            entry: EntryBody::new(log.center, Position { epoch: log.epoch, index }, status, leaf),
+            proof,
+            other_branches: Vec::new(),
+        }
     }
 }
 
@@ -104,7 +114,8 @@ pub(super) async fn get_entry(
             Ok(result) => result?,
             Err(_) => state.client.get_entry(location, leaf_hash).await?,
         };
-    Ok(Json(ProvenEntryBody::new(proven)))
+    let other_branches = state.client.list_rival_entries(&proven).await.into_iter().map(ProvenEntryBody::new).collect();
+    Ok(Json(ProvenEntryBody { other_branches, ..ProvenEntryBody::new(proven) }))
 }
 
 #[derive(Serialize)]

@@ -2,9 +2,9 @@
 
 use super::{Path, Query, SharedState, entries::EntryBody};
 use crate::{
-    batches::prove_positions,
+    batches::{BranchPosition, prove_positions},
     error::{ApiError, ApiResult},
-    indexer::{Coverage, IndexState, fetch_log_size},
+    indexer::{Coverage, IndexState, Indexer, fetch_log_size},
     position::Position,
     state::ServerState,
 };
@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 use orbital_protocol::*;
 use orbital_search::{EntryKind, Filter, Order};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
@@ -49,13 +50,16 @@ pub(super) struct Page<T> {
     next_cursor: Option<Position>,
     /// Every entry below this position is indexed, in all epochs.
     indexed_until: Position,
-    /// `false` if the page passes over a part of the log that the server cannot read.
+    /// `false` if the page passes over a part of the log that the server cannot read at present.
+    is_current: bool,
+    /// Also `false` if it passes over an epoch without a closing entry, some of whose entries may survive nowhere.
     is_complete: bool,
 }
 
 impl<T> Page<T> {
     fn replace_items<U>(&self, items: Vec<U>) -> Page<U> {
-        Page { items, next_cursor: self.next_cursor, indexed_until: self.indexed_until, is_complete: self.is_complete }
+        let Self { next_cursor, indexed_until, is_current, is_complete, .. } = *self;
+        Page { items, next_cursor, indexed_until, is_current, is_complete }
     }
 }
 
@@ -67,7 +71,7 @@ pub(super) async fn search_entries(
     let page = find_batches(&state, center, &parameters, MAX_PAGE_SIZE).await?;
     let mut items: Vec<_> = page.items.iter().flat_map(EntryBody::list_from_proof).collect();
     if parameters.order == Order::Descending {
-        items.sort_unstable_by_key(|item| std::cmp::Reverse(item.position));
+        items.sort_by_key(|item| std::cmp::Reverse(item.position));
     }
     Ok(Json(page.replace_items(items)))
 }
@@ -86,7 +90,7 @@ pub(super) fn encode_batch(proof: &BatchProof) -> String {
 }
 
 async fn find_batches(
-    state: &ServerState,
+    server: &ServerState,
     center: NodeId,
     parameters: &SearchParameters,
     max_limit: usize,
@@ -94,34 +98,44 @@ async fn find_batches(
     let limit = check_limit(parameters.limit, max_limit)?;
     let (filter, order) = (parameters.create_filter(), parameters.order);
     let wait_for_index = async |epoch| {
-        let indexer = state.get_indexer(LogId { center, epoch })?;
-        ApiResult::Ok((epoch, indexer.wait_until_current(&state.client).await, indexer))
+        let indexer = server.get_indexer(LogId { center, epoch })?;
+        ApiResult::Ok((epoch, indexer.wait_until_current(&server.client).await, indexer))
     };
-    let mut epochs = try_join_all((0..=state.get_current_log(center)?.epoch).map(wait_for_index)).await?;
+    let mut epochs = try_join_all((0..=server.get_current_log(center)?.epoch).map(wait_for_index)).await?;
     let first_incomplete = epochs.iter().find(|(_, coverage, _)| coverage.state != IndexState::Current);
     let (epoch, coverage, _) = first_incomplete.or(epochs.last()).expect("a center has epoch 0");
     let indexed_until = Position { epoch: *epoch, index: coverage.indexed_size };
     if order == Order::Descending {
         epochs.reverse();
     }
-    let (mut positions, mut is_complete) = (Vec::new(), true);
+    let mut positions = Vec::<BranchPosition>::new();
+    let mut is_current = true;
+    let mut may_have_lost_entries = false;
     for (epoch, Coverage { indexed_size, state }, indexer) in epochs {
         let mut indexes = match (parameters.cursor, order) {
-            _ if positions.len() == limit => break,
+            _ if positions.len() >= limit => break,
             (Some(cursor), Order::Ascending) if epoch == cursor.epoch => cursor.index + 1..u64::MAX,
             (Some(cursor), Order::Descending) if epoch == cursor.epoch => 0..cursor.index,
             (Some(cursor), _) if (epoch < cursor.epoch) == (order == Order::Ascending) => continue,
             _ => 0..u64::MAX,
         };
-        let found = indexer.find_entries(&filter, indexes.clone(), order, limit - positions.len(), indexed_size)?;
-        positions.extend(found.into_iter().map(|index| Position { epoch, index }));
-        if positions.len() == limit && order == Order::Ascending {
-            indexes.end = positions[limit - 1].index + 1;
+        positions.extend(find_positions(
+            server,
+            &indexer,
+            parameters,
+            &indexes,
+            limit - positions.len(),
+            indexed_size,
+        )?);
+        if positions.len() >= limit && order == Order::Ascending {
+            indexes.end = positions[limit - 1].position.index + 1;
         }
+        let may_have_branches = server.client.get_session().may_have_branches(indexer.log);
+        may_have_lost_entries |= may_have_branches;
         match state {
-            _ if indexes.end <= indexed_size => {}
+            _ if indexes.end <= indexed_size && !may_have_branches => {}
             IndexState::Current => {}
-            IndexState::Stalled => is_complete = false,
+            IndexState::Stalled => is_current = false,
             IndexState::CatchingUp { log_size } => {
                 return Err(ApiError::from_temporary_failure(format!(
                     "the search index has {indexed_size} of the {log_size} entries of epoch {epoch}"
@@ -129,9 +143,44 @@ async fn find_batches(
             }
         }
     }
-    let (items, position_count) = prove_positions(&state.client, center, &positions, order, filter).await?;
-    let has_more = position_count < positions.len() || position_count == limit;
-    Ok(Page { items, next_cursor: has_more.then(|| positions[position_count - 1]), indexed_until, is_complete })
+    let (items, position_count) = prove_positions(&server.client, center, &positions, order, filter).await?;
+    let has_more = position_count < positions.len() || position_count >= limit;
+    let next_cursor = has_more.then(|| positions[position_count - 1].position);
+    Ok(Page { items, next_cursor, indexed_until, is_current, is_complete: is_current && !may_have_lost_entries })
+}
+
+/// Returns the first `limit` matches in all branches of one log, and further ones at the position of the last.
+fn find_positions(
+    server: &ServerState,
+    indexer: &Indexer,
+    parameters: &SearchParameters,
+    indexes: &Range<u64>,
+    limit: usize,
+    indexed_size: u64,
+) -> ApiResult<Vec<BranchPosition>> {
+    let session = server.client.get_session();
+    let mut final_indexes = indexes.clone();
+    if session.may_have_branches(indexer.log) {
+        final_indexes.end = indexes.end.min(session.get_head().state.chain.logs[&indexer.log].get_size());
+    }
+    let filter = parameters.create_filter();
+    let locate_entry = |index, tree| BranchPosition { position: Position { epoch: indexer.log.epoch, index }, tree };
+    let mut positions = Vec::new();
+    for index in indexer.find_entries(&filter, final_indexes, parameters.order, limit, indexed_size)? {
+        positions.push(locate_entry(index, None));
+    }
+    for (index, tree) in indexer.branches.find_entries(&filter, indexes, parameters.order, limit)? {
+        positions.push(locate_entry(index, Some(tree)));
+    }
+    match parameters.order {
+        Order::Ascending => positions.sort_by_key(|found| found.position),
+        Order::Descending => positions.sort_by_key(|found| std::cmp::Reverse(found.position)),
+    }
+    if let Some(last) = positions.get(limit - 1) {
+        let tie_count = positions[limit..].iter().take_while(|found| found.position == last.position).count();
+        positions.truncate(limit + tie_count);
+    }
+    Ok(positions)
 }
 
 fn check_limit(limit: Option<usize>, max_limit: usize) -> ApiResult<usize> {
@@ -171,7 +220,10 @@ pub(super) async fn read_range(
     // Root-final entries need no quorum, so they remain readable from a mirror.
     let is_anchored = start.index < anchor_size;
     let end_index = if is_anchored { anchor_size } else { fetch_log_size(&state.client, log, start.index).await? };
-    let positions: Vec<_> = (start.index..end_index).take(limit).map(|index| Position { index, ..start }).collect();
+    let positions: Vec<_> = (start.index..end_index)
+        .take(limit)
+        .map(|index| BranchPosition { position: Position { index, ..start }, tree: None })
+        .collect();
     let (items, position_count) =
         prove_positions(&state.client, center, &positions, Order::Ascending, Filter::default()).await?;
     let index = start.index + position_count as u64;

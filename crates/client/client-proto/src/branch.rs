@@ -1,0 +1,248 @@
+//! Reads the certified entries that lie outside the root's anchor, in a log that has forked or was cut off.
+//!
+//! A branch may survive on a single validator, or only on a mirror, so every read here asks all of them.
+
+use crate::channel::{Channel, expect_response};
+use crate::session::ValidatorSlot;
+use crate::{Client, ClientError, ProvenEntry, Session};
+use futures::StreamExt;
+use futures::future::{join_all, try_join};
+use futures::stream::FuturesUnordered;
+use orbital_merkle::{CompactRange, hash_leaf};
+use orbital_protocol::ledger::{
+    EntryLocation, MAX_BATCH_ENTRY_COUNT, MAX_BRANCH_COUNT, Refusal, Request, list_mirror_centers,
+};
+use orbital_protocol::{Checkpoint, CheckpointCertificate, EntryStatus, Hash, Leaf, LogId, NodeId, codec};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// The entries of a certified tree that neither the root's anchor nor an earlier listed branch holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogBranch {
+    pub tree: Checkpoint,
+    pub first_index: u64,
+}
+
+/// The newest certified trees that validators and mirrors hold.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CertifiedTrees {
+    pub anchor: Checkpoint,
+    /// The largest first.
+    pub trees: Vec<Checkpoint>,
+    /// Whether a quorum of the log's center or of its mirror has answered.
+    pub has_quorum: bool,
+}
+
+/// Consecutive entries of a certified tree, of any status.
+#[derive(Clone, Debug)]
+pub struct BranchBatch {
+    pub start: EntryLocation,
+    /// Never empty.
+    pub leaves: Vec<Leaf>,
+    /// The tree before the first leaf.
+    pub(crate) frontier: CompactRange,
+}
+
+impl Session {
+    /// Returns whether `log` has a known fork, or has ended without an anchored closing entry.
+    pub fn may_have_branches(&self, log: LogId) -> bool {
+        let is_cut_off = self.get_head().state.chain.logs.get(&log).is_some_and(|state| {
+            !state.status.is_active() && !state.certificate.as_ref().is_some_and(|anchor| anchor.statement.is_closing)
+        });
+        is_cut_off || self.get_evidence(log).is_some()
+    }
+}
+
+impl Client {
+    pub async fn collect_certified_trees(&self, log: LogId) -> Result<CertifiedTrees, ClientError> {
+        let head = self.get_session().get_head();
+        let anchor = head.state.chain.logs.get(&log).ok_or(ClientError::UnknownCenter(log.center))?.get_checkpoint(log);
+        let fetch_trees = |slot| async move {
+            let result = self.limit_time(self.get_timeouts().failover * 20, self.fetch_trees(log, slot)).await;
+            Some((slot.address.center, result?.ok()?))
+        };
+        let mut answer_counts = BTreeMap::<NodeId, usize>::new();
+        let mut trees = Vec::new();
+        for (center, answer) in
+            join_all(self.list_holders(log).into_iter().map(fetch_trees)).await.into_iter().flatten()
+        {
+            *answer_counts.entry(center).or_default() += 1;
+            trees.extend(answer);
+        }
+        trees.sort_by_key(|tree| (Reverse(tree.size), tree.root));
+        trees.dedup();
+        let quorum_size = self.get_voters(log)?.get_quorum_size();
+        Ok(CertifiedTrees { anchor, trees, has_quorum: answer_counts.values().any(|count| *count >= quorum_size) })
+    }
+
+    /// Finds where each tree leaves the anchor and the larger trees. A tree that nobody serves yields an error, as all do
+    /// if nobody serves the anchor.
+    pub async fn find_branches(&self, certified: &CertifiedTrees) -> Vec<Result<LogBranch, ClientError>> {
+        let mut references = vec![certified.anchor];
+        let mut branches = Vec::new();
+        for &tree in &certified.trees {
+            match self.find_first_new_index(tree, &references).await {
+                Ok(first_index) if first_index == tree.size => {}
+                Ok(first_index) => {
+                    references.push(tree);
+                    branches.push(Ok(LogBranch { tree, first_index }));
+                }
+                Err(error) => branches.push(Err(error)),
+            }
+        }
+        branches
+    }
+
+    /// Reads from 1 to `max_count` entries of `tree`.
+    pub async fn read_branch_entries(
+        &self,
+        tree: Checkpoint,
+        start_index: u64,
+        max_count: u32,
+    ) -> Result<BranchBatch, ClientError> {
+        let max_count = max_count.clamp(1, MAX_BATCH_ENTRY_COUNT);
+        let fetch_batch = |channel: Arc<Channel>, first_batch| async move {
+            if max_count == 1 { Ok(first_batch) } else { fetch_batch(&channel, tree, start_index, max_count).await }
+        };
+        self.query_holders(tree, start_index, fetch_batch).await
+    }
+
+    /// Returns the entries that other branches have at the position of `proven`: the root-final one first, then by leaf
+    /// hash.
+    pub async fn list_rival_entries(&self, proven: &ProvenEntry) -> Vec<ProvenEntry> {
+        let location = EntryLocation { log: proven.entry.log, index: proven.entry.index };
+        let mut entries = self.collect_position_entries(location, Some(proven.clone())).await;
+        entries.retain(|other| other.proof.leaf_bytes != proven.proof.leaf_bytes);
+        entries
+    }
+
+    /// Returns `known` and every other provable entry at `location`: the root-final one first, then by leaf hash.
+    pub(crate) async fn collect_position_entries(
+        &self,
+        location: EntryLocation,
+        known: Option<ProvenEntry>,
+    ) -> Vec<ProvenEntry> {
+        let mut entries = Vec::from_iter(known);
+        if self.get_session().may_have_branches(location.log)
+            && let Ok(CertifiedTrees { anchor, mut trees, .. }) = self.collect_certified_trees(location.log).await
+        {
+            trees.push(anchor);
+            trees.retain(|tree| location.index < tree.size);
+            for tree in trees {
+                let known_hashes = &BTreeSet::from_iter(entries.iter().map(|proven| proven.entry.leaf.compute_hash()));
+                let prove_if_new = |channel, batch: BranchBatch| async move {
+                    let leaf_hash = batch.leaves[0].compute_hash();
+                    if known_hashes.contains(&leaf_hash) {
+                        return Ok(None);
+                    }
+                    self.fetch_entry(channel, location, Some(leaf_hash)).await.map(Some)
+                };
+                entries.extend(self.query_holders(tree, location.index, prove_if_new).await.unwrap_or_default());
+            }
+        }
+        entries.sort_by_key(|proven| (proven.entry.status != EntryStatus::RootFinal, proven.entry.leaf.compute_hash()));
+        entries
+    }
+
+    async fn find_first_new_index(&self, tree: Checkpoint, references: &[Checkpoint]) -> Result<u64, ClientError> {
+        let mut shared_size = 0;
+        for &reference in references {
+            // Most trees are prefixes or extensions of the reference, so the first probe is at the largest size.
+            let mut max_size = tree.size.min(reference.size);
+            let mut probe_size = max_size;
+            while shared_size < max_size {
+                let (root, reference_root) =
+                    try_join(self.fetch_prefix_root(tree, probe_size), self.fetch_prefix_root(reference, probe_size))
+                        .await?;
+                if root == reference_root {
+                    shared_size = probe_size;
+                } else {
+                    max_size = probe_size - 1;
+                }
+                probe_size = shared_size.midpoint(max_size) + 1;
+            }
+        }
+        Ok(shared_size)
+    }
+
+    async fn fetch_prefix_root(&self, tree: Checkpoint, size: u64) -> Result<Hash, ClientError> {
+        if size == tree.size {
+            return Ok(tree.root);
+        }
+        self.read_branch_entries(tree, size, 1).await?.frontier.compute_root().map_err(ClientError::from_invalid_answer)
+    }
+
+    /// Asks all holders for the entry at `index` of `tree`, and runs `attempt` against those that have it, in the order
+    /// of their answers, until one succeeds.
+    async fn query_holders<T, Attempt>(
+        &self,
+        tree: Checkpoint,
+        index: u64,
+        attempt: impl Fn(Arc<Channel>, BranchBatch) -> Attempt,
+    ) -> Result<T, ClientError>
+    where
+        Attempt: Future<Output = Result<T, ClientError>>,
+    {
+        let timeout = self.get_timeouts().request;
+        let mut probes = FuturesUnordered::new();
+        for slot in self.list_holders(tree.log) {
+            probes.push(self.limit_request(tree.log.center, timeout, async move {
+                let channel = self.connect_holder(tree.log, slot).await?;
+                fetch_batch(&channel, tree, index, 1).await.map(|batch| (channel, batch))
+            }));
+        }
+        while let Some(probe) = probes.next().await {
+            if let Ok((channel, batch)) = probe
+                && let Some(Ok(answer)) = self.limit_time(timeout / 4, attempt(channel, batch)).await
+            {
+                return Ok(answer);
+            }
+        }
+        Err(Refusal::Unavailable.into())
+    }
+
+    /// Lists the validators of the log's center and of its full mirror.
+    fn list_holders(&self, log: LogId) -> Vec<&ValidatorSlot> {
+        let mirrors = list_mirror_centers(&self.get_session().get_head().state.registry, log.center);
+        let centers = std::iter::once(log.center).chain(mirrors.first().copied());
+        centers.flat_map(|center| self.get_session().get_slots(center).unwrap_or_default()).collect()
+    }
+
+    async fn connect_holder(&self, log: LogId, slot: &ValidatorSlot) -> Result<Arc<Channel>, ClientError> {
+        let channel = self.get_channel(slot).await?;
+        Ok(if slot.address.center == log.center { channel } else { channel.select_mirror(log) })
+    }
+
+    async fn fetch_trees(&self, log: LogId, slot: &ValidatorSlot) -> Result<Vec<Checkpoint>, ClientError> {
+        let receipts = expect_response!(self.connect_holder(log, slot).await?, Request::ListBranches { log }, Branches);
+        if receipts.len() > MAX_BRANCH_COUNT || receipts.iter().any(|receipt| receipt.checkpoint.log != log) {
+            return Err(ClientError::from_invalid_answer("the receipts are too many or of another log"));
+        }
+        let verify_receipt = |receipt| {
+            let verified = self.get_trust().verify_certificate(&CheckpointCertificate::Receipt(receipt))?;
+            Ok(*verified.certificate.get_checkpoint())
+        };
+        receipts.into_iter().map(verify_receipt).collect()
+    }
+}
+
+async fn fetch_batch(
+    channel: &Channel,
+    tree: Checkpoint,
+    start_index: u64,
+    max_count: u32,
+) -> Result<BranchBatch, ClientError> {
+    let range = expect_response!(channel, Request::ReadBranchEntries { tree, start_index, max_count }, BranchEntries);
+    if range.proof.get_first_index() != start_index || !(1..=max_count as usize).contains(&range.leaves.len()) {
+        return Err(ClientError::from_invalid_answer("the batch is not the requested range"));
+    }
+    let leaf_hashes = range.leaves.iter().map(|bytes| hash_leaf(bytes));
+    range.proof.verify(leaf_hashes, tree.size, tree.root).map_err(ClientError::from_invalid_answer)?;
+    let leaves = range.leaves.iter().map(|bytes| codec::decode(bytes)).collect::<Result<_, _>>();
+    Ok(BranchBatch {
+        start: EntryLocation { log: tree.log, index: start_index },
+        leaves: leaves.map_err(ClientError::from_invalid_answer)?,
+        frontier: range.proof.before,
+    })
+}
