@@ -60,6 +60,7 @@ were not measured with it.
 | | [client-latency](client-latency.md) | Slow validators, and one submission through each interface |
 | | [client-speed](client-speed.md) | Pacing, the choice of validator, and overload |
 | | [http-api](http-api.md) | A server that holds no author's key, and its search index |
+| | [durable-submission](durable-submission.md) | Keeping digests until they are root-final, and showing every branch |
 | | [mission-control-gate](mission-control-gate.md) | Giving bare CCSDS packets an author and a target |
 | | [unaltered-input](unaltered-input.md) | Stated layouts instead of guessed ones, and packet boundaries in a TCP stream |
 | | [python-binding](python-binding.md) | One verifier for Rust and Python |
