@@ -37,6 +37,7 @@ were not measured with it.
 | | [root-deadlines](root-deadlines.md) | Deadlines derived from the contact plan |
 | | [root-quotas](root-quotas.md) | A share of the block window for each center |
 | | [governance-queue](governance-queue.md) | Operations apply in any order, once each, and a revocation never loses |
+| | [fleet-growth](fleet-growth.md) | Starting an added center, and retiring one without a new encoding |
 | | [readmission](readmission.md) | Restarting a root that has lost more than a third of its disks |
 | Planning | [pass-prediction](pass-prediction.md) | Passes from orbital elements, and plans that keep their UTC times |
 | | [plan-changes](plan-changes.md) | Differences that bypass the root, and bounds on a malicious planner |

@@ -47,14 +47,18 @@ pub struct ClientSession {
 }
 
 /// Reads the profile of the principal `name` of the local cluster in `directory`.
-pub fn read_cluster_profile(directory: &Path, name: &str) -> anyhow::Result<ClientProfile> {
+pub fn find_cluster_profile(directory: &Path, name: &str) -> anyhow::Result<PathBuf> {
     let cluster = orbital_cluster::Cluster::open_directory(directory).with_context(|| {
         format!(
             "`{}` is not a cluster directory; run `orbital cluster init`, or pass --cluster or --profile",
             directory.display()
         )
     })?;
-    ClientProfile::read_file(&cluster.get_profile_path(name))
+    Ok(cluster.get_profile_path(name))
+}
+
+fn read_cluster_profile(directory: &Path, name: &str) -> anyhow::Result<ClientProfile> {
+    ClientProfile::read_file(&find_cluster_profile(directory, name)?)
         .with_context(|| format!("the cluster has no usable profile for `{name}`"))
 }
 

@@ -1,6 +1,6 @@
 //! `orbital emulator`: the link emulator process.
 
-use orbital_config::{ConfigFile, EmulatorConfig};
+use orbital_config::{ConfigWatcher, EmulatorConfig};
 use orbital_emulator::Emulator;
 use std::path::PathBuf;
 
@@ -14,8 +14,12 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     orbital_config::initialize_logging();
-    let mut emulator = Emulator::open(&EmulatorConfig::read_file(&arguments.config)?)?;
+    let mut watcher = ConfigWatcher::<EmulatorConfig>::open(&arguments.config)?;
+    let mut emulator = Emulator::open(watcher.get_config())?;
     loop {
         emulator.run_iteration()?;
+        if let Some(config) = watcher.poll_change() {
+            emulator.set_radios(&config.radios);
+        }
     }
 }

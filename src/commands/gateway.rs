@@ -1,6 +1,5 @@
 //! `orbital gateway`: a gateway process.
 
-use orbital_config::{ConfigFile, GatewayConfig};
 use std::path::PathBuf;
 
 /// Run a gateway, which relays between its antenna, the validators and the other gateways.
@@ -13,5 +12,5 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     orbital_config::initialize_logging();
-    orbital_gateway::run_gateway(&GatewayConfig::read_file(&arguments.config)?)
+    orbital_gateway::run_gateway(&arguments.config)
 }

@@ -1,6 +1,6 @@
 //! `orbital key`: creates a key on the host that will use it.
 
-use orbital_protocol::{SecretKeys, Signer};
+use orbital_protocol::{Signer, codec};
 use std::path::PathBuf;
 
 /// Create a secret key, or print its public keys.
@@ -19,16 +19,14 @@ enum Action {
 }
 
 pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
-    let format_public_keys = |keys: &SecretKeys| serde_json::to_string_pretty(&keys.get_node_keys());
     match action {
         Action::Generate { file } => {
-            let keys = SecretKeys::generate();
-            orbital_config::write_key_file(&file, &keys.get_seed())?;
-            let public_path = file.with_added_extension("pub");
-            orbital_config::write_text(&public_path, &(format_public_keys(&keys)? + "\n"))?;
+            let public_path = orbital_config::generate_key_files(&file)?;
             println!("Wrote {}. Only {} should leave this host.", file.display(), public_path.display());
         }
-        Action::Show { file } => println!("{}", format_public_keys(&orbital_config::read_secret_keys(&file)?)?),
+        Action::Show { file } => {
+            print!("{}", codec::format_json(&orbital_config::read_secret_keys(&file)?.get_node_keys()))
+        }
     }
     Ok(())
 }

@@ -1,8 +1,8 @@
 //! `orbital serve`: the HTTP API and the web console.
 
 use orbital_api::{Server, ServerOptions, TlsFiles};
-use orbital_config::{ClientProfile, ConfigFile};
-use std::{net::SocketAddr, path::PathBuf};
+use orbital_config::{CONFIG_POLL_INTERVAL, ClientProfile, ConfigWatcher};
+use std::{io::Write, net::SocketAddr, path::PathBuf};
 
 /// Serve the HTTP API, the metrics and the web console.
 #[derive(clap::Args)]
@@ -28,20 +28,36 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { profile, cluster, listen, tls_certificate, tls_key, opportunities } = arguments;
+    let Arguments { profile, cluster, mut listen, tls_certificate, tls_key, opportunities } = arguments;
     orbital_config::initialize_logging();
     let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key });
-    let profile = match profile {
-        Some(path) => ClientProfile::read_file(&path)?,
-        None => super::client_session::read_cluster_profile(&cluster, "relay")?,
+    let profile_path = match profile {
+        Some(path) => path,
+        None => super::client_session::find_cluster_profile(&cluster, "relay")?,
     };
-    let options = ServerOptions { profile, listen, tls };
-    tokio::runtime::Runtime::new()?.block_on(async {
-        let server = Server::bind(options).await?;
-        if let Some(path) = opportunities {
-            server.offer_expediting(path)?;
-        }
-        println!("Serving on {}", server.get_url());
-        Ok(server.serve_requests().await?)
-    })
+    let mut watcher = ConfigWatcher::<ClientProfile>::open(&profile_path)?;
+    // A session's addresses are fixed, so new ones need a new server. Dropping the runtime ends every task of the old one.
+    loop {
+        let options = ServerOptions { profile: watcher.get_config().clone(), listen, tls: tls.clone() };
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let server = Server::bind(options).await?;
+            if let Some(path) = &opportunities {
+                server.offer_expediting(path.clone())?;
+            }
+            listen = server.get_address();
+            // The reader of the first line may have closed the pipe.
+            let _closed = writeln!(std::io::stdout(), "Serving on {}", server.get_url());
+            tokio::select! {
+                result = server.serve_requests() => result,
+                () = wait_for_new_addresses(&mut watcher) => Ok(()),
+            }
+        })?;
+    }
+}
+
+async fn wait_for_new_addresses(watcher: &mut ConfigWatcher<ClientProfile>) {
+    let ClientProfile { validators, gateways, .. } = watcher.get_config().clone();
+    while watcher.poll_change().is_none_or(|profile| profile.validators == validators && profile.gateways == gateways) {
+        tokio::time::sleep(CONFIG_POLL_INTERVAL).await;
+    }
 }

@@ -1,6 +1,5 @@
 //! `orbital validator`: one validator process.
 
-use orbital_config::{ConfigFile, ValidatorConfig};
 use std::path::PathBuf;
 
 /// Run a validator, which orders, stores and certifies its center's entries.
@@ -13,5 +12,5 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     orbital_config::initialize_logging();
-    orbital_validator::run_validator(ValidatorConfig::read_file(&arguments.config)?)
+    orbital_validator::run_validator(&arguments.config)
 }

@@ -3,6 +3,7 @@
 //! `--nocapture` prints the losses and the duration of each step.
 
 mod fleet;
+mod growth;
 mod load;
 mod mission_gate;
 

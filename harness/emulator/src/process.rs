@@ -2,7 +2,7 @@
 
 use crate::{Channel, ChannelEvent, PassRecord};
 use anyhow::Context;
-use orbital_config::{ClockConfig, ConfigFile, EmulatorConfig, MissionClock, read_contact_plan};
+use orbital_config::{ClockConfig, ConfigFile, EmulatorConfig, MissionClock, RadioAddress, read_contact_plan};
 use orbital_link::modem::{FromModem, MAX_PACKET_SIZE, ModemPacket, ToModem};
 use orbital_protocol::{MissionTime, NodeId};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -43,18 +43,25 @@ impl Emulator {
         let pass_path = config.data_directory.join(PASS_FILE_NAME);
         let pass_file = (fs::create_dir_all(&config.data_directory).and_then(|()| File::create(&pass_path)))
             .with_context(|| format!("cannot create {}", pass_path.display()))?;
-        Ok(Self {
+        let mut emulator = Self {
             plan_path: config.plan.clone(),
             plan_version: read_file_version(&config.plan),
             channel: Channel::new(&read_contact_plan(&config.plan)?, config.link, config.seed),
             clock: MissionClock::new(ClockConfig::read_file(&config.clock)?, 0),
             now: MissionTime(0),
             socket,
-            addresses: config.radios.iter().map(|radio| (radio.node, radio.address)).collect(),
-            nodes: config.radios.iter().map(|radio| (radio.address, radio.node)).collect(),
+            addresses: HashMap::new(),
+            nodes: HashMap::new(),
             pass_writer: csv::Writer::from_writer(pass_file),
             next_status_time: Instant::now(),
-        })
+        };
+        emulator.set_radios(&config.radios);
+        Ok(emulator)
+    }
+
+    pub fn set_radios(&mut self, radios: &[RadioAddress]) {
+        self.addresses = radios.iter().map(|radio| (radio.node, radio.address)).collect();
+        self.nodes = radios.iter().map(|radio| (radio.address, radio.node)).collect();
     }
 
     pub fn get_address(&self) -> std::io::Result<SocketAddr> {

@@ -6,7 +6,7 @@ use orbital_fixtures::TestFleet;
 use orbital_protocol::{ForkEvidence, KeyOwner, MissionTime, NodeId, Registry, Signer};
 use orbital_scenario::{Conditions, Observer, Promise, Scenario};
 use rand_chacha::ChaCha8Rng;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// The one-way delay inside a center.
@@ -37,6 +37,8 @@ pub(crate) struct Context {
     pub keys: TestFleet,
     /// The keys that a node holds besides the one from genesis.
     pub installed_keys: BTreeMap<NodeId, Vec<Arc<dyn Signer>>>,
+    /// The centers that a final head has named. The others run, and no center accepts their keys.
+    pub registered_centers: BTreeSet<NodeId>,
     pub observer: Observer,
     pub random: ChaCha8Rng,
     /// Events of one time run in the order of their creation.
@@ -81,6 +83,7 @@ impl Context {
         conditions.is_node_online(first)
             && conditions.is_node_online(second)
             && conditions.are_centers_connected(first, second)
+            && (first == second || [first, second].iter().all(|center| self.registered_centers.contains(center)))
     }
 
     /// Lists the centers that `center` can reach now, including itself.

@@ -81,6 +81,16 @@ impl Default for SimulationOptions {
 }
 
 impl SimulationOptions {
+    /// Leaves the scenario's last center out of genesis. It runs from the start, and waits for governance to add it.
+    pub fn exclude_last_center(&mut self) {
+        let configure_fleet = Arc::clone(&self.configure_fleet);
+        self.configure_fleet = Arc::new(move |spec| {
+            configure_fleet(spec);
+            spec.center_count -= 1;
+            spec.proposers.retain(|node| node.0 != orbital_protocol::NodeId::FIRST_CENTER.0 + spec.center_count);
+        });
+    }
+
     /// Overrides a field of [`Parameters`] or [`Tuning`], `fast_quorum`, `routing` or `entries_per_s`, from `KEY=VALUE`.
     pub fn apply_setting(&mut self, setting: &str, satellite_count: u16) -> anyhow::Result<()> {
         let (key, text) = setting.split_once('=').with_context(|| format!("setting `{setting}` is not KEY=VALUE"))?;

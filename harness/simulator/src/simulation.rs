@@ -31,6 +31,7 @@ impl Simulation {
             scenario: scenario.clone(),
             conditions: scenario.compute_conditions(MissionTime::ZERO),
             observer: Observer::new(scenario, keys.create_verifier()),
+            registered_centers: keys.genesis.registry.centers.keys().copied().collect(),
             keys,
             installed_keys: BTreeMap::new(),
             random: ChaCha8Rng::seed_from_u64(scenario.seed),
@@ -119,6 +120,17 @@ impl Simulation {
     /// Submits an entry as the first operator. The observer follows it once it has a receipt.
     pub fn submit_entry(&mut self, center: NodeId, branch: Branch, entry: Entry) -> anyhow::Result<()> {
         self.ground.submit_item(&mut self.context, center, branch, Item::new(entry, Origin::Harness(Subject::Probe)))
+    }
+
+    /// Returns the action that registers the keys with which the nodes of `center` run.
+    pub fn create_center_addition(&self, center: NodeId) -> GovernanceAction {
+        let fleet = self.get_keys().fleet;
+        let validators = fleet.create_validator_set(LogId { center, epoch: 0 }, orbital_scenario::VALIDATOR_COUNT);
+        GovernanceAction::AddCenter {
+            center,
+            gateway: fleet.create_signer(KeyOwner::Gateway(center)).get_node_keys(),
+            validators,
+        }
     }
 
     /// Signs a queued governance operation with the genesis keys, and submits it through `center`.

@@ -1,6 +1,6 @@
 //! `orbital cluster init`: turns the options of the command line into a new cluster directory.
 
-use super::resolve_host;
+use super::AddressArguments;
 use crate::commands::input::parse_role;
 use crate::commands::plan::loader::NameOptions;
 use anyhow::Context;
@@ -9,7 +9,6 @@ use orbital_config::{ClockConfig, LinkConditions, MissionClock};
 use orbital_contact_plan::{ContactPlan, UtcScale, parse_timestamp};
 use orbital_protocol::NodeId;
 use orbital_protocol::{FastQuorum, Hash, MAX_CENTER_COUNT, Role, RoutineRule};
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -70,15 +69,8 @@ pub struct InitArguments {
     /// The probability that a space link loses a frame.
     #[arg(long, default_value_t = 0.0)]
     link_loss: f64,
-    /// The machines over which the nodes are spread, in turn.
-    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1", value_parser = resolve_host)]
-    hosts: Vec<IpAddr>,
-    /// Put matching nodes on one machine, as in satellite=10.0.0.9 or validator-1001-3=alpha. Repeatable.
-    #[arg(long, value_name = "SELECTOR=HOST", value_parser = parse_placement)]
-    placement: Vec<(String, IpAddr)>,
-    /// Use consecutive ports from this one [default: ports that are free on this machine].
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    first_port: Option<u16>,
+    #[command(flatten)]
+    addresses: AddressArguments,
     /// Derive every key from this text, for reproducible tests. Anyone who knows it has every key.
     #[arg(long, value_name = "TEXT")]
     insecure_key_seed: Option<String>,
@@ -94,11 +86,6 @@ fn parse_principal(text: &str) -> Result<(String, Vec<Role>), String> {
     let (name, roles) = text.split_once('=').ok_or("expected NAME=ROLE,ROLE")?;
     let roles: Result<_, _> = roles.split(',').map(parse_role).collect();
     Ok((name.to_owned(), roles.map_err(|error| error.to_string())?))
-}
-
-fn parse_placement(text: &str) -> Result<(String, IpAddr), String> {
-    let (selector, host) = text.split_once('=').ok_or("expected SELECTOR=HOST")?;
-    Ok((selector.to_owned(), resolve_host(host)?))
 }
 
 pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow::Result<()> {
@@ -126,9 +113,9 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
         actual: arguments.actual.as_deref().map(|path| loader.read_plan(path)).transpose()?,
         link: LinkConditions { delay_ms: arguments.link_delay_ms, loss: arguments.link_loss, bit_error_rate: 0.0 },
         speed,
-        hosts: arguments.hosts,
-        placements: arguments.placement,
-        first_port: arguments.first_port,
+        hosts: arguments.addresses.hosts,
+        placements: arguments.addresses.placement,
+        first_port: arguments.addresses.first_port,
         public_key_directory: arguments.public_keys,
         ..ClusterOptions::new(satellite_count, center_count, plan, !no_wan)
     };

@@ -1,6 +1,7 @@
 //! `orbital cluster`: creates, starts, inspects and stops a cluster directory.
 
 mod init;
+mod membership;
 
 use anyhow::{Context, bail, ensure};
 use init::{InitArguments, initialize_cluster};
@@ -29,6 +30,10 @@ pub struct Arguments {
 enum Action {
     /// Write a genesis, keys, client profiles and a configuration for every node.
     Init(Box<InitArguments>),
+    /// Write the files of a new center or satellite, and add its addresses to every configuration and profile.
+    Add(membership::AddArguments),
+    /// Stop a retired center or satellite, and remove its addresses. Its data stays.
+    Remove { node: orbital_protocol::NodeId },
     /// Start the nodes in the background, and return once they accept connections.
     Up(UpArguments),
     /// Show every node. Exits nonzero unless the cluster is up and no node has exited.
@@ -38,6 +43,19 @@ enum Action {
     },
     /// Stop the nodes. Their data stays.
     Down,
+}
+
+#[derive(clap::Args)]
+struct AddressArguments {
+    /// The machines over which the nodes are spread, in turn.
+    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1", value_parser = resolve_host)]
+    hosts: Vec<IpAddr>,
+    /// Put matching nodes on one machine, as in satellite=10.0.0.9 or validator-1001-3=alpha. Repeatable.
+    #[arg(long, value_name = "SELECTOR=HOST", value_parser = parse_placement)]
+    placement: Vec<(String, IpAddr)>,
+    /// Use consecutive ports from this one [default: ports that are free on this machine].
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    first_port: Option<u16>,
 }
 
 #[derive(clap::Args)]
@@ -61,6 +79,8 @@ pub fn run_command(Arguments { directory, action }: Arguments) -> anyhow::Result
     };
     match action {
         Action::Init(arguments) => initialize_cluster(&directory, *arguments),
+        Action::Add(arguments) => membership::add_node(open_cluster()?, arguments),
+        Action::Remove { node } => Ok(open_cluster()?.remove_node(node)?),
         Action::Up(arguments) => start_cluster(open_cluster()?, &arguments),
         Action::Status { json } => print_status(&open_cluster()?, json),
         Action::Down => {
@@ -71,6 +91,11 @@ pub fn run_command(Arguments { directory, action }: Arguments) -> anyhow::Result
     }
 }
 
+fn parse_placement(text: &str) -> Result<(String, IpAddr), String> {
+    let (selector, host) = text.split_once('=').ok_or("expected SELECTOR=HOST")?;
+    Ok((selector.to_owned(), resolve_host(host)?))
+}
+
 fn resolve_host(name: &str) -> Result<IpAddr, String> {
     let addresses = (name, 0).to_socket_addrs().map_err(|error| format!("cannot resolve host `{name}`: {error}"))?;
     addresses
@@ -79,16 +104,18 @@ fn resolve_host(name: &str) -> Result<IpAddr, String> {
         .ok_or_else(|| format!("host `{name}` has no address"))
 }
 
+fn is_selected(cluster: &Cluster, arguments: &UpArguments, id: ProcessId) -> bool {
+    let is_on_host =
+        arguments.host.is_none_or(|host| cluster.get_address(id).is_ok_and(|address| address.ip() == host));
+    is_on_host && (arguments.only.is_empty() || arguments.only.iter().any(|selector| id.matches_selector(selector)))
+}
+
 fn select_processes(cluster: &Cluster, arguments: &UpArguments) -> anyhow::Result<Vec<ProcessId>> {
     let mut ids = cluster.get_process_ids();
     for selector in &arguments.only {
         ensure!(ids.iter().any(|id| id.matches_selector(selector)), "--only {selector} matches no node");
     }
-    ids.retain(|&id| {
-        let is_on_host =
-            arguments.host.is_none_or(|host| cluster.get_address(id).is_ok_and(|address| address.ip() == host));
-        is_on_host && (arguments.only.is_empty() || arguments.only.iter().any(|selector| id.matches_selector(selector)))
-    });
+    ids.retain(|&id| is_selected(cluster, arguments, id));
     ensure!(!ids.is_empty(), "no selected node has the address of --host");
     Ok(ids)
 }
@@ -98,7 +125,7 @@ fn start_cluster(mut cluster: Cluster, arguments: &UpArguments) -> anyhow::Resul
     let executable = std::env::current_exe()?;
     let report_ready = || println!("{} nodes are up.", ids.len());
     if arguments.foreground {
-        match cluster.run_service(&executable, &ids, report_ready)? {}
+        match cluster.run_service(&executable, |cluster, id| is_selected(cluster, arguments, id), report_ready)? {}
     }
     ensure!(cluster.read_service_state()?.is_none(), "the cluster is already up");
     let log_path = cluster.get_directory().join("supervisor.log");

@@ -18,7 +18,8 @@ pub async fn print_clock_offsets(session: &ClientSession) -> anyhow::Result<()> 
         let result = tokio::time::timeout(session.get_timeout(), session.client.get_gateway_status(center)).await;
         (center, result.context("timeout").and_then(|result| Ok(result?)))
     };
-    let results = futures::future::join_all(head.state.registry.centers.keys().map(fetch_status)).await;
+    let centers = Vec::from_iter(head.state.registry.list_active_centers());
+    let results = futures::future::join_all(centers.iter().map(fetch_status)).await;
     let (mut offsets, mut answer_count) = (Vec::new(), 0);
     for (center, result) in results {
         match result {

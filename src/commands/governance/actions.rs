@@ -35,6 +35,8 @@ pub enum ActionArguments {
         #[arg(required = true)]
         validator_keys: Vec<PathBuf>,
     },
+    /// Let a center's validators close its log, and take its gateway out of the fleet. The log stays provable.
+    RetireCenter { id: NodeId },
     /// Open a center's next epoch under the given validators, in order of their numbers.
     ReplaceValidators {
         id: NodeId,
@@ -124,6 +126,7 @@ impl ActionArguments {
                 gateway: read_public_keys(gateway_key)?,
                 validators: read_validators(validator_keys)?,
             },
+            Self::RetireCenter { id } => return create_retirement_actions(session, registry, id).await,
             Self::ReplaceValidators { id, ref validator_keys } => {
                 GovernanceAction::ReplaceValidators { center: id, validators: read_validators(validator_keys)? }
             }
@@ -158,13 +161,39 @@ impl ActionArguments {
     }
 }
 
+/// Without a WAN only the center's own gateway can carry its closing anchor, so retirement takes two operations.
+async fn create_retirement_actions(
+    session: &ClientSession,
+    registry: &Registry,
+    center: NodeId,
+) -> anyhow::Result<Vec<GovernanceAction>> {
+    let state = &session.client.get_session().get_head().state;
+    let mut actions = Vec::new();
+    if registry.get_current_log(center).and_then(|log| state.get_active_validators(log)).is_some() {
+        actions = registry.create_closing_actions(center)?;
+    }
+    let has_active_log = state.chain.logs.iter().any(|(log, state)| log.center == center && state.status.is_active());
+    if has_active_log && !registry.parameters.has_wan {
+        let instruction = format!("draft `retire-center {center}` again once its log is closed, to retire its gateway");
+        anyhow::ensure!(!actions.is_empty(), instruction);
+        eprintln!("The fleet has no WAN, so {instruction}.");
+        return Ok(actions);
+    }
+    anyhow::ensure!(
+        session.client.get_pending_state(None).await.registry.contact_plan == state.registry.contact_plan,
+        "a set-contact-plan is pending, which this operation would override; draft again once it is in effect"
+    );
+    actions.extend(registry.create_retirement_actions(&*session.client.get_session().get_context().scheme, center)?);
+    Ok(actions)
+}
+
 async fn upload_plan(
     session: &ClientSession,
     registry: &Registry,
     plan: &ContactPlan,
 ) -> anyhow::Result<GovernanceAction> {
     let satellites: Vec<_> = registry.committee.members.iter().map(|member| member.id).collect();
-    let centers: Vec<_> = registry.centers.keys().copied().collect();
+    let centers: Vec<_> = registry.list_active_centers().collect();
     plan.check_usability(&satellites, &centers, registry.parameters.has_wan, session.get_time()?)
         .map_err(|error| anyhow::Error::msg(error.format_message(session.utc)))?;
     if let Some(overlap) = crate::commands::plan::update::describe_overlap(plan, plan, session.utc) {

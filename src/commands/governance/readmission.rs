@@ -12,7 +12,7 @@ async fn fetch_reports(session: &ClientSession, skipped_centers: &[NodeId]) -> a
         anyhow::bail!("--skip-center {center} is not a center of the fleet");
     }
     let mut reports = Vec::new();
-    for &center in registry.centers.keys().filter(|center| !skipped_centers.contains(center)) {
+    for center in registry.list_active_centers().filter(|center| !skipped_centers.contains(center)) {
         let fetch_report =
             async { anyhow::Ok(codec::decode::<RecoveryReport>(&client.get_recovery_report(center).await?)?) };
         reports.push(fetch_report.await.with_context(|| {

@@ -59,6 +59,11 @@ impl Client {
         let Some(log) = query.log.or_else(|| session.get_current_log(query.center).ok()) else {
             return self.query_validators(query, attempt).await;
         };
+        if session.get_head().state.registry.is_center_retired(query.center) && session.get_slots(query.center).is_err()
+        {
+            let answers = Box::pin(self.query_mirrors(query, log, &attempt)).await?;
+            return if is_useful() { Ok(answers) } else { Err(ClientError::MirrorEnded(log)) };
+        }
         let mut origin_query = std::pin::pin!(self.query_validators(query, &attempt));
         let mut mirror_query = std::pin::pin!(async {
             if self.find_outage(log).is_none() {

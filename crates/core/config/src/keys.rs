@@ -1,11 +1,11 @@
 //! Secret key files: one line, `orbital-secret-key-v1` and the 32-byte seed in hexadecimal.
 
 use crate::{ConfigError, read_text};
-use orbital_protocol::{NodeKeys, SecretKeys};
+use orbital_protocol::{NodeKeys, SecretKeys, Signer, codec};
 use orbital_storage::durable_file::create_private_file;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const KEY_FILE_TAG: &str = "orbital-secret-key-v1";
 
@@ -16,6 +16,15 @@ pub type KeySeed = [u8; 32];
 pub fn write_key_file(path: &Path, seed: &KeySeed) -> Result<(), ConfigError> {
     create_private_file(path, format!("{KEY_FILE_TAG} {}\n", hex::encode(seed)).as_bytes())
         .map_err(|cause| ConfigError::Write { path: path.to_owned(), cause })
+}
+
+/// Writes a new secret key to `path`, and its public keys to `PATH.pub`. Returns the latter path.
+pub fn generate_key_files(path: &Path) -> Result<PathBuf, ConfigError> {
+    let keys = SecretKeys::generate();
+    write_key_file(path, &keys.get_seed())?;
+    let public_path = path.with_added_extension("pub");
+    crate::write_text(&public_path, &codec::format_json(&keys.get_node_keys()))?;
+    Ok(public_path)
 }
 
 /// Reads the seed from a key file that only its owner can access.

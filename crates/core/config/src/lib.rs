@@ -21,6 +21,7 @@ mod files;
 mod keys;
 mod logging;
 mod nodes;
+mod watcher;
 
 pub use clock::{ClockConfig, MissionClock, UptimeClock, get_unix_time};
 pub use error::ConfigError;
@@ -28,7 +29,7 @@ pub use files::{
     ConfigFile, FormatVersion, read_contact_plan, read_genesis, read_known_genesis, read_node_names, read_text,
     read_toml, write_text,
 };
-pub use keys::{KeySeed, read_key_file, read_public_keys, read_secret_keys, write_key_file};
+pub use keys::{KeySeed, generate_key_files, read_key_file, read_public_keys, read_secret_keys, write_key_file};
 pub use logging::initialize_logging;
 pub use nodes::{
     ArchiveConfig, ClientProfile, CounterConfig, EmulatorConfig, ForwardingConfig, GatewayAddress, GatewayConfig,
@@ -36,3 +37,4 @@ pub use nodes::{
     ValidatorConfig,
 };
 pub use orbital_contact_plan::{UtcScale, format_duration};
+pub use watcher::{CONFIG_POLL_INTERVAL, ConfigWatcher};

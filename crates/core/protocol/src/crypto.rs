@@ -91,6 +91,7 @@ pub struct BlsGroup<'a> {
 
 /// Verifies and aggregates signatures.
 pub trait SignatureScheme: Send + Sync {
+    fn create_signer(&self, seed: [u8; 32]) -> Arc<dyn Signer>;
     /// Returns whether every claim holds. The result for a claim does not depend on its batch.
     fn verify_ed25519(&self, claims: &[Ed25519Claim]) -> bool;
     /// Returns whether every claim holds individually.

@@ -215,9 +215,9 @@ impl MirrorStatus {
     }
 }
 
-/// Lists the centers other than `center`, cyclically from the next number. The first one mirrors its logs in full.
+/// Lists the active centers other than `center`, cyclically from the next number. The first one mirrors its logs in full.
 pub fn list_mirror_centers(registry: &Registry, center: NodeId) -> Vec<NodeId> {
-    let centers = || registry.centers.keys().copied();
+    let centers = || registry.list_active_centers();
     centers().filter(|other| *other > center).chain(centers().filter(|other| *other < center)).collect()
 }
 

@@ -136,6 +136,10 @@ impl StandardScheme {
 }
 
 impl SignatureScheme for StandardScheme {
+    fn create_signer(&self, seed: [u8; 32]) -> std::sync::Arc<dyn Signer> {
+        crate::create_standard_signer(seed)
+    }
+
     fn verify_ed25519(&self, claims: &[Ed25519Claim]) -> bool {
         let create_item = |claim: &Ed25519Claim| {
             let signature = ed25519::Signature::from_bytes(&claim.signature.0);

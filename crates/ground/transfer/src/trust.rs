@@ -50,7 +50,8 @@ impl CopyTally {
             let senders = validators.members.iter().filter(|keys| self.copy_hashes.get(&keys.ed25519) == Some(&hash));
             senders.count() > validators.members.len() - validators.get_quorum_size()
         };
-        let newest_sets = registry.centers.values().filter_map(|center| center.epochs.last());
+        let newest_sets =
+            registry.centers.values().filter(|center| !center.is_retired()).filter_map(|center| center.epochs.last());
         Ok(match (newest_sets.chain(registry.get_validators(log)).any(has_honest_sender), is_signed) {
             (true, _) => CopyVerdict::Confirmed,
             (false, true) => CopyVerdict::Signed,

@@ -46,7 +46,8 @@ pub struct ValidatorNode<Log: EpochLog, ReplyAddress> {
 }
 
 impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
-    /// `head` is the genesis snapshot, or a verified later one.
+    /// `head` is the genesis snapshot, or a verified later one. Until a head names its center, the validator only adopts
+    /// the heads of gateways.
     pub fn new(config: Arc<NodeConfig>, head: Arc<RootSnapshot>, clocks: Clocks) -> Self {
         let root_stage = RootStage::new(config.verifier.clone(), head);
         Self {
@@ -335,6 +336,9 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     fn request_copies(&mut self) {
         self.requested_copies.retain(|_, retry_at| retry_at.is_none_or(|time| time > self.clocks.monotonic_time));
         let state = &self.root.snapshot.state;
+        if !state.registry.centers.contains_key(&self.config.center) {
+            return;
+        }
         for &log in state.chain.logs.keys() {
             let has_full_copy = self.epochs.keys().any(|opened| opened.center == log.center);
             let Some(kind) = self.config.select_copy_kind(&state.registry, log.center, has_full_copy) else { continue };
@@ -349,7 +353,8 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     fn has_adopted_stored_heads(&self) -> bool {
         let head = &self.root.snapshot;
         let mut logs = head.state.chain.logs.keys().filter(|log| log.center == self.config.center);
-        logs.all(|log| self.epochs.get(log).is_some_and(|epoch| !epoch.view.get_head().is_newer_than(head)))
+        head.state.registry.centers.contains_key(&self.config.center)
+            && logs.all(|log| self.epochs.get(log).is_some_and(|epoch| !epoch.view.get_head().is_newer_than(head)))
     }
 
     fn advance_gateway_survey(&mut self) {
@@ -361,7 +366,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             SurveyPhase::Running => {
                 let registry = &self.root.snapshot.state.registry;
                 let is_reachable = |center: &NodeId| registry.parameters.has_wan || *center == own_center;
-                let gateways: BTreeSet<_> = registry.centers.keys().copied().filter(is_reachable).collect();
+                let gateways: BTreeSet<_> = registry.list_active_centers().filter(is_reachable).collect();
                 let has_backlog = gateways.iter().any(|gateway| self.has_gateway_backlog(*gateway));
                 self.gateway_survey.update_phase(now, &gateways, has_backlog);
             }

@@ -14,7 +14,14 @@ impl<Reader: BranchReader> NodeView<Reader> {
     /// A current validator of any center may read every log. One that was replaced may read only its own center's logs,
     /// up to its last epoch.
     fn may_read_log(&self, key: &Ed25519PublicKey, log: LogId) -> bool {
-        let mut newest_sets = self.snapshot.state.registry.centers.values().filter_map(|center| center.epochs.last());
+        let mut newest_sets = self
+            .snapshot
+            .state
+            .registry
+            .centers
+            .values()
+            .filter(|center| !center.is_retired())
+            .filter_map(|center| center.epochs.last());
         newest_sets.any(|validators| validators.find_validator(key).is_some())
             || self.identify_validator(log.center, key).is_some_and(|epoch| log.epoch <= epoch)
     }

@@ -1,10 +1,11 @@
 //! Connections to every gateway that the validator can reach, so that no single gateway can cut off the center.
 
 use crate::node::Node;
+use orbital_config::{CONFIG_POLL_INTERVAL, ConfigWatcher, ValidatorConfig};
 use orbital_net::{Frame, PeerConnection, PeerEvent, PeerKey, PeerOptions, RemotePeer, SendError, Service};
 use orbital_protocol::{FromGateway, NodeId, Signer, ToGateway};
 use parking_lot::RwLock;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 const OPTIONS: PeerOptions = PeerOptions {
     max_queued_bytes: 8 << 20,
@@ -12,9 +13,11 @@ const OPTIONS: PeerOptions = PeerOptions {
     max_redial_delay: Duration::from_millis(500),
 };
 
-/// By center, with the gateway's key and this validator's key that the dialer uses.
+/// The gateway's address, its key and this validator's key that a dialer uses.
+type Route = (SocketAddr, [PeerKey; 2]);
+
 #[derive(Default)]
-pub(crate) struct Gateways(RwLock<BTreeMap<NodeId, ([PeerKey; 2], PeerConnection)>>);
+pub(crate) struct Gateways(RwLock<BTreeMap<NodeId, (Route, PeerConnection)>>);
 
 impl Gateways {
     /// Sends `message` to the gateway of `center`, or to all.
@@ -33,34 +36,59 @@ impl Gateways {
     }
 }
 
-/// Dials each configured gateway that has no dialer for the current keys.
-pub(crate) fn update_dialers(node: &Arc<Node>) {
-    let (snapshot, identity) = (node.get_snapshot(), node.get_identity());
-    let mut dialers = node.gateways.0.write();
-    for gateway in &node.config.gateways {
-        let center = gateway.center;
-        let Some(key) = snapshot.state.registry.centers.get(&center).map(|center| center.gateway.ed25519) else {
-            continue;
-        };
-        let keys = [key, identity.keys.get_ed25519_key()];
-        if dialers.get(&center).is_none_or(|(dialed_keys, _)| *dialed_keys != keys) {
-            let (peer, node) = (RemotePeer { address: gateway.address, key }, node.clone());
-            let endpoint = identity.endpoint.clone();
-            let handle_event = move |event| handle_event(node.clone(), center, event);
-            let connection = PeerConnection::spawn_dialer(endpoint, peer, Service::Anchoring, OPTIONS, handle_event);
-            dialers.insert(center, (keys, connection));
+pub(crate) async fn follow_addresses(node: Arc<Node>, mut watcher: ConfigWatcher<ValidatorConfig>) {
+    loop {
+        tokio::time::sleep(CONFIG_POLL_INTERVAL).await;
+        if let Some(config) = watcher.poll_change() {
+            node.gateway_addresses.send_replace(config.gateways.clone());
         }
     }
 }
 
-/// Lets a validator catch up whose head is too old to know the key of any gateway.
-pub(crate) fn spawn_head_probes(node: &Arc<Node>) {
-    for gateway in &node.config.gateways {
-        tokio::spawn(probe_gateway(node.clone(), gateway.center, gateway.address));
+/// Keeps a dialer and a head probe for each gateway. The probe lets a validator catch up whose head is too old to know
+/// the gateway's key.
+pub(crate) async fn maintain_connections(node: Arc<Node>) {
+    let mut snapshots = node.snapshot.subscribe();
+    let mut addresses = node.gateway_addresses.subscribe();
+    let mut probes = tokio::task::JoinSet::new();
+    addresses.mark_changed();
+    loop {
+        tokio::select! {
+            _ = snapshots.changed() => {}
+            _ = addresses.changed() => {
+                probes.shutdown().await;
+                for gateway in addresses.borrow().iter() {
+                    probes.spawn(probe_gateway(node.clone(), gateway.center, gateway.address));
+                }
+            }
+        }
+        update_dialers(&node);
     }
 }
 
-async fn probe_gateway(node: Arc<Node>, center: NodeId, address: std::net::SocketAddr) {
+/// Dials each configured gateway that has no dialer for the current address and keys.
+fn update_dialers(node: &Arc<Node>) {
+    let (snapshot, identity) = (node.get_snapshot(), node.get_identity());
+    let mut dialers = node.gateways.0.write();
+    let gateways = node.gateway_addresses.borrow().clone();
+    dialers.retain(|center, _| gateways.iter().any(|gateway| gateway.center == *center));
+    for gateway in gateways {
+        let center = gateway.center;
+        let Some(key) = snapshot.state.registry.centers.get(&center).map(|center| center.gateway.ed25519) else {
+            continue;
+        };
+        let route = (gateway.address, [key, identity.keys.get_ed25519_key()]);
+        if dialers.get(&center).is_none_or(|(dialed_route, _)| *dialed_route != route) {
+            let (peer, node) = (RemotePeer { address: gateway.address, key }, node.clone());
+            let endpoint = identity.endpoint.clone();
+            let handle_event = move |event| handle_event(node.clone(), center, event);
+            let connection = PeerConnection::spawn_dialer(endpoint, peer, Service::Anchoring, OPTIONS, handle_event);
+            dialers.insert(center, (route, connection));
+        }
+    }
+}
+
+async fn probe_gateway(node: Arc<Node>, center: NodeId, address: SocketAddr) {
     let adopt_head = async |endpoint: &orbital_net::Endpoint| {
         let Some(update) = endpoint.probe_head(center, address, &node.get_snapshot()).await? else { return Ok(()) };
         deliver_message(&node, center, FromGateway::Head(update)).await;

@@ -36,10 +36,10 @@ pub use orbital_validator_proto::{Heartbeat, Hello, PeerMessage};
 
 use anyhow::Context;
 use node::Node;
-use orbital_config::ValidatorConfig;
+use orbital_config::{ConfigWatcher, ValidatorConfig};
 use orbital_net::Connection;
 use orbital_storage::{Directory, DirectoryLock};
-use std::{pin::Pin, sync::Arc};
+use std::{path::Path, pin::Pin, sync::Arc};
 use tokio::signal::unix::{SignalKind, signal};
 
 const SERVICE_THREAD_COUNT: usize = 2;
@@ -49,16 +49,16 @@ const READ_THREAD_COUNT: usize = 16;
 pub type ConnectionWrapper =
     Box<dyn Fn(Connection) -> Pin<Box<dyn Future<Output = anyhow::Result<Connection>> + Send>> + Send + Sync>;
 
-/// Runs a validator until SIGTERM or SIGINT, or until a failure after which it must not acknowledge anything.
-pub fn run_validator(config: ValidatorConfig) -> anyhow::Result<()> {
-    run_wrapped_validator(config, None)
+/// Runs a validator until SIGTERM or SIGINT, or until a failure after which it must not acknowledge anything. It follows
+/// the gateways' addresses in its configuration file.
+pub fn run_validator(config_path: &Path) -> anyhow::Result<()> {
+    let watcher = ConfigWatcher::<ValidatorConfig>::open(config_path)?;
+    run_process(watcher.get_config().clone(), None, Some(watcher))
 }
 
-/// Like [`run_validator`], with its connections passed through `wrapper`.
+/// Like [`run_validator`], with fixed addresses, and with its connections passed through `wrapper`.
 pub fn run_wrapped_validator(config: ValidatorConfig, wrapper: Option<ConnectionWrapper>) -> anyhow::Result<()> {
-    let _lock = DirectoryLock::acquire(&config.node.data_directory)?;
-    let directory = Directory::open(&config.node.data_directory)?;
-    run_node(config, directory, wrapper, wait_for_signal())
+    run_process(config, wrapper, None)
 }
 
 /// Runs a validator on `directory`, which the caller owns exclusively, until `shutdown` completes or a failure occurs.
@@ -67,13 +67,24 @@ pub fn run_validator_until(
     directory: Directory,
     shutdown: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
-    run_node(config, directory, None, shutdown)
+    run_node(config, directory, None, None, shutdown)
+}
+
+fn run_process(
+    config: ValidatorConfig,
+    wrapper: Option<ConnectionWrapper>,
+    watcher: Option<ConfigWatcher<ValidatorConfig>>,
+) -> anyhow::Result<()> {
+    let _lock = DirectoryLock::acquire(&config.node.data_directory)?;
+    let directory = Directory::open(&config.node.data_directory)?;
+    run_node(config, directory, wrapper, watcher, wait_for_signal())
 }
 
 fn run_node(
     config: ValidatorConfig,
     directory: Directory,
     wrapper: Option<ConnectionWrapper>,
+    watcher: Option<ConfigWatcher<ValidatorConfig>>,
     shutdown: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -88,6 +99,9 @@ fn run_node(
     let (handle, queues) = driver::DriverHandle::new();
     let node = Arc::new(Node::new(config, directory, wrapper, handle)?);
     let driver_thread = driver::spawn_driver(&node, queues)?;
+    if let Some(watcher) = watcher {
+        runtime.spawn(gateways::follow_addresses(node.clone(), watcher));
+    }
     let result = runtime.block_on(async {
         tokio::select! {
             biased;
@@ -104,14 +118,23 @@ fn run_node(
 }
 
 async fn serve_center(node: &Arc<Node>, listener: tokio::net::TcpListener) -> anyhow::Result<()> {
-    drop(node.view.subscribe().wait_for(Option::is_some).await?);
-    tokio::spawn(listener::accept_connections(node.clone(), listener));
-    gateways::spawn_head_probes(node);
-    let mut snapshots = node.snapshot.subscribe();
-    loop {
-        gateways::update_dialers(node);
-        snapshots.changed().await?;
+    let mut views = node.view.subscribe();
+    let center = node.config.center;
+    if node.get_snapshot().state.registry.centers.contains_key(&center) {
+        drop(views.wait_for(Option::is_some).await?);
+        tokio::spawn(gateways::maintain_connections(node.clone()));
+    } else {
+        tracing::warn!("waiting for a gateway with a root head in which add-center {center} is in effect");
+        tokio::spawn(gateways::maintain_connections(node.clone()));
+        // Clients may have this address already, and must not wait for a handshake.
+        while views.borrow_and_update().is_none() {
+            tokio::select! {
+                result = views.changed() => result?,
+                Ok(connection) = listener.accept() => drop(connection),
+            }
+        }
     }
+    Ok(tokio::spawn(listener::accept_connections(node.clone(), listener)).await?)
 }
 
 async fn wait_for_signal() -> anyhow::Result<()> {

@@ -9,12 +9,12 @@ use crate::{
     spill::create_spill_storage,
     transfer::AddressBook,
 };
-use anyhow::ensure;
-use orbital_config::{MissionClock, ValidatorConfig};
+use anyhow::Context;
+use orbital_config::{GatewayAddress, MissionClock, ValidatorConfig};
 use orbital_ledger::Limits;
 use orbital_net::{Connection, Endpoint};
 use orbital_protocol::{
-    CryptoContext, Hashed, LogId, Registry, RootSnapshot, RootVerifier, SecretKeys, StandardScheme,
+    CryptoContext, Genesis, Hashed, LogId, Registry, RootSnapshot, RootVerifier, SecretKeys, StandardScheme,
 };
 use orbital_storage::{Directory, LogReader, archive::ObjectStore};
 use orbital_validator_proto::{Clocks, EpochView, NodeConfig, NodeView, ValidatorKey};
@@ -61,6 +61,8 @@ pub(crate) struct Node {
     pub epochs: RwLock<BTreeMap<LogId, Arc<Epoch>>>,
     pub operations: KnownOperations,
     pub gateways: Gateways,
+    /// Replaces `config.gateways`, since it follows the file.
+    pub gateway_addresses: watch::Sender<Vec<GatewayAddress>>,
     pub addresses: AddressBook,
     /// Where root-final records are copied, if anywhere.
     pub archive: Option<Arc<dyn ObjectStore>>,
@@ -78,8 +80,9 @@ impl Node {
         driver: DriverHandle,
     ) -> anyhow::Result<Self> {
         let genesis = config.node.read_genesis()?;
-        ensure!(genesis.registry.centers.contains_key(&config.center), "genesis has no center {}", config.center);
+        anyhow::ensure!(config.center.is_center(), "center = {} is not a center's number", config.center);
         let verifier = RootVerifier::new(&genesis, Arc::new(StandardScheme::default()));
+        let head = read_initial_head(&config, &genesis, &verifier)?;
         let read_identity = |path: &PathBuf| {
             let keys = Arc::new(orbital_config::read_secret_keys(path)?);
             anyhow::Ok(Identity { endpoint: Endpoint::new(&keys, verifier.get_context().genesis_hash), keys })
@@ -91,7 +94,8 @@ impl Node {
         Ok(Self {
             archive: location.as_deref().map(orbital_storage::object_stores::open_object_store).transpose()?,
             scrub_error_count: AtomicU64::new(0),
-            client_registry: watch::Sender::new(genesis.registry.clone()),
+            client_registry: watch::Sender::new(head.state.registry.clone()),
+            gateway_addresses: watch::Sender::new(config.gateways.clone()),
             machine_config: Arc::new(create_machine_config(&config, &directory, &identities, &clock, verifier.clone())),
             driver,
             started_at: Instant::now(),
@@ -104,7 +108,7 @@ impl Node {
             wrapper,
             verifier,
             runtime: tokio::runtime::Handle::current(),
-            snapshot: watch::Sender::new(Arc::new(genesis.create_snapshot())),
+            snapshot: watch::Sender::new(Arc::new(head)),
             epochs: RwLock::default(),
             operations: KnownOperations::default(),
             gateways: Gateways::default(),
@@ -198,6 +202,24 @@ impl Node {
             }
         })
     }
+}
+
+/// Returns genesis, or for an added center the stored head of its first epoch, so that it restarts without a gateway.
+fn read_initial_head(
+    config: &ValidatorConfig,
+    genesis: &Genesis,
+    verifier: &RootVerifier,
+) -> anyhow::Result<RootSnapshot> {
+    if genesis.registry.centers.contains_key(&config.center) {
+        return Ok(genesis.create_snapshot());
+    }
+    let log = LogId { center: config.center, epoch: 0 };
+    // The epoch reports an unreadable head when it is opened.
+    let Ok(Some(head)) = crate::read_stored_head(&config.node.data_directory, log) else {
+        return Ok(genesis.create_snapshot());
+    };
+    verifier.verify_snapshot(&head).with_context(|| format!("the root head of {log} is not from this genesis"))?;
+    Ok(head)
 }
 
 fn create_machine_config(

@@ -42,7 +42,7 @@ impl ForecastInput<'_> {
         let quorum_size = committee.get_quorum_size();
         if available_count < quorum_size {
             Awaited::Quorum { available_count, quorum_size }
-        } else if self.registry.centers.keys().any(|center| self.may_be_down(*center)) {
+        } else if self.registry.list_active_centers().any(|center| self.may_be_down(center)) {
             Awaited::Station
         } else {
             Awaited::PlannedPasses

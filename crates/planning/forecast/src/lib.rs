@@ -124,7 +124,7 @@ impl ForecastInput<'_> {
     fn create_topology(&self, contacts: impl IntoIterator<Item = Contact>) -> Topology {
         let is_available = |node: &NodeId| !self.progress.silent_nodes.contains(node);
         let satellites = self.registry.committee.members.iter().map(|member| member.id).filter(is_available);
-        let centers = self.registry.centers.keys().copied();
+        let centers = self.registry.list_active_centers();
         Topology::new(&ContactPlan::new(contacts), satellites, centers, self.registry.parameters.has_wan)
     }
 

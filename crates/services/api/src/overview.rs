@@ -136,7 +136,9 @@ pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
         state.heads.detect_resume_time();
         let start_time = Instant::now();
         let _unreachable_centers = state.heads.catch_up(state.home_center).await;
-        let centers = join_all(state.centers.iter().map(|center| collect_center(&state, *center))).await;
+        let registry = state.client.get_session().get_head().state.registry.clone();
+        let active_centers = state.centers.iter().filter(|center| registry.is_center_active(**center));
+        let centers = join_all(active_centers.map(|center| collect_center(&state, *center))).await;
         let head = state.client.get_session().get_head();
         let logs = head.state.chain.logs.keys().filter(|log| state.centers.contains(&log.center));
         let forks = join_all(logs.map(|log| collect_fork(&state.client, &head, *log))).await;

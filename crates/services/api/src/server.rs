@@ -22,6 +22,7 @@ const MAX_FORECAST_AGE: Duration = Duration::from_secs(60);
 const MIN_FORECAST_INTERVAL: Duration = Duration::from_secs(2);
 
 /// PEM files.
+#[derive(Clone)]
 pub struct TlsFiles {
     pub certificate: PathBuf,
     pub key: PathBuf,
@@ -108,6 +109,10 @@ impl Server {
         routes::expediting::read_opportunities(&self.state, &path)?;
         self.state.opportunity_path.get_or_init(|| path);
         Ok(())
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
     }
 
     pub fn get_url(&self) -> String {

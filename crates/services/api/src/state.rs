@@ -51,7 +51,9 @@ pub(crate) struct ServerState {
 
 impl ServerState {
     pub fn get_current_log(&self, center: NodeId) -> ApiResult<LogId> {
-        if !self.centers.contains(&center) {
+        if !self.centers.contains(&center)
+            && !self.client.get_session().get_head().state.registry.is_center_retired(center)
+        {
             return Err(ApiError::from_not_found(format!("this server has no address for center {center}")));
         }
         Ok(self.client.get_session().get_current_log(center)?)

@@ -16,6 +16,7 @@ pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const CLOCK_FILE: &str = "clock.toml";
 pub(crate) const PLAN_FILE: &str = "plan.ionrc";
 pub(crate) const ACTUAL_PLAN_FILE: &str = "actual.ionrc";
+pub(crate) const DICTIONARY_FILE: &str = "dictionary.xtce";
 pub(crate) const KEY_FILE: &str = "secret.key";
 pub(crate) const DATA_DIRECTORY: &str = "data";
 
@@ -82,6 +83,10 @@ impl Cluster {
         self.get_process_directory(id).join("node.toml")
     }
 
+    pub fn get_key_path(&self, id: ProcessId) -> PathBuf {
+        self.get_process_directory(id).join(KEY_FILE)
+    }
+
     pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
         self.get_process_directory(id).join(DATA_DIRECTORY)
     }
@@ -95,12 +100,12 @@ impl Cluster {
         self.directory.join(GENESIS_FILE)
     }
 
-    /// Returns the client profile of the principal with `name`, such as `operator-1`.
     /// Returns the file of the passes that really occur. The link emulator follows its changes.
     pub fn get_actual_plan_path(&self) -> PathBuf {
         self.get_directory().join(ACTUAL_PLAN_FILE)
     }
 
+    /// Returns the client profile of the principal with `name`, such as `operator-1`.
     pub fn get_profile_path(&self, name: &str) -> PathBuf {
         self.directory.join("clients").join(name).join("profile.toml")
     }

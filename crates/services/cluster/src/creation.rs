@@ -1,27 +1,25 @@
 //! Writes a new cluster directory.
 
+use crate::addresses::{Addresses, Placement};
 use crate::cluster::{
-    ACTUAL_PLAN_FILE, CLOCK_FILE, DATA_DIRECTORY, GENESIS_FILE, KEY_FILE, MANIFEST_FILE, Manifest, PLAN_FILE,
+    ACTUAL_PLAN_FILE, CLOCK_FILE, DATA_DIRECTORY, DICTIONARY_FILE, GENESIS_FILE, KEY_FILE, MANIFEST_FILE, Manifest,
+    PLAN_FILE,
 };
+use crate::process_files::ProcessWriter;
 use crate::public_keys::read_genesis_keys;
 use crate::{Cluster, ClusterError, PortReservation, ProcessId};
 use orbital_config::{
-    ClientProfile, ClockConfig, ConfigFile, EmulatorConfig, FormatVersion, GatewayAddress, GatewayConfig,
-    LinkConditions, NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, ValidatorAddress, ValidatorConfig,
-    write_key_file, write_text,
+    ClientProfile, ClockConfig, ConfigFile, EmulatorConfig, FormatVersion, LinkConditions, write_key_file, write_text,
 };
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::{
     Fleet, FleetSpec, Genesis, KeyOwner, LogId, NodeId, StandardScheme, ValidatorId, create_standard_signer,
 };
-use std::collections::BTreeMap;
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-
-const DICTIONARY_FILE: &str = "dictionary.xtce";
 
 /// Everything that distinguishes one new cluster from another.
 #[derive(Clone, Debug)]
@@ -93,12 +91,13 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
     validate_options(options, &genesis, &clock).map_err(ClusterError::InvalidOptions)?;
 
     let mut ports = PortReservation::default();
-    let mut addresses = Addresses::default();
-    for (index, id) in list_processes(&genesis).into_iter().enumerate() {
-        addresses.assign_address(id, choose_host(options, id, index), options.first_port, &mut ports)?;
-    }
-    let manifest =
-        Manifest { version: FormatVersion, port_blocks: ports.get_blocks(), processes: addresses.processes.clone() };
+    let placement = Placement {
+        hosts: options.hosts.clone(),
+        placements: options.placements.clone(),
+        first_port: options.first_port,
+    };
+    let addresses = placement.assign_addresses(&list_processes(&genesis), &mut ports)?;
+    let manifest = Manifest { version: FormatVersion, port_blocks: ports.get_blocks(), processes: addresses.0.clone() };
     let cluster = Cluster { directory: directory.to_owned(), manifest, ports: Some(Arc::new(ports)) };
 
     write_text(&directory.join(GENESIS_FILE), &genesis.to_json())?;
@@ -108,9 +107,17 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
     }
     write_text(&directory.join(ACTUAL_PLAN_FILE), &options.actual.as_ref().unwrap_or(&options.plan).format_ionrc())?;
     clock.write_file(&directory.join(CLOCK_FILE))?;
-    let writer = ClusterWriter { cluster: &cluster, options, addresses };
+    let has_secret_keys = options.public_key_directory.is_none();
+    if has_secret_keys {
+        write_keys(&cluster, options, &genesis)?;
+    }
+    let writer = ProcessWriter { cluster: &cluster, has_wan: spec.parameters.has_wan, has_secret_keys };
     cluster.get_process_ids().into_iter().try_for_each(|id| writer.write_process(id))?;
-    writer.write_principals(&genesis)?;
+    EmulatorConfig::update_file(&cluster.get_config_path(ProcessId::Emulator), |config| {
+        config.seed = options.link_seed;
+        config.link = options.link;
+    })?;
+    write_profiles(&cluster, &addresses, &genesis)?;
     // The manifest comes last, so that an interrupted creation cannot be opened.
     cluster.manifest.write_file(&directory.join(MANIFEST_FILE))?;
     Ok(cluster)
@@ -130,18 +137,11 @@ fn validate_options(options: &ClusterOptions, genesis: &Genesis, clock: &ClockCo
             ));
         }
     }
-    if options.hosts.is_empty() {
-        return Err("hosts is empty".to_owned());
-    }
     let mut planned_nodes = [&options.plan].into_iter().chain(&options.actual).flat_map(ContactPlan::collect_nodes);
     if let Some(node) = planned_nodes.find(|&node| genesis.registry.get_node_keys(node).is_none()) {
         return Err(format!("the contact plan names node {node}, which is not in the fleet"));
     }
-    let ids = list_processes(genesis);
-    match options.placements.iter().find(|(selector, _)| !ids.iter().any(|id| id.matches_selector(selector))) {
-        Some((selector, _)) => Err(format!("placement `{selector}` matches no process")),
-        None => Ok(()),
-    }
+    Ok(())
 }
 
 fn list_processes(genesis: &Genesis) -> Vec<ProcessId> {
@@ -155,160 +155,39 @@ fn list_processes(genesis: &Genesis) -> Vec<ProcessId> {
     validators.chain(gateways).chain(satellites).chain([ProcessId::Emulator]).collect()
 }
 
-fn choose_host(options: &ClusterOptions, id: ProcessId, index: usize) -> IpAddr {
-    let placement = options.placements.iter().rfind(|(selector, _)| id.matches_selector(selector));
-    placement.map_or(options.hosts[index % options.hosts.len()], |(_, host)| *host)
-}
-
-/// One port per process. A gateway uses its port for both TCP and its radio's UDP.
-#[derive(Default)]
-struct Addresses {
-    processes: BTreeMap<ProcessId, SocketAddr>,
-    validators: Vec<ValidatorAddress>,
-    gateways: Vec<GatewayAddress>,
-    radios: Vec<RadioAddress>,
-}
-
-impl Addresses {
-    fn assign_address(
-        &mut self,
-        id: ProcessId,
-        host: IpAddr,
-        first_port: Option<u16>,
-        ports: &mut PortReservation,
-    ) -> Result<(), ClusterError> {
-        let port = match first_port {
-            None => ports.allocate_port()?,
-            Some(first_port) => u16::try_from(usize::from(first_port) + self.processes.len()).map_err(|_| {
-                ClusterError::InvalidOptions(format!("first_port {first_port} leaves no port for {id}"))
-            })?,
+fn write_keys(cluster: &Cluster, options: &ClusterOptions, genesis: &Genesis) -> Result<(), ClusterError> {
+    let write_key = |path: PathBuf, owner| write_key_file(&path, &options.create_fleet().derive_seed(owner));
+    for id in cluster.get_process_ids() {
+        let owner = match id {
+            ProcessId::Emulator => continue,
+            ProcessId::Validator { center, number } => KeyOwner::Validator(LogId { center, epoch: 0 }, number),
+            ProcessId::Gateway(center) => KeyOwner::Gateway(center),
+            ProcessId::Satellite(satellite) => KeyOwner::Satellite(satellite),
         };
-        let address = SocketAddr::new(host, port);
-        self.processes.insert(id, address);
-        match id {
-            ProcessId::Emulator => {}
-            ProcessId::Validator { center, number } => {
-                self.validators.push(ValidatorAddress { center, number, address })
-            }
-            ProcessId::Gateway(center) => {
-                self.gateways.push(GatewayAddress { center, address });
-                self.radios.push(RadioAddress { node: center, address });
-            }
-            ProcessId::Satellite(node) => self.radios.push(RadioAddress { node, address }),
-        }
-        Ok(())
+        write_key(cluster.get_key_path(id), owner)?;
     }
+    for (&id, principal) in &genesis.registry.principals {
+        write_key(cluster.get_profile_path(&principal.name).with_file_name(KEY_FILE), KeyOwner::Principal(id))?;
+    }
+    for index in 0..options.spec.governance_key_count {
+        write_key(cluster.get_governance_key_path(index), KeyOwner::Governance(index))?;
+    }
+    Ok(())
 }
 
-struct ClusterWriter<'a> {
-    cluster: &'a Cluster,
-    options: &'a ClusterOptions,
-    addresses: Addresses,
-}
-
-impl ClusterWriter<'_> {
-    fn write_process(&self, id: ProcessId) -> Result<(), ClusterError> {
-        let data_directory = self.cluster.get_data_directory(id);
-        fs::create_dir_all(&data_directory).map_err(ClusterError::from_io("create", &data_directory))?;
-        let (version, path, root) = (FormatVersion, self.cluster.get_config_path(id), Path::new(".."));
-        let listen = self.addresses.processes[&id];
-        let radio = RadioConfig { listen, modem: self.addresses.processes[&ProcessId::Emulator] };
-        let plan = root.join(PLAN_FILE);
-        let is_reachable = |center| self.options.spec.parameters.has_wan || Some(center) == id.get_center();
-        let mut validators = self.addresses.validators.clone();
-        let mut gateways = self.addresses.gateways.clone();
-        validators.retain(|peer| is_reachable(peer.center) && peer.address != listen);
-        gateways.retain(|peer| is_reachable(peer.center) && peer.address != listen);
-        match id {
-            ProcessId::Validator { center, number } => {
-                let node = self.write_node_key(id, KeyOwner::Validator(LogId { center, epoch: 0 }, number))?;
-                validators.retain(|peer| peer.center == center);
-                let scrub_bytes_per_s = ValidatorConfig::get_default_scrub_rate();
-                ValidatorConfig {
-                    version,
-                    center,
-                    number,
-                    listen,
-                    scrub_bytes_per_s,
-                    node,
-                    archive: None,
-                    mirror: Default::default(),
-                    validators,
-                    gateways,
-                }
-                .write_file(&path)?;
-            }
-            ProcessId::Gateway(center) => {
-                let node = self.write_node_key(id, KeyOwner::Gateway(center))?;
-                let dictionary = self.options.dictionary.as_ref().map(|_| root.join(DICTIONARY_FILE));
-                GatewayConfig { version, center, listen, plan, dictionary, node, radio, validators, gateways }
-                    .write_file(&path)?;
-            }
-            ProcessId::Satellite(satellite) => {
-                let node = self.write_node_key(id, KeyOwner::Satellite(satellite))?;
-                SatelliteConfig { version, satellite, plan, node, radio, forwarding: None, counter: None }
-                    .write_file(&path)?;
-                let config = SatelliteConfig::read_file(&path)?;
-                // A file stands in for the counter's medium, except in a fleet whose nodes hold their own keys.
-                if self.options.public_key_directory.is_none() {
-                    write_text(&config.get_counter().path, "")?;
-                }
-                let result = orbital_satellite::provision_satellite(&config).map_err(std::io::Error::other);
-                result.map_err(ClusterError::from_io("provision", &data_directory))?;
-            }
-            ProcessId::Emulator => EmulatorConfig {
-                version,
-                listen,
-                clock: root.join(CLOCK_FILE),
-                plan: root.join(ACTUAL_PLAN_FILE),
-                data_directory: DATA_DIRECTORY.into(),
-                seed: self.options.link_seed,
-                link: self.options.link,
-                radios: self.addresses.radios.clone(),
-            }
-            .write_file(&path)?,
-        }
-        Ok(())
+fn write_profiles(cluster: &Cluster, addresses: &Addresses, genesis: &Genesis) -> Result<(), ClusterError> {
+    let profile = ClientProfile {
+        version: FormatVersion,
+        genesis: Path::new("../..").join(GENESIS_FILE),
+        key: KEY_FILE.into(),
+        clock: Path::new("../..").join(CLOCK_FILE),
+        data_directory: DATA_DIRECTORY.into(),
+        center: NodeId::FIRST_CENTER,
+        validators: addresses.list_validators(),
+        gateways: addresses.list_gateways(),
+    };
+    for principal in genesis.registry.principals.values() {
+        profile.write_file(&cluster.get_profile_path(&principal.name))?;
     }
-
-    fn write_key(&self, path: &Path, owner: KeyOwner) -> Result<(), ClusterError> {
-        if self.options.public_key_directory.is_none() {
-            write_key_file(path, &self.options.create_fleet().derive_seed(owner))?;
-        }
-        Ok(())
-    }
-
-    fn write_node_key(&self, id: ProcessId, owner: KeyOwner) -> Result<NodeFiles, ClusterError> {
-        self.write_key(&self.cluster.get_process_directory(id).join(KEY_FILE), owner)?;
-        Ok(NodeFiles {
-            genesis: Path::new("..").join(GENESIS_FILE),
-            key: KEY_FILE.into(),
-            data_directory: DATA_DIRECTORY.into(),
-            clock: Path::new("..").join(CLOCK_FILE),
-            clock_offset_ms: 0,
-            next_key: None,
-            log_directory: NodeFiles::get_default_log_directory(),
-        })
-    }
-
-    fn write_principals(&self, genesis: &Genesis) -> Result<(), ClusterError> {
-        let profile = ClientProfile {
-            version: FormatVersion,
-            genesis: Path::new("../..").join(GENESIS_FILE),
-            key: KEY_FILE.into(),
-            clock: Path::new("../..").join(CLOCK_FILE),
-            data_directory: DATA_DIRECTORY.into(),
-            center: NodeId::FIRST_CENTER,
-            validators: self.addresses.validators.clone(),
-            gateways: self.addresses.gateways.clone(),
-        };
-        for (&id, principal) in &genesis.registry.principals {
-            let path = self.cluster.get_profile_path(&principal.name);
-            self.write_key(&path.with_file_name(KEY_FILE), KeyOwner::Principal(id))?;
-            profile.write_file(&path)?;
-        }
-        (0..self.options.spec.governance_key_count).try_for_each(|index| {
-            self.write_key(&self.cluster.get_governance_key_path(index), KeyOwner::Governance(index))
-        })
-    }
+    Ok(())
 }

@@ -18,16 +18,20 @@
 //! # }
 //! ```
 
+mod addresses;
 mod cleanup;
 mod cluster;
 mod creation;
 mod error;
+mod membership;
 mod ports;
+mod process_files;
 mod process_id;
 mod public_keys;
 mod service;
 mod supervisor;
 
+pub use addresses::Placement;
 pub use cleanup::{ChildProcess, TemporaryDirectory};
 pub use cluster::Cluster;
 pub use creation::{ClusterOptions, create_cluster};

@@ -3,7 +3,7 @@
 //! The supervisor holds a lock on `supervisor.lock` while it lives, and publishes its processes in `supervisor.toml`.
 //! That file counts only while the lock is held, so a process id that a crash left behind is never signaled.
 
-use crate::{Cluster, ClusterError, ProcessId, Supervisor, wait_until};
+use crate::{Cluster, ClusterError, PortReservation, ProcessId, Supervisor, wait_until};
 use orbital_config::ConfigFile;
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
@@ -43,10 +43,11 @@ impl ConfigFile for ServiceState {
 
 impl Cluster {
     /// Runs the selected processes until a signal ends this process. Calls `report_ready` once they listen.
+    /// It also starts and stops the processes that are added to the directory or removed from it.
     pub fn run_service(
         &mut self,
         executable: &Path,
-        ids: &[ProcessId],
+        is_selected: impl Fn(&Cluster, ProcessId) -> bool,
         report_ready: impl FnOnce(),
     ) -> Result<Infallible, ClusterError> {
         let lock = self.open_lock_file()?;
@@ -56,12 +57,22 @@ impl Cluster {
         let mut supervisor = Supervisor::new(self, executable);
         self.publish_state(&supervisor, false, None)?;
         self.lock_ports()?;
-        supervisor.start_processes(|id| ids.contains(&id))?;
+        supervisor.start_processes(|id| is_selected(self, id))?;
         supervisor.wait_until_listening(START_TIMEOUT)?;
         let mut state = self.publish_state(&supervisor, true, None)?;
         report_ready();
+        let mut added_ports = Vec::new();
         loop {
             thread::sleep(POLL_INTERVAL);
+            if let Ok(changed) = Self::open_directory(&self.directory)
+                && changed.manifest.processes != self.manifest.processes
+            {
+                let added_blocks = changed.manifest.port_blocks.get(self.manifest.port_blocks.len()..);
+                added_ports.push(PortReservation::lock_blocks(added_blocks.unwrap_or_default()));
+                self.manifest = changed.manifest;
+                // Nor must a node that fails to start. Its status is `stopped`.
+                let _not_started = supervisor.replace_cluster(self, |id| is_selected(self, id));
+            }
             // A full disk must not stop the nodes, so the state is only published late.
             state = self.publish_state(&supervisor, true, Some(&state)).unwrap_or(state);
         }

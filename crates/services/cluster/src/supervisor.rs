@@ -67,6 +67,17 @@ impl Supervisor {
             .try_for_each(|id| self.start_process(id))
     }
 
+    /// Kills the processes that `cluster` lacks, and starts its new ones that `is_selected` accepts.
+    pub fn replace_cluster(
+        &mut self,
+        cluster: &Cluster,
+        is_selected: impl Fn(ProcessId) -> bool,
+    ) -> Result<(), ClusterError> {
+        let previous = std::mem::replace(&mut self.cluster, cluster.clone());
+        self.processes.retain(|id, _| cluster.get_address(*id).is_ok());
+        self.start_processes(|id| previous.get_address(id).is_err() && is_selected(id))
+    }
+
     /// Sends SIGKILL and waits for the exit. Has no effect on a process that is not running.
     pub fn kill_process(&mut self, id: ProcessId) {
         self.processes.remove(&id);

@@ -64,7 +64,7 @@ pub fn rank_centers(root: &RootState, setup: &NodeSetup, preferred_center: NodeI
     let is_open =
         |center| root.registry.get_current_log(center).and_then(|log| root.get_active_validators(log)).is_some();
     let is_reachable = |center| root.registry.parameters.has_wan || center == setup.node;
-    let mut centers = Vec::from_iter(root.registry.centers.keys().copied());
+    let mut centers = Vec::from_iter(root.registry.list_active_centers());
     centers.retain(|&center| is_open(center) && is_reachable(center));
     centers.sort_by_key(|&center| (center != preferred_center, center != setup.node));
     centers

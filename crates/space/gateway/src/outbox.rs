@@ -277,7 +277,7 @@ impl Outbox {
 /// center's clients see it even if its own gateway is down or compromised.
 fn find_backed_up_center(registry: &Registry, queued: &QueuedEntry) -> Option<NodeId> {
     let center = queued.entry.get_outcome()?.center;
-    let mut centers = registry.centers.keys().copied();
+    let mut centers = registry.list_active_centers();
     let predecessor = centers.clone().rfind(|other| *other < queued.center).or(centers.next_back())?;
     (registry.parameters.has_wan && center == predecessor && center != queued.center).then_some(center)
 }

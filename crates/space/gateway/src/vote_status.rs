@@ -76,7 +76,7 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
         is_fast_path_open: replica.is_fast_path_open(),
         silent_nodes: list_non_voting_satellites(replica, now)
             .into_iter()
-            .chain(registry.centers.keys().copied().filter(is_cut_off))
+            .chain(registry.list_active_centers().filter(is_cut_off))
             .collect(),
     }
 }

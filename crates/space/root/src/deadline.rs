@@ -169,7 +169,7 @@ impl Deadlines {
 
 fn create_topology(plan: &ContactPlan, registry: &Registry) -> Arc<Topology> {
     let satellites = registry.committee.members.iter().map(|member| member.id);
-    Arc::new(Topology::new(plan, satellites, registry.centers.keys().copied(), registry.parameters.has_wan))
+    Arc::new(Topology::new(plan, satellites, registry.list_active_centers(), registry.parameters.has_wan))
 }
 
 /// Samples `measure_leg_ms` over `period`. Returns `u64::MAX` if no sample has a value.

@@ -66,15 +66,19 @@ impl ShareTable {
         self.0.get(&gateway)?.back()
     }
 
-    /// Returns the unverified endorsement of `block` if every gateway of `registry` has sent a share for it.
+    /// Returns the unverified endorsement of `block` if every active gateway of `registry` has sent a share for it.
     pub fn aggregate_shares(
         &self,
         context: &CryptoContext,
         registry: &Registry,
         block: BlockId,
     ) -> Option<Endorsement> {
-        let signatures = registry.centers.keys().map(|&gateway| self.find_signature(gateway, &block));
-        let signature = context.scheme.aggregate_bls(&signatures.collect::<Option<Vec<_>>>()?)?;
+        let signatures = registry.list_active_centers().map(|gateway| self.find_signature(gateway, &block));
+        let mut signatures = signatures.collect::<Option<Vec<_>>>()?;
+        let message = context.compute_message(&EndorsementStatement(block));
+        let retired_shares = registry.sign_for_retired_gateways(&*context.scheme, &message);
+        signatures.extend(retired_shares.into_iter().map(|(_, signature)| signature));
+        let signature = context.scheme.aggregate_bls(&signatures)?;
         Some(Endorsement { block, signature })
     }
 

@@ -96,7 +96,8 @@ impl HeartbeatTable {
                 && heartbeat.time > last_time
                 && heartbeat.silent_proposers.contains(&source)
         });
-        reports.count() > registry.centers.len() - compute_sequencer_quorum(registry.centers.len())
+        let gateway_count = registry.list_active_centers().count();
+        reports.count() > gateway_count.saturating_sub(compute_sequencer_quorum(gateway_count.max(1)))
     }
 }
 
@@ -104,7 +105,7 @@ impl HeartbeatTable {
 pub(crate) fn is_relevant_source(registry: &Registry, view: View, source: Proposer) -> bool {
     match source {
         Proposer::Sequencer => has_sequencer(registry),
-        Proposer::Node(node) if node.is_center() => registry.centers.contains_key(&node),
+        Proposer::Node(node) if node.is_center() => registry.is_center_active(node),
         Proposer::Node(_) => Proposer::list_candidates(registry, view).any(|candidate| candidate == source),
     }
 }

@@ -38,7 +38,7 @@ impl Proposer {
     /// Returns a node of the contact plan that stands for this proposer. The WAN makes all centers equivalent.
     pub(crate) fn get_location(self, registry: &Registry) -> NodeId {
         match self {
-            Self::Sequencer => registry.centers.keys().next().copied().unwrap_or(NodeId::FIRST_CENTER),
+            Self::Sequencer => registry.list_active_centers().next().unwrap_or(NodeId::FIRST_CENTER),
             Self::Node(node) => node,
         }
     }
@@ -90,13 +90,15 @@ impl Authorization {
                 (vec![&registry.get_node_keys(node).ok_or(CertificateError::InvalidSigner)?.bls], signature)
             }
             (Self::Sequencer { signers, signature }, Proposer::Sequencer) => {
-                let gateways: Vec<_> = registry.centers.values().map(|center| &center.gateway.bls).collect();
-                let keys: Vec<_> = signers.select_members(&gateways)?.into_iter().copied().collect();
-                let (signer_count, quorum_size) = (keys.len(), compute_sequencer_quorum(gateways.len()));
-                if signer_count < quorum_size {
-                    return Err(CertificateError::InsufficientSigners { signer_count, quorum_size });
-                }
-                (keys, signature)
+                let centers = Vec::from_iter(registry.centers.values());
+                let signers = signers.select_members(&centers)?;
+                // The first quorum is the one that 10e8ad4 checks. Anyone can sign for a retired gateway, hence the second.
+                check_signer_count(signers.len(), compute_sequencer_quorum(centers.len()))?;
+                check_signer_count(
+                    signers.iter().filter(|center| !center.is_retired()).count(),
+                    compute_sequencer_quorum(registry.list_active_centers().count().max(1)),
+                )?;
+                (signers.iter().map(|center| &center.gateway.bls).collect(), signature)
             }
             _ => return Err(CertificateError::InvalidSigner),
         };

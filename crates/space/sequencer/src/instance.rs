@@ -23,7 +23,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(32);
 const CHECKS_PER_TIMEOUT: u32 = 8;
 const MAX_CHECK_COUNT: u32 = 2 * CHECKS_PER_TIMEOUT;
 
-/// The gateways of a registry, and this gateway's key among them.
+/// The active gateways of a registry, and this gateway's key among them.
 pub(crate) struct Membership {
     pub id: Hash,
     pub context: CryptoContext,
@@ -38,7 +38,8 @@ impl Membership {
         if !(registry.parameters.has_sequencer && registry.parameters.has_wan && own_node.is_center()) {
             return None;
         }
-        let gateways: Vec<_> = registry.centers.iter().map(|(node, center)| (*node, center.gateway.clone())).collect();
+        let gateways: Vec<_> =
+            registry.list_active_centers().map(|node| (node, registry.centers[&node].gateway.clone())).collect();
         Some(Self {
             id: codec::hash_value("orbital/1/sequencer", &gateways),
             context: root.get_context().clone(),
@@ -255,9 +256,11 @@ impl Instance {
 
     fn release_proposal(&mut self, clock: Clock, root: &mut RootReplica) {
         let quorum = self.shares.take_quorum(self.membership.own_node, self.config.get_quorum_size());
-        let Some((proposal, signatures)) = quorum else { return };
+        let Some((proposal, mut signatures)) = quorum else { return };
         let registry = &root.get_tip().state.registry;
-        let Some(authorization) = Authorization::aggregate(&self.membership.context, registry, &signatures) else {
+        let context = &self.membership.context;
+        signatures.extend(registry.sign_for_retired_gateways(&*context.scheme, &proposal.compute_message(context)));
+        let Some(authorization) = Authorization::aggregate(context, registry, &signatures) else {
             return;
         };
         // A block with a justification is empty by design.

@@ -266,15 +266,14 @@ impl Ground {
     }
 
     fn get_current_log(&self, center: NodeId) -> LogId {
-        self.client_heads[&center].state.registry.get_current_log(center).expect("a center is never removed")
+        self.client_heads[&center].state.registry.get_current_log(center).unwrap_or(LogId { center, epoch: 0 })
     }
 
     /// Adds the validators of every epoch that the center's clients have learned of. Returns whether there was one.
     fn add_new_epochs(&mut self, context: &Context, center: NodeId) -> bool {
         let validator_count = self.validators.len();
-        for (epoch, validators) in (0..).zip(self.client_heads[&center].state.registry.centers[&center].epochs.clone())
-        {
-            for number in (0..validators.members.len()).map(ValidatorId::from_index) {
+        for epoch in 0..=self.get_current_log(center).epoch {
+            for number in (1..=orbital_scenario::VALIDATOR_COUNT).map(ValidatorId) {
                 let id = InstanceId { log: LogId { center, epoch }, number, is_twin: false };
                 self.validators.entry(id).or_insert_with(|| Validator::new(context, id, Disk::new()));
             }
@@ -289,6 +288,10 @@ impl Ground {
         }
         let snapshot = update.clone().into_snapshot(known);
         if self.client_verifier.verify_snapshot(&snapshot).is_ok() {
+            if snapshot.state.registry.centers.len() > context.registered_centers.len() {
+                context.registered_centers.extend(snapshot.state.registry.centers.keys());
+                context.schedule_after(0, crate::context::Event::ConditionsChanged);
+            }
             self.client_heads.insert(center, Arc::new(snapshot));
             if self.add_new_epochs(context, center) {
                 self.apply_conditions(context)?;

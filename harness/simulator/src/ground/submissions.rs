@@ -77,6 +77,11 @@ impl Ground {
         branch: Branch,
         item: Item,
     ) -> anyhow::Result<()> {
+        let is_registered = self.client_heads[&center].state.registry.centers.contains_key(&center);
+        if !is_registered && !matches!(item.origin, Origin::Gateway { .. }) {
+            self.failed_items.push((center, item));
+            return Ok(());
+        }
         let log = self.get_current_log(center);
         // Twins that are too few for a fork are attacked with entries on the second branch too, but nobody waits for those.
         let is_possible = self.is_split(log)

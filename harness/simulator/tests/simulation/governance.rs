@@ -193,3 +193,41 @@ fn ignore_operation_signed_with_replaced_governance_keys() {
     assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed]);
     assert_eq!(simulation.get_client_head(CENTERS[0]).state.registry.governance_sequence, 1);
 }
+
+#[test]
+fn log_anchor_and_uplink_at_added_center() {
+    // After hour 17 only the added center has an antenna.
+    let mut scenario = create_scenario(&[(18.0, CENTERS[2], 1)], Vec::new());
+    let is_kept = |contact: &Contact| {
+        contact.start < convert_hours(17.0) || [contact.sender, contact.receiver].contains(&CENTERS[2])
+    };
+    scenario.plan = ContactPlan::new(scenario.plan.get_contacts().iter().copied().filter(is_kept));
+    scenario.actual = scenario.plan.clone();
+    let mut options = SimulationOptions { has_mirrors: true, entries_per_s: 0, ..SimulationOptions::default() };
+    options.exclude_last_center();
+    let mut simulation = Simulation::new(&scenario, &options);
+    let addition = simulation.create_center_addition(CENTERS[2]);
+    apply_operation(&mut simulation, vec![addition]);
+    let report = simulation.finish_without_violation();
+    assert_eq!((list_statuses(&report), report.telemetry_never_final_count), (vec![Executed], 0));
+}
+
+#[test]
+fn close_log_of_retired_center_and_keep_the_fast_path() {
+    let shutdown = create_fault(FaultKind::CenterDown { nodes: vec![CENTERS[1]] }, 16.5, None);
+    let mut simulation = start_simulation(&create_scenario(&[(3.0, CENTERS[0], 1)], vec![shutdown]));
+    let (registry, scheme) = (&simulation.get_keys().genesis.registry, &*simulation.get_keys().context.scheme);
+    let mut actions = registry.create_closing_actions(CENTERS[1]).unwrap();
+    actions.extend(registry.create_retirement_actions(scheme, CENTERS[1]).unwrap());
+    apply_operation(&mut simulation, actions);
+    simulation.run_to_hour(20.0);
+    let entry = simulation.log_note(CENTERS[0], Branch::First, "after the retirement");
+    simulation.run_to_hour(23.0);
+    assert_eq!(simulation.read_status(entry), Some(EntryStatus::RootFinal));
+    let head = simulation.get_client_head(CENTERS[0]);
+    let closing_anchor = head.state.chain.logs[&LogId { center: CENTERS[1], epoch: 0 }].certificate.as_ref().unwrap();
+    assert!(closing_anchor.statement.is_closing);
+    assert_eq!((head.head.header.view.rank, head.head.certificate.as_ref().unwrap().phase), (0, Phase::Fast));
+    assert_eq!(head.state.registry.create_closing_actions(CENTERS[0]), Err(RetirementError::TooFewCenters));
+    simulation.finish_without_violation();
+}

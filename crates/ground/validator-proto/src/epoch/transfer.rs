@@ -104,7 +104,11 @@ impl<Log: EpochLog> TransferStage<Log> {
         let mut sources: Vec<_> =
             config.peers.iter().map(|&number| SourceId { center: config.center, number }).collect();
         for (&center, keys) in &registry.centers {
-            if registry.parameters.has_wan && center != config.center && [center, config.center].contains(&origin) {
+            // Only the earlier mirrors still have the log of a retired center.
+            let may_have_log = center == origin
+                || registry.is_center_retired(origin)
+                || (origin == config.center && !keys.is_retired());
+            if registry.parameters.has_wan && center != config.center && may_have_log {
                 let validator_count = keys.epochs.last().map_or(0, |validators| validators.members.len());
                 sources.extend(
                     (0..validator_count).map(|index| SourceId { center, number: ValidatorId::from_index(index) }),

@@ -110,7 +110,7 @@ impl FleetHealth {
         let passes = collect_passes(now, registry, plan, reports);
         let mut health = Self {
             satellites: registry.committee.members.iter().map(|member| (member.id, NodeHealth::default())).collect(),
-            stations: registry.centers.keys().map(|center| (*center, NodeHealth::default())).collect(),
+            stations: registry.list_active_centers().map(|center| (center, NodeHealth::default())).collect(),
             miss_probability: estimate_miss_probability(&passes),
             passes,
             ..Self::default()
@@ -260,7 +260,7 @@ fn collect_passes(
     }
     passes.retain(|pass, _| {
         let is_member = registry.committee.members.iter().any(|member| member.id == pass.satellite);
-        pass.end >= first_end && is_member && registry.centers.contains_key(&pass.center)
+        pass.end >= first_end && is_member && registry.is_center_active(pass.center)
     });
     passes
 }

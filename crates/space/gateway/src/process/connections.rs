@@ -5,7 +5,7 @@ use crate::WanMessage;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_net::gateway::{GatewayRequest, GatewayResponse, MAX_BLOB_BYTES};
 use orbital_net::{Connection, Frame, FrameSender, FrameWriter};
-use orbital_protocol::{FromGateway, LogId, NodeId, PrincipalId, ValidatorId};
+use orbital_protocol::{LogId, NodeId, PrincipalId, ValidatorId};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -97,8 +97,7 @@ pub async fn serve_validator(
     let budget = network.get_peer_budget(peer_key);
     reader.set_max_frame_bytes(MAX_VALIDATOR_FRAME_BYTES);
     let (link, _guard, dropped) = Link::new(network, writer);
-    let addresses = network.config.validators.iter().map(|peer| (peer.center, peer.number, peer.address));
-    link.try_send_frame(Frame::encode_message(&FromGateway::ValidatorAddresses(addresses.collect())));
+    link.try_send_frame(Frame::encode_message(&network.addresses.borrow().create_announcement()));
     network.send_input(Input::ValidatorConnected { log, validator, link });
     let read_messages = budget.run_metered(async {
         loop {

@@ -3,6 +3,7 @@
 use super::{Input, network::Network};
 use crate::LogRequest;
 use orbital_client::{Client, Session, SessionOptions, Submitter};
+use orbital_config::ValidatorAddress;
 use orbital_protocol::{Ed25519PublicKey, Entry, MAX_SUBMISSION_BYTES, NodeId, SecretKeys, codec};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ const MAX_BATCH_SIZE: usize = 256;
 /// The gateway's ledger client under one of its keys.
 struct Clients {
     key: Ed25519PublicKey,
+    validators: Vec<ValidatorAddress>,
     client: Client,
     submitters: BTreeMap<NodeId, Submitter>,
 }
@@ -49,13 +51,19 @@ impl LedgerWriter {
     }
 
     fn use_submitter<T>(&self, center: NodeId, submit_entries: impl FnOnce(&Submitter) -> T) -> T {
-        let Network { config, genesis, head, .. } = &*self.network;
+        let Network { addresses, genesis, head, .. } = &*self.network;
         let (key, seed) = *self.network.select_key();
         let mut clients = self.clients.lock();
-        clients.take_if(|clients| clients.key != key);
+        let validators = addresses.borrow().validators.clone();
+        clients.take_if(|clients| clients.key != key || clients.validators != validators);
         let Clients { client, submitters, .. } = clients.get_or_insert_with(|| {
-            let session = Session::new(genesis, SessionOptions::new(config.validators.clone(), Vec::new()));
-            Clients { key, client: session.create_client(SecretKeys::from_seed(seed)), submitters: BTreeMap::new() }
+            let session = Session::new(genesis, SessionOptions::new(validators.clone(), Vec::new()));
+            Clients {
+                key,
+                validators,
+                client: session.create_client(SecretKeys::from_seed(seed)),
+                submitters: BTreeMap::new(),
+            }
         });
         let snapshot = head.borrow().clone();
         if snapshot.is_newer_than(&client.get_session().get_head())

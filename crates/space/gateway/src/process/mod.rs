@@ -10,8 +10,8 @@ use anyhow::{Context, ensure};
 use client_registry::ClientRegistryPublisher;
 use connections::{Link, WanFrame};
 use ledger_writer::LedgerWriter;
-use network::Network;
-use orbital_config::{GatewayConfig, UptimeClock};
+use network::{Network, PeerAddresses};
+use orbital_config::{ConfigWatcher, GatewayConfig, UptimeClock};
 use orbital_link::modem::FromModem;
 use orbital_net::gateway::{GatewayRequest, GatewayResponse};
 use orbital_net::{Frame, ProcessingPermit};
@@ -22,6 +22,7 @@ use orbital_relay::driver::{Host, dispatch_packet, read_setup};
 use orbital_relay::{NodeEvent, NodeSetup, Records};
 use orbital_storage::Directory;
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 use tokio::sync::{oneshot, watch};
@@ -74,11 +75,16 @@ impl From<FromModem> for Input {
     }
 }
 
-/// Runs a gateway until its disk fails.
-pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
+/// Runs a gateway until its disk fails, and follows the addresses in its configuration file.
+pub fn run_gateway(config_path: &Path) -> anyhow::Result<()> {
+    let mut watcher = ConfigWatcher::<GatewayConfig>::open(config_path)?;
+    let config = watcher.get_config();
     let mut process = GatewayProcess::open(config, Directory::open(&config.node.data_directory)?, GatewayNode::new)?;
     loop {
         process.run_iteration()?;
+        if let Some(config) = watcher.poll_change() {
+            process.set_addresses(config);
+        }
     }
 }
 
@@ -95,6 +101,7 @@ pub struct GatewayProcess<Node> {
     replies: Vec<(oneshot::Sender<GatewayResponse>, GatewayResponse)>,
     /// The permits of the peers' messages since the last poll, which share its cost.
     permits: Vec<ProcessingPermit>,
+    addresses: watch::Sender<PeerAddresses>,
     ledger_writer: LedgerWriter,
     uptime: UptimeClock,
     _runtime: tokio::runtime::Runtime,
@@ -145,6 +152,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             validators: BTreeMap::new(),
             replies: Vec::new(),
             permits: Vec::new(),
+            addresses: network.addresses.clone(),
             ledger_writer: LedgerWriter::new(network),
             _runtime: runtime,
         })
@@ -174,6 +182,12 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             self.handle_input(self.host.clock.get_time(), input);
         }
         Ok(())
+    }
+
+    fn set_addresses(&mut self, config: &GatewayConfig) {
+        let addresses = PeerAddresses::from_config(config);
+        self.send_validator_messages(vec![ValidatorMessage { center: None, message: addresses.create_announcement() }]);
+        self.addresses.send_replace(addresses);
     }
 
     fn handle_input(&mut self, now: MissionTime, input: Input) {

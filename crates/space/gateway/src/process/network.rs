@@ -2,7 +2,7 @@
 
 use super::{Input, connections};
 use crossbeam_channel::Sender;
-use orbital_config::{GatewayAddress, GatewayConfig, KeySeed};
+use orbital_config::{GatewayAddress, GatewayConfig, KeySeed, ValidatorAddress};
 use orbital_net::{
     Connection, Endpoint, HEAD_PROBE_INTERVAL, PeerKey, ProcessingBudget, RedialBackoff, RemotePeer, Service,
 };
@@ -34,9 +34,30 @@ enum PeerRole {
     HeadProbe,
 }
 
+/// The part of the configuration that can change while the gateway runs.
+#[derive(Clone)]
+pub struct PeerAddresses {
+    pub validators: Vec<ValidatorAddress>,
+    gateways: Vec<GatewayAddress>,
+}
+
+impl PeerAddresses {
+    pub fn from_config(config: &GatewayConfig) -> Self {
+        Self { validators: config.validators.clone(), gateways: config.gateways.clone() }
+    }
+
+    pub fn create_announcement(&self) -> FromGateway {
+        FromGateway::ValidatorAddresses(
+            self.validators.iter().map(|peer| (peer.center, peer.number, peer.address)).collect(),
+        )
+    }
+}
+
 /// The state that all network tasks share.
 pub struct Network {
-    pub config: GatewayConfig,
+    center: NodeId,
+    /// Written by the node's thread.
+    pub addresses: watch::Sender<PeerAddresses>,
     pub genesis: Arc<Genesis>,
     pub head: watch::Receiver<Arc<RootSnapshot>>,
     /// Written by the node's thread.
@@ -66,7 +87,8 @@ impl Network {
         let client_registry = watch::Sender::new(head.borrow().state.registry.clone());
         Ok(Self {
             client_registry,
-            config: config.clone(),
+            center: config.center,
+            addresses: watch::Sender::new(PeerAddresses::from_config(config)),
             genesis,
             head,
             connected_gateways: watch::Sender::default(),
@@ -81,7 +103,7 @@ impl Network {
 
     /// Returns the key that the registry lists for this gateway, or else the last one configured.
     pub fn select_key(&self) -> &(Ed25519PublicKey, KeySeed) {
-        let registered = self.head.borrow().state.registry.get_node_keys(self.config.center).map(|keys| keys.ed25519);
+        let registered = self.head.borrow().state.registry.get_node_keys(self.center).map(|keys| keys.ed25519);
         let keys = self.keys.iter().find(|(key, _)| Some(*key) == registered);
         keys.unwrap_or(&self.keys[self.keys.len() - 1])
     }
@@ -93,7 +115,7 @@ impl Network {
         }
     }
 
-    /// Serves and dials, and starts over whenever the registry selects the gateway's other key.
+    /// Serves and dials, and starts over whenever the registry selects the gateway's other key or an address changes.
     pub async fn run_network(self: Arc<Self>, listener: std::net::TcpListener) {
         loop {
             let (key, seed) = self.select_key();
@@ -106,10 +128,11 @@ impl Network {
                     continue;
                 }
             };
+            let gateways = self.addresses.borrow().gateways.clone();
             // One connection per pair: the lower number dials.
-            let peers = self.config.gateways.iter().filter(|gateway| gateway.center > self.config.center);
+            let peers = gateways.iter().filter(|gateway| gateway.center > self.center);
             let dialers = futures::future::join_all(peers.map(|gateway| self.dial_gateway(&endpoint, gateway)));
-            let others = self.config.gateways.iter().filter(|gateway| gateway.center != self.config.center);
+            let others = gateways.iter().filter(|gateway| gateway.center != self.center);
             let probes = futures::future::join_all(others.map(|gateway| self.probe_gateway(&endpoint, gateway)));
             let (authorizer, handler) = (self.clone(), self.clone());
             let server = endpoint.clone().serve_connections(
@@ -123,6 +146,7 @@ impl Network {
             tokio::select! {
                 _ = futures::future::join3(server, dialers, probes) => {}
                 () = self.wait_until(|| self.select_key().0 != *key) => tracing::info!("switched keys"),
+                () = self.wait_until(|| self.addresses.borrow().gateways != gateways) => {}
             }
         }
     }
@@ -192,11 +216,13 @@ impl Network {
         self.principal_permits.lock().entry(principal).or_insert_with(create_permits).clone()
     }
 
-    /// Evaluates `condition` at each new head and each new revocation.
+    /// Evaluates `condition` at each new head, revocation and address.
     async fn wait_until(&self, condition: impl Fn() -> bool) {
         let (mut head, mut client_registry) = (self.head.clone(), self.client_registry.subscribe());
+        let mut addresses = self.addresses.subscribe();
         while !condition() {
             tokio::select! {
+                _ = addresses.changed() => {}
                 Ok(()) = head.changed() => {}
                 _ = client_registry.changed() => {}
             }
@@ -210,7 +236,7 @@ impl Network {
             || [Service::Wan, Service::Anchoring].into_iter().any(|service| self.identify_peer(key, service).is_ok());
         let peer = match service {
             Service::Wan => centers
-                .find(|(id, center)| center.gateway.ed25519 == *key && **id != self.config.center)
+                .find(|(id, center)| center.gateway.ed25519 == *key && **id != self.center)
                 .map(|(id, _)| PeerRole::Gateway(*id)),
             // Validators of a closed epoch still need heads, and nothing that they send is trusted.
             Service::Anchoring => centers.find_map(|(&center, Center { epochs, .. })| {

@@ -61,7 +61,7 @@ impl Replica {
 
     /// A share may precede its block. This gateway's own share then completes the endorsement.
     pub(super) fn receive_share(&mut self, gateway: NodeId, share: EndorsementShare) -> Verdict {
-        if !self.config.node.is_center() || !self.tree.get_tip().state.registry.centers.contains_key(&gateway) {
+        if !self.config.node.is_center() || !self.tree.get_tip().state.registry.is_center_active(gateway) {
             return Verdict::Ignored;
         }
         let is_new = self.endorsement_shares.insert_share(gateway, share);

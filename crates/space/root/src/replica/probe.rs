@@ -53,10 +53,10 @@ impl Replica {
     fn is_wan_connected(&self) -> bool {
         let is_fresh =
             |source| self.heartbeats.get_time(source).is_some_and(|time| time.0.abs_diff(self.now.0) <= WAN_SILENCE_MS);
-        let centers = &self.get_final_state().registry.centers;
-        let fresh_count = centers.keys().filter(|&&center| is_fresh(Proposer::Node(center))).count();
+        let centers = self.get_final_state().registry.list_active_centers();
+        let fresh_count = centers.clone().filter(|&center| is_fresh(Proposer::Node(center))).count();
         is_fresh(self.get_proposer())
             || is_fresh(Proposer::Sequencer)
-            || fresh_count >= compute_sequencer_quorum(centers.len())
+            || fresh_count >= compute_sequencer_quorum(centers.count().max(1))
     }
 }

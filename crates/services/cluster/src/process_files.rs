@@ -1,0 +1,93 @@
+//! Writes the directory of one process.
+
+use crate::addresses::Addresses;
+use crate::cluster::{
+    ACTUAL_PLAN_FILE, CLOCK_FILE, DATA_DIRECTORY, DICTIONARY_FILE, GENESIS_FILE, KEY_FILE, PLAN_FILE,
+};
+use crate::{Cluster, ClusterError, ProcessId};
+use orbital_config::{
+    ConfigFile, EmulatorConfig, FormatVersion, GatewayConfig, NodeFiles, RadioConfig, SatelliteConfig, ValidatorConfig,
+    write_text,
+};
+use std::fs;
+use std::path::Path;
+
+pub(crate) struct ProcessWriter<'a> {
+    pub cluster: &'a Cluster,
+    pub has_wan: bool,
+    pub has_secret_keys: bool,
+}
+
+impl ProcessWriter<'_> {
+    pub fn write_process(&self, id: ProcessId) -> Result<(), ClusterError> {
+        let data_directory = self.cluster.get_data_directory(id);
+        fs::create_dir_all(&data_directory).map_err(ClusterError::from_io("create", &data_directory))?;
+        let (version, path, root) = (FormatVersion, self.cluster.get_config_path(id), Path::new(".."));
+        let listen = self.cluster.get_address(id)?;
+        let radio = RadioConfig { listen, modem: self.cluster.get_address(ProcessId::Emulator)? };
+        let plan = root.join(PLAN_FILE);
+        let peers = Addresses(self.cluster.manifest.processes.clone()).select_peers(id, self.has_wan);
+        let validators = peers.list_validators();
+        let gateways = peers.list_gateways();
+        let node = create_node_files();
+        match id {
+            ProcessId::Validator { center, number } => {
+                let scrub_bytes_per_s = ValidatorConfig::get_default_scrub_rate();
+                ValidatorConfig {
+                    version,
+                    center,
+                    number,
+                    listen,
+                    scrub_bytes_per_s,
+                    node,
+                    archive: None,
+                    mirror: Default::default(),
+                    validators,
+                    gateways,
+                }
+                .write_file(&path)?;
+            }
+            ProcessId::Gateway(center) => {
+                let dictionary =
+                    self.cluster.directory.join(DICTIONARY_FILE).exists().then(|| root.join(DICTIONARY_FILE));
+                GatewayConfig { version, center, listen, plan, dictionary, node, radio, validators, gateways }
+                    .write_file(&path)?;
+            }
+            ProcessId::Satellite(satellite) => {
+                SatelliteConfig { version, satellite, plan, node, radio, forwarding: None, counter: None }
+                    .write_file(&path)?;
+                let config = SatelliteConfig::read_file(&path)?;
+                // A file stands in for the counter's medium, except in a fleet whose nodes hold their own keys.
+                if self.has_secret_keys {
+                    write_text(&config.get_counter().path, "")?;
+                }
+                let result = orbital_satellite::provision_satellite(&config).map_err(std::io::Error::other);
+                result.map_err(ClusterError::from_io("provision", &data_directory))?;
+            }
+            ProcessId::Emulator => EmulatorConfig {
+                version,
+                listen,
+                clock: root.join(CLOCK_FILE),
+                plan: root.join(ACTUAL_PLAN_FILE),
+                data_directory: DATA_DIRECTORY.into(),
+                seed: 0,
+                link: Default::default(),
+                radios: peers.list_radios(),
+            }
+            .write_file(&path)?,
+        }
+        Ok(())
+    }
+}
+
+fn create_node_files() -> NodeFiles {
+    NodeFiles {
+        genesis: Path::new("..").join(GENESIS_FILE),
+        key: KEY_FILE.into(),
+        data_directory: DATA_DIRECTORY.into(),
+        clock: Path::new("..").join(CLOCK_FILE),
+        clock_offset_ms: 0,
+        next_key: None,
+        log_directory: NodeFiles::get_default_log_directory(),
+    }
+}
