@@ -167,6 +167,7 @@ impl<P: Payload> BlockStore<P> {
     /// Makes the block of `certificate` the committed block. Its held ancestors become retained blocks.
     pub fn commit_block(&mut self, certificate: Certificate) {
         let tip = certificate.vote.block;
+        assert!(tip.height > self.get_committed_height(), "{tip:?} would replace a committed block");
         let mut chain: Vec<_> = self.iterate_ancestry(tip).collect();
         if chain.pop() != Some(self.committed.vote.block) {
             self.retained_blocks.clear();

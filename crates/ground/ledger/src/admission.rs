@@ -150,6 +150,8 @@ impl<ReplyAddress> Admission<ReplyAddress> {
 
     /// Records that the log of `size` entries holds `submission` at `placement`.
     pub fn mark_committed(&mut self, now: Duration, submission: &SharedSubmission, placement: Placement, size: u64) {
+        let end_index = placement.first_index + submission.get_entry_count();
+        assert!(end_index <= size, "a receipt of size {size} would not cover end_index {end_index}");
         let Some(waiters) = self.clients.get_mut(&submission.get_client()) else { return };
         for mut waiter in waiters.uncommitted.remove(&submission.get_sequence()).into_iter().flatten() {
             if let Some(released_at) = waiter.released_at.take() {

@@ -42,7 +42,10 @@ impl BlockPacer {
 
     /// No timer is needed: the votes of the blocks in flight cause the next call.
     pub fn is_block_due(&self, now: Duration, is_parent_certified: bool) -> bool {
-        let fastest = self.round_trips.iter().min().filter(|_| self.round_trips.len() >= MIN_SAMPLE_COUNT);
+        if self.round_trips.len() < MIN_SAMPLE_COUNT {
+            return false;
+        }
+        let fastest = self.round_trips.iter().min();
         let Some(&round_trip) = fastest.filter(|round_trip| **round_trip >= MIN_NETWORK_ROUND_TRIP) else {
             return false;
         };

@@ -141,6 +141,8 @@ impl<P: Payload> Replica<P> {
             && let Some(state) = self.syncs.pending.pop_front()
         {
             self.syncs.completed_id.0 += 1;
+            assert!(state.view.view >= self.syncs.durable.view.view, "the durable view decreases");
+            assert!(state.lock.get_rank() >= self.syncs.durable.lock.get_rank(), "the durable lock decreases");
             self.syncs.durable = state;
             // Each lock gets its vote. Replicas that voted only for their newest one might never match.
             self.cast_commit_vote();
@@ -180,6 +182,8 @@ impl<P: Payload> Replica<P> {
             && let Ok(chain) = self.store.get_chain(certificate.vote.block)
         {
             for (id, block) in chain.iter().zip(self.store.clone_blocks(&chain)) {
+                let sync_id = self.store.get_block(id).and_then(|pending| pending.sync_id);
+                assert!(sync_id.is_some_and(|sync_id| sync_id <= completed_id), "{id:?} commits before its sync");
                 self.effects.push_back(Effect::Commit { id: *id, block });
             }
             self.finish_commit(certificate);

@@ -205,7 +205,7 @@ impl<P: Payload> Replica<P> {
 
     /// Sets the arrival time of the oldest uncommitted work.
     ///
-    /// Under overload, pass no time before the commit of the latest full block: a queue is not censorship.
+    /// An application that judges that age itself passes `now`, and calls [`Self::set_leader_slow`].
     pub fn set_pending_since(&mut self, now: Duration, pending_since: Option<Duration>) {
         self.handle_input(now, |replica| replica.pacemaker.set_pending_since(pending_since));
     }

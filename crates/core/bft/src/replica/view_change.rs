@@ -56,6 +56,12 @@ impl<P: Payload> Replica<P> {
 
     /// Enters the view of a verified certificate. The report follows when the view is durable.
     pub(super) fn enter_view(&mut self, certificate: ViewCertificate) {
+        assert!(
+            certificate.view > self.get_view(),
+            "view {} does not follow view {}",
+            certificate.view,
+            self.get_view()
+        );
         let was_leader_absent = self.get_leader().is_none() || self.is_leader_disconnected();
         self.pacemaker.handle_view_entry(self.now, !was_leader_absent && !self.recovery.is_incomplete());
         self.failed_view_count = self.failed_view_count.saturating_add(1);

@@ -59,6 +59,12 @@ impl<P: Payload> Replica<P> {
     /// Signs a vote in the current view and counts it.
     fn sign_vote(&mut self, phase: Phase, block: BlockId) -> (Vote, Signature) {
         let vote = Vote { phase, view: self.get_view(), block };
+        assert!(self.is_view_durable(), "{vote:?} precedes the sync of its view");
+        assert!(!self.recovery.is_incomplete(), "{vote:?} precedes the end of recovery");
+        if phase == Phase::Commit {
+            let lock = self.syncs.durable.lock.vote;
+            assert!(lock.view == vote.view && lock.block == block, "{vote:?} is not for the durable lock {lock:?}");
+        }
         let signature = self.keys.0.sign_statement(&Statement::Vote { instance: self.config.instance, vote });
         if self.store.is_buffered(block.height) {
             self.count_vote(self.config.own_index, vote, signature);
@@ -151,7 +157,8 @@ impl<P: Payload> Replica<P> {
             .filter(|certificate| self.is_in_pipeline(certificate.vote.block.height));
         let earlier_certificates = self
             .iterate_peers()
-            .filter_map(|(member, peer)| peer.lock.as_ref().filter(|_| self.may_adopt_lock(member)))
+            .filter(|(member, _)| self.may_adopt_lock(*member))
+            .filter_map(|(_, peer)| peer.lock.as_ref())
             .filter(|certificate| certificate.vote.view < self.get_view());
         let Some((certificate, chain)): Option<(Certificate, _)> = current_certificates
             .chain(earlier_certificates)
@@ -202,8 +209,10 @@ impl<P: Payload> Replica<P> {
             return false;
         }
         let id = self.safety.lock.vote.block;
-        let is_safe = self.store.get_chain(id).is_ok_and(|chain| self.is_safe_chain(&chain));
-        let Some(pending) = self.store.get_block(&id).filter(|_| is_safe) else { return false };
+        if !self.store.get_chain(id).is_ok_and(|chain| self.is_safe_chain(&chain)) {
+            return false;
+        }
+        let Some(pending) = self.store.get_block(&id) else { return false };
         self.send_proposal(id, pending.block.clone());
         true
     }
@@ -213,7 +222,8 @@ impl<P: Payload> Replica<P> {
             self.broadcast_report(ReportKind::Update);
         }
         self.store.insert_block(id, block.clone());
-        self.view_state.proposals.insert(id.height, id);
+        let previous = self.view_state.proposals.insert(id.height, id);
+        assert!(previous.is_none(), "{id:?} is the second proposal of its height and view, after {previous:?}");
         self.view_state.last_prepare_vote = Some(id);
         let (vote, signature) = self.sign_vote(Phase::Prepare, id);
         self.effects.push_back(Effect::Broadcast(Message::Proposal { view: vote.view, block, signature }));
@@ -225,9 +235,9 @@ impl<P: Payload> Replica<P> {
         let votes: Vec<_> = self.view_state.tally.get_votes(self.config.own_index).collect();
         for (phase, id, signature) in votes.into_iter().filter(|(_, id, _)| id.height > committed_height) {
             let is_proposal = self.is_leader() && phase == Phase::Prepare && id.height > proposal_height;
-            let message = match self.store.get_block(&id).filter(|_| is_proposal) {
-                Some(pending) => Message::Proposal { view, block: pending.block.clone(), signature },
-                None => Message::Vote { vote: Vote { phase, view, block: id }, signature },
+            let message = match self.store.get_block(&id) {
+                Some(pending) if is_proposal => Message::Proposal { view, block: pending.block.clone(), signature },
+                _ => Message::Vote { vote: Vote { phase, view, block: id }, signature },
             };
             self.send_message(recipient, message);
         }

@@ -73,7 +73,8 @@ impl Archiver {
         }
         let (last_record_offset, end_offset) = self.locate_last_record(&anchor)?;
         // The root has ruled against the tail's branch. To a log that merely lags behind the tail, other bytes are damage.
-        if let Some(tail) = self.tail.as_ref().filter(|_| self.uploaded_offset < end_offset)
+        if self.uploaded_offset < end_offset
+            && let Some(tail) = &self.tail
             && (matches!(state.status, EpochStatus::Forked { .. })
                 || tail.receipt.checkpoint.size <= self.reader.get_size())
             && self.has_other_bytes(self.uploaded_offset..end_offset.min(tail.end_offset))?

@@ -226,6 +226,10 @@ impl EntryLog {
             return Err(StorageError::IndexOutOfRange { index: fork_index, size: self.get_size() });
         }
         let state = self.compute_state_before(fork_index.saturating_sub(1))?;
+        assert!(
+            state.position.get_size() <= fork_index,
+            "the new branch would keep the entry at fork_index {fork_index}"
+        );
         let durable = &mut *self.shared.durable.lock();
         self.shared.sync_active_branch(durable)?;
         let mut manifest = durable.manifest.clone();
@@ -265,6 +269,11 @@ impl EntryLog {
 
     fn publish_increment(&self, increment: &Increment, batch: &PreparedBatch, marker: &[u8]) -> AppendedBatch {
         let position = &self.state.position;
+        let published_size = self.branch.tip.read().position.get_size();
+        assert!(
+            batch.0.first().is_none_or(|record| record.first_index == published_size),
+            "the batch does not start at published_size {published_size}"
+        );
         self.branch.publish_increment(increment, position, marker);
         let first_indexes = batch.0.iter().map(|record| record.first_index).collect();
         let control_leaves = batch.0.iter().flat_map(|record| record.control_leaves.iter().cloned()).collect();

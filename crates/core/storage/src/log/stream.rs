@@ -176,6 +176,11 @@ impl Stream {
             let segment_end = (start + 1).next_multiple_of(self.layout.segment_bytes);
             let end = end_offset.min(start + MAX_WRITE_BYTES).min(segment_end);
             let mut pages = self.tail.read().copy_bytes(&(start..end));
+            assert_eq!(
+                pages.len() as u64,
+                end - start,
+                "the write at offset {start} would replace stored bytes with zeros"
+            );
             pages.resize(pages.len().next_multiple_of(PAGE_BYTES), 0);
             let file = self.open_dirty_file(&mut dirty_files, self.get_file_name(start.max(own_offset)))?;
             file.write_at(start % self.layout.segment_bytes, &pages)?;

@@ -72,6 +72,11 @@ impl SharedLog {
             let record = manifest.branches.last_mut().expect("a manifest has at least one branch");
             {
                 let tip = durable.active_branch.tip.read();
+                let durable_size = record.state.position.get_size();
+                assert!(
+                    tip.position.get_size() >= durable_size,
+                    "a sync would shrink the branch below durable_size {durable_size}"
+                );
                 (record.state, record.marker) = (tip.copy_state(), tip.marker.clone());
             }
             if manifest == durable.manifest {

@@ -67,7 +67,7 @@ fn decode_frame(salt: u64, bytes: &[u8], offset: usize) -> Option<Frame<'_>> {
     let (header, rest) = bytes[offset..].split_at_checked(HEADER_BYTES)?;
     let header = Header::try_from_slice(strip_checksum(header, salt)?).ok()?;
     let end_offset = (offset + HEADER_BYTES + header.payload_bytes as usize).next_multiple_of(PAGE_BYTES);
-    let payload = rest.get(..header.payload_bytes as usize).filter(|_| end_offset <= bytes.len());
+    let payload = if end_offset <= bytes.len() { rest.get(..header.payload_bytes as usize) } else { None };
     let payload = payload.filter(|payload| compute_checksum(salt, payload) == header.payload_checksum);
     Some(Frame {
         frame_number: header.frame_number,

@@ -128,6 +128,7 @@ impl Wal {
             self.switch_slot()?;
         }
         self.write_frame(true)?;
+        assert_eq!(self.durable_record_number, self.next_record_number, "a commit leaves records unwritten");
         self.pending.clear();
         Ok(())
     }
@@ -161,6 +162,11 @@ impl Wal {
             Some(slot_index) => slot_index,
             None => self.add_slot()?,
         };
+        let end_record_number = self.slots[self.slot_index].end_record_number;
+        assert!(
+            end_record_number <= self.durable_released_before,
+            "the file to overwrite holds unreleased records below {end_record_number}"
+        );
         self.write_offset = 0;
         Ok(())
     }

@@ -13,7 +13,7 @@ const MAX_SHARE_DELAY: Duration = Duration::from_millis(5);
 
 impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     pub(super) fn publish_share(&mut self, size: u64, root: Hash, waiting_validators: ValidatorMask) {
-        let share = self.shares.sign_checkpoint(size, root);
+        let share = self.sign_checkpoint(size, root);
         self.handle_share(self.own_id, share);
         let own_id = self.own_id;
         for peer in (0..self.validator_count).map(ValidatorId::from_index).filter(|peer| *peer != own_id) {
@@ -24,6 +24,11 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
                 self.send_shares_at.get_or_insert(self.now + MAX_SHARE_DELAY);
             }
         }
+    }
+
+    fn sign_checkpoint(&self, size: u64, root: Hash) -> Share {
+        assert!(size <= self.durable_size, "size {size} exceeds durable_size {}", self.durable_size);
+        self.shares.sign_checkpoint(size, root)
     }
 
     /// A share that leaves together with a vote costs neither side a system call or a wake-up.
@@ -60,7 +65,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         if (1..=self.durable_size).contains(&size)
             && let Ok(root) = compute_root(self.log.get_view(), size)
         {
-            self.send_message(sender, Message::Share(self.shares.sign_checkpoint(size, root)));
+            self.send_message(sender, Message::Share(self.sign_checkpoint(size, root)));
         }
         if let Some(receipt) = self.receipt.as_deref().filter(|receipt| receipt.checkpoint.size >= size) {
             self.send_message(sender, Message::Receipt(receipt.clone()));
@@ -108,6 +113,11 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     }
 
     fn adopt_receipt(&mut self, receipt: Receipt) {
+        assert!(
+            receipt.checkpoint.size > self.get_certified_size(),
+            "{:?} does not advance the receipt",
+            receipt.checkpoint
+        );
         self.shares.remove_shares_up_to(receipt.checkpoint.size);
         self.request_shares_at = None;
         self.effects.push_back(Effect::Certified(Arc::clone(self.receipt.insert(Arc::new(receipt)))));

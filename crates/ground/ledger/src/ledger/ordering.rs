@@ -184,6 +184,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             return Err(LedgerError::DivergentBlock { height: id.height, size });
         }
         let appended = self.log.append_batch(batch.time, submissions)?;
+        assert!(appended.size <= id.position, "size {} exceeds the committed block {id:?}", appended.size);
         self.admission.window.record_block(batch.get_weight(), batch.waiting_validators);
         for submission in submissions {
             self.admission.mark_committed(
