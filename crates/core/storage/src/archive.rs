@@ -145,7 +145,8 @@ impl LogArchive {
 
     fn read_value<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>, StorageError> {
         let Some(bytes) = self.read_object(name, None)? else { return Ok(None) };
-        let (path, body) = (self.get_path(name), strip_checksum(&bytes, 0));
+        let path = self.get_path(name);
+        let body = strip_checksum(&bytes, 0);
         if let Some(&version) = body.and_then(<[u8]>::first).filter(|version| **version != FORMAT_VERSION) {
             return Err(StorageError::UnsupportedVersion { path, version });
         }
@@ -162,7 +163,8 @@ impl LogArchive {
     /// Writes only the parts that differ, and keeps their other bytes.
     pub(crate) fn overwrite_record_bytes(&self, offset: u64, mut bytes: &[u8]) -> Result<(), StorageError> {
         for (part_number, part) in split_by_part(offset..offset + bytes.len() as u64) {
-            let (name, part) = (get_part_name(part_number), part.start as usize..part.end as usize);
+            let name = get_part_name(part_number);
+            let part = part.start as usize..part.end as usize;
             let mut content = self.read_object(&name, None)?.unwrap_or_default();
             let replacement = bytes.split_off(..part.len()).expect("the parts cover bytes");
             if content.get(part.clone()) != Some(replacement) {

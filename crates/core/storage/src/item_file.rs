@@ -80,7 +80,8 @@ impl ItemFile {
         }
         items.file.sync_data()?;
         self.directory.rename_file(&items.name, &self.name)?;
-        (self.file, self.end_offset) = (items.file, items.end_offset);
+        self.file = items.file;
+        self.end_offset = items.end_offset;
         Ok(())
     }
 

@@ -90,7 +90,8 @@ impl ObjectStore for BlockingStore {
     }
 
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
-        let (store, path) = (self.store.clone(), Path::from(name));
+        let store = self.store.clone();
+        let path = Path::from(name);
         run_request(async move {
             match (store.get_opts(&path, GetOptions::new().with_range(range.clone())).await, range) {
                 (Ok(object), _) => Ok(Some(object.bytes().await?.into())),
@@ -108,7 +109,8 @@ impl ObjectStore for BlockingStore {
     }
 
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
-        let (store, path) = (self.store.clone(), Path::from(name));
+        let store = self.store.clone();
+        let path = Path::from(name);
         run_request(async move { store.put(&path, bytes.into()).await.map(drop) })
     }
 }

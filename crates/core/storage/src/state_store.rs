@@ -48,7 +48,8 @@ impl StateCopies {
         let candidates = self.copies.iter().chain([&majority]);
         let newest = candidates.filter_map(|copy| Some((decode_copy(copy)?, copy))).max_by_key(|(value, _)| value.0);
         let Some(((generation, payload), copy)) = newest else { return StoredState::Corrupt };
-        let (payload, copy) = (payload.to_vec(), copy.clone());
+        let payload = payload.to_vec();
+        let copy = copy.clone();
         let repaired_copy_count = self.copies.iter().filter(|other| **other != copy).count();
         self.generation = generation;
         self.copies.fill(copy);

@@ -210,7 +210,8 @@ impl<ReplyAddress> Admission<ReplyAddress> {
         rejection: &Rejection,
         unverified: &mut FairQueue,
     ) -> bool {
-        let (client, sequence) = (submission.get_client(), submission.get_sequence());
+        let client = submission.get_client();
+        let sequence = submission.get_sequence();
         let Some(waiters) = self.clients.get_mut(&client).and_then(|waiters| waiters.uncommitted.get_mut(&sequence))
         else {
             return false;

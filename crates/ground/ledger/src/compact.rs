@@ -96,13 +96,15 @@ impl CompactProposal {
             true => SubmissionRun::create_reference(run),
             false => SubmissionRun::Inline(run.clone()),
         };
-        let (id, runs) = (block.compute_id(), contents.iter().map(create_run).collect());
+        let id = block.compute_id();
+        let runs = contents.iter().map(create_run).collect();
         Some((Self { view, id, signature, parent: block.parent, time, waiting_validators, runs }, contents))
     }
 
     /// Returns whether the runs exceed the limits of a block, as far as they are resolved.
     pub(crate) fn is_oversized(&self) -> bool {
-        let (mut submission_count, mut weight) = (0, 0);
+        let mut submission_count = 0;
+        let mut weight = 0;
         for run in &self.runs {
             match run {
                 SubmissionRun::Inline(submissions) => {

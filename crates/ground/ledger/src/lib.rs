@@ -29,6 +29,7 @@ mod pacing;
 mod processing;
 mod progress;
 mod receipts;
+mod rejection;
 mod tip;
 mod verification;
 mod window;
@@ -41,6 +42,7 @@ pub use ledger::{Ledger, LedgerError, LedgerStatus, compute_consensus_instance};
 pub use log::{AppendedBatch, LedgerLog, Preparation};
 pub use message::{Message, Share};
 pub use orbital_bft::{Mode, SyncId};
+pub use rejection::{BlockRejection, RejectedBlocks};
 pub use verification::{VerificationJob, VerificationResult};
 
 /// A record of the write-ahead log.

@@ -112,7 +112,9 @@ impl ClientQueue {
                 break;
             }
             relayed_weight += get_relayed_weight(item);
-            (item.is_watched, item.ready_at, self.watched_end) = (true, now, sequence + 1);
+            item.is_watched = true;
+            item.ready_at = now;
+            self.watched_end = sequence + 1;
             unsent.push((item.submission.clone(), item.origin));
         }
     }
@@ -201,7 +203,8 @@ impl Mempool {
         submission: SharedSubmission,
         next_sequence: u64,
     ) {
-        let (client, sequence) = (submission.get_client(), submission.get_sequence());
+        let client = submission.get_client();
+        let sequence = submission.get_sequence();
         if sequence < next_sequence || self.get_submission(client, sequence).is_some() {
             return;
         }
@@ -362,7 +365,10 @@ impl Mempool {
         let queues = self.queues.range(first_client..).chain(self.queues.range(..first_client));
         let mut turns: VecDeque<_> =
             queues.map(|(client, queue)| queue.list_ready(get_next_sequence(*client))).collect();
-        let (mut selected, mut weight, mut inline_weight, mut next_client) = (Vec::new(), 0, 0, None);
+        let mut selected = Vec::new();
+        let mut weight = 0;
+        let mut inline_weight = 0;
+        let mut next_client = None;
         'turns: while let Some(mut items) = turns.pop_front() {
             let turn_end = weight + TURN_WEIGHT;
             while weight < turn_end {

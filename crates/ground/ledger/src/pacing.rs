@@ -59,7 +59,8 @@ mod tests {
 
     #[test]
     fn keep_one_block_in_flight_while_any_recent_round_was_fast() {
-        let (mut pacer, mut now) = (BlockPacer::default(), Duration::ZERO);
+        let mut pacer = BlockPacer::default();
+        let mut now = Duration::ZERO;
         for height in 0..=MAX_SAMPLE_COUNT as u64 {
             assert!(!pacer.is_block_due(now, true), "height is {height}");
             pacer.record_proposal(now, height, 1);

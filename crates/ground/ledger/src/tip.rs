@@ -1,6 +1,6 @@
 //! The state after an uncommitted block, and the rules that a child of that block must follow.
 
-use crate::{Batch, LedgerLog, SharedSubmission, batch::MAX_BATCH_WEIGHT};
+use crate::{Batch, BlockRejection, LedgerLog, SharedSubmission, batch::MAX_BATCH_WEIGHT, compact::list_runs};
 use orbital_bft::{Block, BlockId};
 use orbital_protocol::{MissionTime, PrincipalId, StreamPosition};
 use std::{collections::HashMap, sync::Arc};
@@ -43,10 +43,22 @@ impl Tip {
         }
     }
 
-    /// Returns whether each submission in `run`, which is of one client, can follow the one before it.
-    fn has_intact_streams(&self, log: &impl LedgerLog, run: &[SharedSubmission]) -> bool {
-        run[0].get_stream().can_follow(self.get_next_position(log, run[0].get_client()).stream)
-            && run.windows(2).all(|pair| pair[1].get_stream().can_follow(pair[0].get_stream()))
+    /// Checks that each submission in `run`, which is of one client, follows the one before it.
+    fn check_run(&self, log: &impl LedgerLog, run: &[SharedSubmission]) -> Result<(), BlockRejection> {
+        let client = run[0].get_client();
+        let mut expected = self.get_next_position(log, client);
+        for submission in run {
+            let sequence = submission.get_sequence();
+            if sequence != expected.sequence {
+                return Err(BlockRejection::WrongSequence { client, sequence, expected_sequence: expected.sequence });
+            }
+            if !submission.get_stream().can_follow(expected.stream) {
+                return Err(BlockRejection::BrokenStream { client, sequence });
+            }
+            // Only an invalid ancestor leads to `u64::MAX`, and consensus ignores the verdict on its children.
+            expected = StreamPosition { sequence: sequence.saturating_add(1), stream: submission.get_stream() };
+        }
+        Ok(())
     }
 
     pub fn is_closed(&self, log: &impl LedgerLog) -> bool {
@@ -59,23 +71,29 @@ impl Tip {
     }
 
     /// Checks every rule that is the same on all validators. Keys and clocks are not.
-    pub fn is_valid_child(&self, log: &impl LedgerLog, child: &Block<Batch>) -> bool {
+    pub fn check_child(&self, log: &impl LedgerLog, child: &Block<Batch>) -> Result<(), BlockRejection> {
         let batch = &child.payload;
+        if self.is_closed(log) {
+            return Err(BlockRejection::LogClosed);
+        }
+        if batch.submissions.is_empty() {
+            return Err(BlockRejection::Empty);
+        }
+        if batch.get_weight() > MAX_BATCH_WEIGHT {
+            return Err(BlockRejection::Oversized);
+        }
         // Sorting by client makes each client's leaves adjacent, so that one proof covers them.
-        let has_consecutive_sequences =
-            batch.submissions.chunk_by(|left, right| left.get_client() == right.get_client()).all(|run| {
-                let first_sequence = self.get_next_sequence(log, run[0].get_client());
-                // An invalid ancestor can set `first_sequence` to `u64::MAX`.
-                run.iter()
-                    .zip(0..)
-                    .all(|(item, offset)| first_sequence.checked_add(offset) == Some(item.get_sequence()))
-                    && self.has_intact_streams(log, run)
-            });
-        has_consecutive_sequences
-            && batch.submissions.is_sorted_by_key(|submission| submission.get_client())
-            && (1..=MAX_BATCH_WEIGHT).contains(&batch.get_weight())
-            && batch.time >= self.time
-            && child.position == self.compute_position(log, batch)
-            && !self.is_closed(log)
+        if !batch.submissions.is_sorted_by_key(SharedSubmission::get_client) {
+            return Err(BlockRejection::UnsortedClients);
+        }
+        list_runs(&batch.submissions).try_for_each(|run| self.check_run(log, run))?;
+        if batch.time < self.time {
+            return Err(BlockRejection::TimeBeforeParent { time: batch.time, parent_time: self.time });
+        }
+        let expected_position = self.compute_position(log, batch);
+        if child.position != expected_position {
+            return Err(BlockRejection::WrongPosition { position: child.position, expected_position });
+        }
+        Ok(())
     }
 }

@@ -47,7 +47,9 @@ impl FairQueue {
 
     /// Returns submissions of about `max_weight` with their origins, or `None` if nothing waits.
     pub fn take_submissions(&mut self, max_weight: usize) -> Option<(Vec<Origin>, Vec<SharedSubmission>)> {
-        let (mut origins, mut submissions, mut weight) = (Vec::new(), Vec::new(), 0);
+        let mut origins = Vec::new();
+        let mut submissions = Vec::new();
+        let mut weight = 0;
         while weight < max_weight
             && let Some(key) = self.turns.pop_front()
         {
@@ -127,7 +129,8 @@ pub(crate) fn split_by_weight(
 ) -> impl Iterator<Item = Vec<SharedSubmission>> {
     let mut submissions = submissions.into_iter();
     std::iter::from_fn(move || {
-        let (mut group, mut group_weight) = (Vec::new(), 0);
+        let mut group = Vec::new();
+        let mut group_weight = 0;
         while group_weight < weight
             && let Some(submission) = submissions.next()
         {

@@ -101,7 +101,12 @@ impl SendWindow {
 
     pub fn record_release(&mut self, now: Duration, weight: usize) {
         if self.weight >= self.max_weight {
-            (self.weight, self.counted_since, self.max_weight) = (0, now, (self.max_weight / 4).max(MIN_WEIGHT));
+            self.weight = 0;
+            self.counted_since = now;
+            // Without a queue the leader is the cause, and the backlog needs the window once it has been replaced.
+            if self.round_time * ALLOWED_ROUND_COUNT > self.min_target {
+                self.max_weight = (self.max_weight / 4).max(MIN_WEIGHT);
+            }
             self.expiry_count = (self.expiry_count + 1).min(MAX_BACKOFF_EXPONENT);
         }
         self.weight += weight;

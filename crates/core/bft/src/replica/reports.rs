@@ -82,7 +82,8 @@ impl<P: Payload> Replica<P> {
     }
 
     pub(super) fn request_report(&mut self, member: MemberIndex) {
-        let (now, interval) = (self.now, self.get_reply_interval());
+        let now = self.now;
+        let interval = self.get_reply_interval();
         if self.get_peer(member).report_requests.try_acquire(now, interval) {
             self.send_report(member, ReportKind::Request);
         }
@@ -104,7 +105,9 @@ impl<P: Payload> Replica<P> {
     pub(super) fn handle_report(&mut self, sender: MemberIndex, report: Report) {
         let Report { kind, nonce, recipient_nonce, view, complaint, lock, committed, pruned_height, proposal_height } =
             report;
-        let (sender_view, lock_rank, committed_height) = (view.view, lock.get_rank(), committed.vote.block.height);
+        let sender_view = view.view;
+        let lock_rank = lock.get_rank();
+        let committed_height = committed.vote.block.height;
         if sender_view > self.get_view() {
             if !view.verify_quorum(&self.config, &*self.keys.0) {
                 return;
@@ -137,7 +140,8 @@ impl<P: Payload> Replica<P> {
             ReportKind::FetchEnd => self.finish_fetch(sender),
             ReportKind::Request => {
                 self.send_report(sender, ReportKind::Update);
-                let (now, interval) = (self.now, self.get_reply_interval());
+                let now = self.now;
+                let interval = self.get_reply_interval();
                 if self.get_peer(sender).retransmissions.try_acquire(now, interval) {
                     self.retransmit_votes(sender, committed_height, if is_current { proposal_height } else { 0 });
                 }
@@ -177,7 +181,8 @@ impl<P: Payload> Replica<P> {
         if vote.phase == Phase::Commit && !self.handle_commit_certificate(&certificate) {
             return false;
         }
-        let (rank, own_lock) = (certificate.get_rank(), &self.safety.lock);
+        let rank = certificate.get_rank();
+        let own_lock = &self.safety.lock;
         let known_rank = self.peers[usize::from(sender)].lock.as_ref().map(Certificate::get_rank);
         if rank < own_lock.get_rank() || Some(rank) <= known_rank {
             return true;

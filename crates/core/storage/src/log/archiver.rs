@@ -130,7 +130,8 @@ impl Archiver {
         syncer: &LogSyncer,
         retained_bytes: u64,
     ) -> Result<ArchiveProgress, StorageError> {
-        let (shared, branch) = (&syncer.0, &self.reader.branch);
+        let shared = &syncer.0;
+        let branch = &self.reader.branch;
         let Some(head) = &self.head else { return Ok(ArchiveProgress::Finished) };
         let manifest = shared.durable.lock().manifest.clone();
         let durable = &manifest.get_active_branch().state;
@@ -191,7 +192,8 @@ impl Archiver {
 
     /// Uploads the first part of `range`, if the checksums of its records hold. Returns the offset after it.
     fn upload_part(&self, range: Range<u64>) -> Result<u64, StorageError> {
-        let (branch, part) = (&self.reader.branch, limit_to_first_part(range));
+        let branch = &self.reader.branch;
+        let part = limit_to_first_part(range);
         // Checksums cover whole records, so the read starts at a known record boundary and ends after the part.
         let snapshot = branch.search_snapshots(|state| state.position.get_length(StreamKind::Records) <= part.start)?;
         let start = snapshot.position.get_length(StreamKind::Records);

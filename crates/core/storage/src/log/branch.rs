@@ -38,7 +38,8 @@ impl Branch {
         options: &LogOptions,
         cold_records: &Arc<ColdPrefix>,
     ) -> Result<Self, StorageError> {
-        let (format, record) = (manifest.format, &manifest.branches[branch_number]);
+        let format = manifest.format;
+        let record = &manifest.branches[branch_number];
         let open_stream = |kind: StreamKind| {
             let extents = manifest.branches[..=branch_number].iter().zip(0..).map(|(branch, branch_number)| Extent {
                 branch_number,
@@ -49,7 +50,9 @@ impl Branch {
                 StreamKind::Records => (Caching::Direct, options.recent_record_bytes, cold_records.clone()),
                 _ => (Caching::Buffered, 0, Arc::default()),
             };
-            let (name, segment_bytes, extents) = (kind.get_name(), format.segment_bytes, extents.collect());
+            let name = kind.get_name();
+            let segment_bytes = format.segment_bytes;
+            let extents = extents.collect();
             let layout = StreamLayout { cold_prefix, name, caching, segment_bytes, retained_bytes, extents };
             Stream::open(directory, layout, record.state.position.get_length(kind))
         };
@@ -71,7 +74,8 @@ impl Branch {
     /// The tip advances last, so that a reader never sees a size whose bytes are missing.
     pub fn publish_increment(&self, increment: &Increment, position: &Position, marker: &[u8]) {
         self.streams.iter().zip(&increment.streams).for_each(|(stream, bytes)| stream.append_bytes(bytes));
-        let (position, marker) = (position.clone(), marker.to_vec());
+        let position = position.clone();
+        let marker = marker.to_vec();
         self.tip.write().apply_increment(increment, position, marker);
     }
 

@@ -194,7 +194,8 @@ impl LogState {
         for range in &record.ranges {
             let free_count = GROUP_LEAF_COUNT - frontier.get_end() % GROUP_LEAF_COUNT;
             if free_count == GROUP_LEAF_COUNT {
-                (*group_start_offset, *page_start_offset) = (record_offset, record_offset);
+                *group_start_offset = record_offset;
+                *page_start_offset = record_offset;
             }
             if range.get_leaf_count() as u64 == free_count {
                 let location = Location::from_range(*group_start_offset..lengths[StreamKind::Records as usize]);

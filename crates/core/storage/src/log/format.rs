@@ -108,7 +108,8 @@ pub fn read_record_size(bytes: &[u8]) -> Option<usize> {
 /// Decodes consecutive records that start at stream offset `offset`, up to the first incomplete or corrupt one.
 /// Returns them and the number of bytes that they occupy.
 pub fn decode_records(bytes: &[u8], offset: u64) -> (Vec<LogRecord>, usize) {
-    let (mut records, mut decoded_bytes) = (Vec::new(), 0);
+    let mut records = Vec::new();
+    let mut decoded_bytes = 0;
     let decode_record = |start: usize| {
         let item = bytes[start..].get(..read_record_size(&bytes[start..])?)?;
         let (_, record): (u32, LogRecord) = decode_item(item, offset + start as u64)?;

@@ -242,7 +242,9 @@ impl EntryLog {
             open_branches(&self.shared.directory, &manifest, &self.options, &self.branch.cold_records)?;
         self.shared.guard_write(|| durable.write_manifest(manifest))?;
         durable.active_branch = branch.clone();
-        (self.branch, self.state, self.orphaned_branches) = (branch, state, orphaned_branches);
+        self.branch = branch;
+        self.state = state;
+        self.orphaned_branches = orphaned_branches;
         Ok(())
     }
 

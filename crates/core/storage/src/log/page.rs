@@ -111,7 +111,8 @@ impl Branch {
 
     fn narrow_to_marks(&self, location: &mut PageLocation, index: u64) -> Result<(), StorageError> {
         let later_marks = self.search_items(StreamKind::Marks, MARK_ITEM_BYTES, |mark: &Mark| mark.index <= index)?;
-        let (group_start, group_end) = (location.preceding.get_start(), location.end_index);
+        let group_start = location.preceding.get_start();
+        let group_end = location.end_index;
         for offset in
             (later_marks.start.saturating_sub(1)..later_marks.end).take(2).map(|number| number * MARK_ITEM_BYTES)
         {
@@ -123,9 +124,11 @@ impl Branch {
                 return Err(self.report_corruption(StreamKind::Marks, offset));
             }
             if mark.index <= index {
-                (location.record_range.start, location.preceding) = (mark.record_offset, mark.get_range());
+                location.record_range.start = mark.record_offset;
+                location.preceding = mark.get_range();
             } else {
-                (location.record_range.end, location.end_index) = (mark.record_offset, mark.index);
+                location.record_range.end = mark.record_offset;
+                location.end_index = mark.index;
                 location.expected = Some(mark.get_range());
             }
         }

@@ -56,11 +56,14 @@ impl PreparedRecord {
             |(_, position)| Some((first_index + u64::from(position), submission.create_leaf(time, position)?));
         let control_leaves = control_positions.filter_map(create_leaf).collect();
         let leaf_hashes: Vec<Hash> = submission.hash_leaves(time).collect();
-        let (mut remaining, mut index, mut ranges) = (&leaf_hashes[..], first_index, Vec::new());
+        let mut remaining = &leaf_hashes[..];
+        let mut index = first_index;
+        let mut ranges = Vec::new();
         while !remaining.is_empty() {
             let leaf_count = remaining.len().min((GROUP_LEAF_COUNT - index % GROUP_LEAF_COUNT) as usize);
             ranges.push(HashedRange::new(index, &remaining[..leaf_count]));
-            (remaining, index) = (&remaining[leaf_count..], index + leaf_count as u64);
+            remaining = &remaining[leaf_count..];
+            index += leaf_count as u64;
         }
         let entry_count = entries.len();
         Self {

@@ -56,7 +56,8 @@ impl LogSyncer {
     /// Creates a scrubber whose first pass skips `start_fraction` (0 to 1) of the log.
     pub fn create_scrubber(&self, start_fraction: f64) -> Scrubber {
         let durable = self.0.durable.lock();
-        let (branch, branch_number) = (durable.active_branch.clone(), durable.manifest.branches.len() - 1);
+        let branch = durable.active_branch.clone();
+        let branch_number = durable.manifest.branches.len() - 1;
         let snapshot_count = durable.manifest.get_active_branch().state.position.get_snapshot_count();
         let span_count = (snapshot_count as f64 * start_fraction) as u64;
         Scrubber { shared: self.0.clone(), branch, branch_number, span_count, pass_count: 0 }
@@ -133,7 +134,8 @@ impl Scrubber {
     fn rewrite_span(&self, span: &Span, increment: &Increment) -> Result<bool, StorageError> {
         let mut was_damaged = false;
         for (kind, expected) in StreamKind::ALL.into_iter().zip(&increment.streams) {
-            let (stream, range) = (self.branch.get_stream(kind), span.get_range(kind));
+            let stream = self.branch.get_stream(kind);
+            let range = span.get_range(kind);
             if stream.holds_bytes(range.start, expected)? {
                 continue;
             }

@@ -77,7 +77,8 @@ impl SharedLog {
                     tip.position.get_size() >= durable_size,
                     "a sync would shrink the branch below durable_size {durable_size}"
                 );
-                (record.state, record.marker) = (tip.copy_state(), tip.marker.clone());
+                record.state = tip.copy_state();
+                record.marker = tip.marker.clone();
             }
             if manifest == durable.manifest {
                 return Ok(());

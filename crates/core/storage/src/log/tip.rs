@@ -38,7 +38,8 @@ impl Tip {
     }
 
     pub fn apply_increment(&mut self, increment: &Increment, position: Position, marker: Vec<u8>) {
-        (self.position, self.marker) = (position, marker);
+        self.position = position;
+        self.marker = marker;
         for (level, (recent, added)) in self.recent_nodes.iter_mut().zip(&increment.nodes).enumerate() {
             let capacity = (self.recent_leaf_count >> level).max(MIN_RECENT_NODE_COUNT);
             let added = &added[added.len().saturating_sub(capacity)..];

@@ -38,7 +38,8 @@ pub(super) fn encode_frame(
     released_before: u64,
     payload: &[u8],
 ) -> Vec<u8> {
-    let (payload_bytes, payload_checksum) = (payload.len() as u32, compute_checksum(salt, payload));
+    let payload_bytes = payload.len() as u32;
+    let payload_checksum = compute_checksum(salt, payload);
     let header = Header { frame_number, first_record_number, released_before, payload_bytes, payload_checksum };
     let frame_bytes = (HEADER_BYTES + payload.len()).next_multiple_of(PAGE_BYTES);
     let mut frame = Vec::with_capacity(frame_bytes);

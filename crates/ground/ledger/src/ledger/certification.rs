@@ -101,7 +101,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             self.admission.reply_certified(receipt);
         }
         let Some(share) = self.shares.get_newest_own_share() else {
-            (self.request_shares_at, self.certify_at) = (None, None);
+            self.request_shares_at = None;
+            self.certify_at = None;
             return;
         };
         let retry_at = self.now + self.replica.get_status().timeout;

@@ -24,7 +24,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     /// reachable. The driver has authenticated the caller as the submission's client, whose share of the queue it takes.
     pub fn handle_submission(&mut self, address: ReplyAddress, submission: SharedSubmission) {
         self.has_new_input = true;
-        let (client, sequence) = (submission.get_client(), submission.get_sequence());
+        let client = submission.get_client();
+        let sequence = submission.get_sequence();
         let next_sequence = self.log.get_next_sequence(client);
         if let Err(rejection) = self.check_admission(&submission, next_sequence) {
             return self.admission.replies.push_back(Reply {
@@ -54,7 +55,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
 
     /// Makes the checks that cost nothing, so that a refusal under overload costs no signature verification.
     fn check_admission(&self, submission: &SharedSubmission, next_sequence: u64) -> Result<(), Rejection> {
-        let (client, sequence) = (submission.get_client(), submission.get_sequence());
+        let client = submission.get_client();
+        let sequence = submission.get_sequence();
         let missing_sequence = self.mempool.get_missing_sequence(client).unwrap_or(next_sequence);
         let expected_sequence = self.admission.skip_waiting(client, missing_sequence);
         if submission.submission.log != self.log_id {
@@ -82,7 +84,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     ) {
         let origin = Origin { peer: Some(sender), is_disseminated };
         for submission in submissions {
-            let (client, sequence) = (submission.get_client(), submission.get_sequence());
+            let client = submission.get_client();
+            let sequence = submission.get_sequence();
             if self.mempool.get_submission(client, sequence).is_some() {
                 if !is_disseminated {
                     self.mempool.request_forwarding(client, sequence);
@@ -95,7 +98,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     }
 
     fn has_peer_capacity(&self, peer: ValidatorId, submission: &SharedSubmission) -> bool {
-        let (verified, unverified) = (self.mempool.get_peer_weights(), &self.unverified_weights);
+        let verified = self.mempool.get_peer_weights();
+        let unverified = &self.unverified_weights;
         let peer_weight = verified.get_weight(peer) + unverified.get_weight(peer) + submission.get_weight();
         // An honest peer sends its own clients' submissions, and relays a few of others.
         let max_weight = self.limits.max_waiting_weight + 4 * MAX_BATCH_WEIGHT;
@@ -118,7 +122,9 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     }
 
     pub(super) fn start_job(&mut self, purpose: Purpose, submissions: Vec<SharedSubmission>) {
-        let (log, context, registry) = (self.log_id, self.context.clone(), self.registry.clone());
+        let log = self.log_id;
+        let context = self.context.clone();
+        let registry = self.registry.clone();
         self.effects.push_back(Effect::Verify(VerificationJob {
             log,
             context,
@@ -182,7 +188,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     }
 
     fn insert_verified(&mut self, origin: Origin, submission: SharedSubmission) {
-        let (client, sequence) = (submission.get_client(), submission.get_sequence());
+        let client = submission.get_client();
+        let sequence = submission.get_sequence();
         let next_sequence = self.log.get_next_sequence(client);
         if sequence >= next_sequence && self.mempool.get_submission(client, sequence).is_none() {
             self.reject_displaced(client, sequence + 1, submission.get_stream());

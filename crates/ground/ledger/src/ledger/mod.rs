@@ -8,8 +8,8 @@ mod supervision;
 mod transfer;
 
 use crate::{
-    Batch, Effect, LedgerConfig, LedgerLog, Limits, Message, Mode, Rejection, Share, SharedSubmission, SyncId,
-    VerificationResult, WalRecord,
+    Batch, Effect, LedgerConfig, LedgerLog, Limits, Message, Mode, RejectedBlocks, Rejection, Share, SharedSubmission,
+    SyncId, VerificationResult, WalRecord,
     admission::Admission,
     mempool::{Mempool, PeerWeights},
     processing::ProcessingTimer,
@@ -114,6 +114,7 @@ pub struct Ledger<Log, ReplyAddress> {
     /// The state after the block that was last proposed or validated.
     tip: Option<Tip>,
     block_jobs: BTreeMap<BlockId, ordering::BlockJobs>,
+    rejected_blocks: RejectedBlocks,
     pacer: crate::pacing::BlockPacer,
     /// When this validator learned that the root has replaced its set.
     closing_since: Option<Duration>,
@@ -186,6 +187,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             processing: ProcessingTimer::default(),
             tip: None,
             block_jobs: BTreeMap::new(),
+            rejected_blocks: RejectedBlocks::default(),
             pacer: Default::default(),
             closing_since: None,
             deferred_closing: None,
@@ -204,7 +206,9 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
 
     /// Sets both clocks. `now` is monotonic wall time since any fixed origin.
     pub fn set_time(&mut self, now: Duration, mission_time: MissionTime) {
-        (self.now, self.mission_time, self.has_new_input) = (now, mission_time, true);
+        self.now = now;
+        self.mission_time = mission_time;
+        self.has_new_input = true;
     }
 
     /// Adopts a newer root-final registry, and drops the pending submissions of clients whose key or roles changed.
@@ -266,7 +270,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         match job.purpose {
             Purpose::Admission(origins) => self.admit_verified(&job.registry, origins, job.submissions, verdicts),
             Purpose::Append(_) => {}
-            Purpose::Block(block) => self.finish_block_job(block, verdicts.iter().all(Result::is_ok)),
+            Purpose::Block(block) => self.finish_block_job(block, verdicts),
         }
         self.drain_replica();
     }
@@ -322,6 +326,10 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             size: self.get_size(),
             is_closed: self.is_closed(),
         }
+    }
+
+    pub fn get_rejected_blocks(&self) -> &RejectedBlocks {
+        &self.rejected_blocks
     }
 
     pub fn get_own_id(&self) -> ValidatorId {

@@ -1,8 +1,8 @@
 //! Proposes, validates and applies blocks.
 
-use super::{Ledger, LedgerError};
+use super::{Ledger, LedgerError, LedgerStatus};
 use crate::{
-    AppendedBatch, Batch, Effect, LedgerLog, Placement, Rejection, SharedSubmission, ValidatorMask,
+    AppendedBatch, Batch, BlockRejection, Effect, LedgerLog, Placement, Rejection, SharedSubmission, ValidatorMask,
     batch::LOADED_BATCH_WEIGHT,
     compact::list_runs,
     tip::Tip,
@@ -118,18 +118,47 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         (block.position >= self.get_size()).then(|| cached.unwrap_or_else(|| Tip::build(&self.log, block, ancestors)))
     }
 
+    /// Returns the state before `block`, if everything in it but the submissions' keys and roles is valid.
+    fn check_block(&mut self, block: &Block<Batch>, ancestors: &[Arc<Block<Batch>>]) -> Result<Tip, BlockRejection> {
+        let tip = self.take_tip(block.parent, ancestors);
+        let tip = tip.ok_or(BlockRejection::StaleParent { parent_position: block.parent.position })?;
+        tip.check_child(&self.log, block)?;
+        let time = block.payload.time;
+        let tolerance_ms = self.limits.max_clock_difference_ms;
+        // After a clock has stepped back, the parent's time stays valid.
+        if time > tip.time.max(self.mission_time.add_ms(tolerance_ms)) || time.add_ms(tolerance_ms) < self.mission_time
+        {
+            return Err(BlockRejection::ClockDifference { time, local_time: self.mission_time });
+        }
+        Ok(tip)
+    }
+
+    /// Only the first rejection in a view is a warning, because a faulty leader can send any number of blocks.
+    pub(super) fn record_rejection(&mut self, height: u64, reason: BlockRejection) {
+        self.rejected_blocks.count += 1;
+        let rejected_count = self.rejected_blocks.count;
+        let LedgerStatus { view, leader, .. } = self.get_status();
+        if self.rejected_blocks.last_view == view {
+            tracing::debug!(view, ?leader, height, rejected_count, %reason, "rejected a block");
+        } else {
+            tracing::warn!(view, ?leader, height, rejected_count, %reason, "rejected a block");
+        }
+        self.rejected_blocks.last_view = view;
+        self.rejected_blocks.last_reason = Some(reason);
+    }
+
+    fn finish_validation(&mut self, id: BlockId, verdict: Result<(), BlockRejection>) {
+        self.replica.handle_validated(self.now, id, verdict.is_ok());
+        if let Err(reason) = verdict {
+            self.record_rejection(id.height, reason);
+        }
+    }
+
     fn validate_block(&mut self, id: BlockId, block: &Block<Batch>, ancestors: &[Arc<Block<Batch>>]) {
         let batch = &block.payload;
-        let tolerance_ms = self.limits.max_clock_difference_ms;
-        let mission_time = self.mission_time;
-        // After a clock has stepped back, the parent's time stays valid.
-        let is_timely = |tip: &Tip| {
-            batch.time <= tip.time.max(mission_time.add_ms(tolerance_ms))
-                && batch.time.add_ms(tolerance_ms) >= mission_time
-        };
-        let tip = self.take_tip(block.parent, ancestors);
-        let Some(mut tip) = tip.filter(|tip| tip.is_valid_child(&self.log, block) && is_timely(tip)) else {
-            return self.replica.handle_validated(self.now, id, false);
+        let mut tip = match self.check_block(block, ancestors) {
+            Ok(tip) => tip,
+            Err(reason) => return self.finish_validation(id, Err(reason)),
         };
         tip.apply_batch(id, batch);
         self.tip = Some(tip);
@@ -144,25 +173,29 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         let unverified = batch.submissions.iter().filter(|item| !is_closing && !self.mempool.contains_submission(item));
         let parts: Vec<_> = split_by_weight(unverified.cloned(), JOB_WEIGHT).collect();
         if parts.is_empty() {
-            self.replica.handle_validated(self.now, id, true);
+            self.finish_validation(id, Ok(()));
         } else {
             self.block_jobs.entry(id).or_default().unfinished_count += parts.len();
             parts.into_iter().for_each(|part| self.start_job(Purpose::Block(id), part));
         }
     }
 
-    pub(super) fn finish_block_job(&mut self, block: BlockId, is_valid: bool) {
+    pub(super) fn finish_block_job(&mut self, block: BlockId, verdicts: Vec<Result<(), Rejection>>) {
         let Some(jobs) = self.block_jobs.get_mut(&block) else { return };
         jobs.unfinished_count -= 1;
-        jobs.has_failure |= !is_valid;
+        if let Some(rejection) = verdicts.into_iter().find_map(Result::err) {
+            jobs.rejection = Some(BlockRejection::InvalidSubmission(rejection));
+        }
         if jobs.unfinished_count == 0 {
-            self.replica.handle_validated(self.now, block, !jobs.has_failure);
+            let verdict = jobs.rejection.take().map_or(Ok(()), Err);
             self.block_jobs.remove(&block);
+            self.finish_validation(block, verdict);
         }
     }
 
     fn apply_block(&mut self, id: BlockId, block: &Block<Batch>) -> Result<(), LedgerError> {
-        let (batch, size) = (&block.payload, self.get_size());
+        let batch = &block.payload;
+        let size = self.get_size();
         if id.position <= size {
             return Ok(());
         }
@@ -224,5 +257,5 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
 #[derive(Default)]
 pub(super) struct BlockJobs {
     unfinished_count: usize,
-    has_failure: bool,
+    rejection: Option<BlockRejection>,
 }

@@ -2,8 +2,8 @@
 
 use super::Ledger;
 use crate::{
-    Batch, CompactProposal, LedgerLog, Message, SharedSubmission, SubmissionRun, ValidatorMask, compact::ResolveError,
-    progress::CHECK_INTERVAL,
+    Batch, BlockRejection, CompactProposal, LedgerLog, Message, SharedSubmission, SubmissionRun, ValidatorMask,
+    compact::ResolveError, progress::CHECK_INTERVAL,
 };
 use orbital_bft::{BUFFERED_HEIGHT_COUNT, BlockId, Message as ConsensusMessage, Phase, Vote};
 use orbital_protocol::{ValidatorId, compute_quorum_size};
@@ -84,7 +84,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             return self.replica.handle_message(self.now, sender.0 - 1, vote);
         }
         if proposal.is_oversized() {
-            return tracing::debug!(%sender, height = id.height, "ignored a compact proposal above the limits of a block");
+            return self.record_rejection(id.height, BlockRejection::Oversized);
         }
         let arrived_at = *self.proposal_times.entry(id.height).or_insert(self.now);
         // Until then, the runs may still be on their way from their origins.
@@ -122,7 +122,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
                 self.send_message(leader, Message::RunRequest { block: partial.proposal.id, run_indexes });
             }
             if partial.proposal.is_oversized() {
-                tracing::debug!(%leader, height, "ignored a compact proposal above the limits of a block");
+                self.record_rejection(height, BlockRejection::Oversized);
             } else if partial.proposal.runs.iter().any(SubmissionRun::is_reference) {
                 if is_overdue {
                     partial.request_at = None;
@@ -169,11 +169,14 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     }
 
     pub(super) fn handle_runs(&mut self, sender: ValidatorId, block: BlockId, runs: Vec<(u16, Vec<SharedSubmission>)>) {
+        if self.get_status().leader != Some(sender) {
+            return;
+        }
         let Some(partial) = self.partial_proposals.get_mut(&block.height) else { return };
         for (index, submissions) in runs {
             let Some(run) = partial.proposal.runs.get_mut(usize::from(index)) else { continue };
-            if let Err(error) = run.resolve_reference(submissions) {
-                tracing::debug!(%sender, height = block.height, index, ?error, "ignored a run");
+            if run.resolve_reference(submissions).is_err() {
+                return self.record_rejection(block.height, BlockRejection::RunMismatch);
             }
         }
     }

@@ -67,7 +67,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             Ok(None) => return,
             Err(error) => return self.record_failure(Err(error.into())),
         };
-        (transfer.progress_at, self.has_new_input) = (self.now, true);
+        transfer.progress_at = self.now;
+        self.has_new_input = true;
         transfer.unsynced_bytes += codec::get_encoded_size(&records);
         for client in self.mempool.list_clients().chain(self.admission.list_clients()).collect::<Vec<_>>() {
             let next_sequence = self.log.get_next_sequence(client);
@@ -97,7 +98,9 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         };
         let unsynced_bytes = self.transfer.take_if(is_stalled).map_or(0, |transfer| transfer.unsynced_bytes);
         if self.transfer.is_none() {
-            let (shares, request_shares_at, progress_at) = (BTreeMap::new(), Some(self.now), self.now);
+            let shares = BTreeMap::new();
+            let request_shares_at = Some(self.now);
+            let progress_at = self.now;
             self.transfer = Some(Transfer {
                 certificate,
                 target_root: None,
@@ -113,8 +116,10 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
 
     pub(super) fn advance_transfer(&mut self) {
         let Some(mut transfer) = self.transfer.take() else { return };
-        let (first_index, target_size) = (self.get_size(), transfer.get_target_size());
-        let (committed, target) = (self.replica.get_status().committed, transfer.certificate.vote.block);
+        let first_index = self.get_size();
+        let target_size = transfer.get_target_size();
+        let committed = self.replica.get_status().committed;
+        let target = transfer.certificate.vote.block;
         // Every block adds entries, so such a target is on another branch. A jump to it would append that branch's
         // blocks to this one. The validator keeps running, so that a conflicting receipt can still reach it.
         if target.height > committed.height && target.position <= committed.position {

@@ -132,6 +132,31 @@ fn refuse_block_with_wrong_position_or_time() {
 }
 
 #[test]
+fn count_rejected_block_with_its_reason() {
+    let assert_reason = |change_block: fn(&mut Block<Batch>), expected: BlockRejection| {
+        let mut network = Network::start(1);
+        change_proposals(&mut network, change_block);
+        network.submit_and_run(ValidatorId(2), network.create_submission(CLIENTS[0], 0, 8));
+        let expected = RejectedBlocks { count: 1, last_view: 1, last_reason: Some(expected) };
+        assert_eq!(*network.ledgers[&ValidatorId(3)].get_rejected_blocks(), expected);
+    };
+    assert_reason(|block| block.position += 1, BlockRejection::WrongPosition { position: 2, expected_position: 1 });
+    assert_reason(|block| block.payload.submissions.clear(), BlockRejection::Empty);
+    assert_reason(
+        |block| block.payload.submissions.extend_from_within(..),
+        BlockRejection::WrongSequence { client: CLIENTS[0], sequence: 0, expected_sequence: 1 },
+    );
+    assert_reason(
+        |block| {
+            let mut forged = SignedSubmission::clone(&block.payload.submissions[0]);
+            forged.signature.0[0] ^= 1;
+            block.payload.submissions[0] = SharedSubmission::new(forged);
+        },
+        BlockRejection::InvalidSubmission(Rejection::InvalidSignature),
+    );
+}
+
+#[test]
 fn replace_leader_that_censors_one_client_while_serving_others() {
     let mut network = Network::start(2);
     network.filter = Box::new(|_, recipient, message| match message {

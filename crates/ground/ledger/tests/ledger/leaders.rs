@@ -304,6 +304,11 @@ fn replace_leader_that_delays_one_client_and_fills_its_blocks() {
 }
 
 #[test]
+fn drain_backlog_of_censored_client_right_after_replacement() {
+    assert_replaced(Strategy { submission_delay_ms: NEVER_MS, has_single_victim: true, ..Strategy::default() });
+}
+
+#[test]
 fn replace_delaying_leader_that_inflates_round_times() {
     assert_replaced(Strategy {
         submission_delay_ms: 120,
@@ -341,6 +346,8 @@ fn keep_latency_beside_leader_with_lossy_link() {
 #[test]
 fn keep_latency_and_honest_leader_under_random_strategies() {
     let seed_count = std::env::var("ORBITAL_SEED_COUNT").map_or(4, |count| count.parse().unwrap());
+    let first_seed = std::env::var("ORBITAL_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let seeds = first_seed..first_seed + seed_count;
     let has_failed = |seed: &u64| {
         let random = &mut ChaCha8Rng::seed_from_u64(*seed);
         let period_ms = random.random_range(40..800);
@@ -359,5 +366,5 @@ fn keep_latency_and_honest_leader_under_random_strategies() {
         let measurement = measure_strategy(*seed, strategy, random.random_range(1..=5));
         measurement.p99_ms > MAX_P99_MS || measurement.view > FIRST_HONEST_VIEW
     };
-    assert_eq!(Vec::from_iter((0..seed_count).filter(has_failed)), [0; 0]);
+    assert_eq!(Vec::from_iter(seeds.filter(has_failed)), [0; 0]);
 }
