@@ -248,6 +248,12 @@ impl CommandOrder {
         self.compute_cancelled_id().or_else(|| self.compute_confirmed_id())
     }
 
+    /// Returns whether an outcome of `kind` ends the delivery of this order. A gate signs [`OutcomeKind::Cancelled`] for
+    /// an identifier whose order it has not seen, and that must not void a cancellation.
+    pub fn is_ended_by(&self, kind: OutcomeKind) -> bool {
+        kind.is_terminal() && !(kind == OutcomeKind::Cancelled && matches!(self.action, CommandAction::Cancel { .. }))
+    }
+
     /// Returns whether the order needs an operator and a different approver under `registry`.
     pub fn needs_two_signers(&self, registry: &Registry) -> bool {
         self.extensions.needs_approver || registry.hazard_table.classify_action(&self.action) == CommandClass::Hazardous

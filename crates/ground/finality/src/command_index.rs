@@ -142,7 +142,9 @@ impl CommandIndex {
     pub(crate) fn has_terminal_outcome(&self, order: &CommandOrder) -> io::Result<bool> {
         let is_terminal = |(slot, _): (Slot, u64)| match slot.kind {
             SlotKind::Outcome(kind, Some(status)) => {
-                kind.is_terminal() && status != KeyStatus::Replaced as u8 && slot.owner == u32::from(order.satellite.0)
+                order.is_ended_by(kind)
+                    && status != KeyStatus::Replaced as u8
+                    && slot.owner == u32::from(order.satellite.0)
             }
             _ => false,
         };

@@ -57,6 +57,8 @@ struct OpenCommand {
     /// `None` while its signatures do not authorize it, or it is expired.
     class: Option<CommandClass>,
     is_expired: bool,
+    /// See [`CommandOrder::is_ended_by`].
+    is_cancellable: bool,
     released: Option<EntryStatus>,
 }
 
@@ -116,7 +118,9 @@ impl CommandTracker {
                 for (_, index) in Vec::from_iter(self.indexes_by_id.range((id, 0)..=(id, u64::MAX)).copied()) {
                     // Another satellite's word must not stop the delivery.
                     if kind.is_terminal()
-                        && self.open.get(&index).is_some_and(|open| open.satellite == satellite)
+                        && self.open.get(&index).is_some_and(|open| {
+                            open.satellite == satellite && (open.is_cancellable || kind != OutcomeKind::Cancelled)
+                        })
                         && entry.verify_satellite_signature(verifier).is_ok_and(|status| status != KeyStatus::Replaced)
                     {
                         self.remove_command(index);
@@ -188,7 +192,11 @@ impl CommandTracker {
         }
         self.shares.entry(author).or_default().set_class(index, class);
         self.indexes_by_id.insert((id, index));
-        self.open.insert(index, OpenCommand { id, author, satellite, delivery_end, class, is_expired, released: None });
+        let is_cancellable = command.order.is_ended_by(OutcomeKind::Cancelled);
+        self.open.insert(
+            index,
+            OpenCommand { id, author, satellite, delivery_end, class, is_expired, is_cancellable, released: None },
+        );
     }
 
     fn await_release(&mut self, index: u64) {

@@ -65,7 +65,7 @@ pub trait FlightSoftware {
         Ok(None)
     }
 
-    /// Durably adds 1 to the counter. It is called once per start and about three times per command.
+    /// Durably adds 1 to the counter. It is called twice per start and about three times per command.
     /// After an error the node exits.
     fn increment_counter(&mut self) -> std::io::Result<()> {
         Err(std::io::Error::other("read_counter returned a value, but increment_counter is not implemented"))

@@ -326,3 +326,27 @@ fn cancel_burn_although_copy_without_authority_is_first_at_every_node() {
         assert_eq!(fleet.ground.list_outcomes(TARGET, cancellation.compute_id()).last(), Some(&Executed), "{case}");
     }
 }
+
+#[test]
+fn cancel_burn_although_its_owner_has_cancelled_the_cancellation() {
+    let mut fleet = VirtualFleet::start();
+    let mut order = create_timed_burn(&mut fleet, 20 * HOUR_MS, None);
+    order.extensions.owner = Some(BOTH_OPERATORS[0]);
+    let burn = submit_until_accepted(&mut fleet, &order);
+    let cancellation = order.create_cancellation([1; 16]);
+    let bundle = fleet.log_order(&cancellation.create_cancellation([2; 16]), &BOTH_OPERATORS[..1]);
+    fleet.ground.release_bundle(bundle);
+    fleet.wait_for_outcome(TARGET, cancellation.compute_id(), Cancelled);
+    let bundle = fleet.log_order(&cancellation, &BOTH_OPERATORS[1..]);
+    fleet.ground.release_bundle(bundle);
+    fleet.wait_for_outcome(TARGET, burn, Cancelled);
+}
+
+#[test]
+fn end_software_load_whose_image_no_gateway_has() {
+    let mut fleet = VirtualFleet::start();
+    let action = CommandAction::SoftwareLoad { image: BlobId::from_bytes(b"lost image").unwrap() };
+    let order = CommandOrder { action, not_after: MissionTime(12 * HOUR_MS), ..fleet.create_order(TARGET, BURN_APID) };
+    let load = submit_until_accepted(&mut fleet, &order);
+    fleet.wait_for_outcome(TARGET, load, Expired);
+}

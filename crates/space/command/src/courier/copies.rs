@@ -49,7 +49,10 @@ impl Courier {
     pub(super) fn find_copy_kind(&self, command: CommandId, signed: &SignedCommand) -> Option<OutcomeKind> {
         let store = self.get_store(signed.order.satellite)?;
         let kind = store.find_kind(command)?;
-        if kind.is_terminal() || !signed.order.action.is_control() {
+        if kind.is_terminal() {
+            return signed.order.is_ended_by(kind).then_some(kind);
+        }
+        if !signed.order.action.is_control() {
             return Some(kind);
         }
         let mut copies =

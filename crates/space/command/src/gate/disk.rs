@@ -3,7 +3,8 @@
 //! A state with changed records is written with the counter's next value. Then the counter is incremented, and only
 //! then does the change take effect. A disk that is one ahead of the counter is therefore current, and so is the disk
 //! before it. Such a write could return later, when another state has its value. Each boot therefore spends one value on
-//! a first write that has no effects. See `journal/gate-counter.md`.
+//! a first write that has no effects, and writes its state again with a value that no other has.
+//! See `journal/gate-counter.md`.
 
 use super::GateState;
 use orbital_protocol::MissionTime;

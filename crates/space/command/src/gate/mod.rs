@@ -60,6 +60,16 @@ pub struct GateConfig {
     pub clock_speed: f64,
 }
 
+impl std::fmt::Debug for GateConfig {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("GateConfig")
+            .field("satellite", &self.satellite)
+            .field("boot", &self.boot)
+            .finish_non_exhaustive()
+    }
+}
+
 /// What the rest of the satellite knows when the gate decides.
 pub struct GateInputs<'a> {
     /// The newest final state.
@@ -91,7 +101,7 @@ enum Hold {
 
 /// The caller must complete the result of [`Gate::take_write`], with its increment of the counter, before it sends an
 /// outcome or dispatches a request.
-#[derive(Clone)]
+#[derive(Debug, Clone)]
 pub struct Gate {
     config: GateConfig,
     state: GateState,
@@ -168,9 +178,13 @@ impl Gate {
 
     /// Returns whether [`Self::handle_bundle`] could admit `bundle`, which holds `command`.
     pub fn is_new_bundle(&self, command: &CommandId, bundle: &Arc<CommandBundle>) -> bool {
-        self.state.records.get(command).is_none_or(|record| {
-            record.category == Category::Control && record.get_pending_bundle().is_some_and(|known| known != bundle)
-        })
+        let Ok(SignedCommand { order, .. }) = bundle.get_command() else { return false };
+        match self.state.get_stage(command) {
+            None => true,
+            Some(Stage::Pending { bundle: known, .. }) => order.action.is_control() && known != bundle,
+            Some(Stage::Started) => false,
+            Some(Stage::Finished { kind, .. }) => !order.is_ended_by(*kind),
+        }
     }
 
     fn has_record(&self, command: &CommandId) -> bool {
@@ -368,19 +382,24 @@ impl Gate {
     /// Returns the state if a write is due, or if `is_forced`.
     pub fn take_write(&mut self, is_forced: bool) -> Option<GateWrite> {
         let is_first_write = std::mem::take(&mut self.is_first_write_due);
-        let needs_next_value = std::mem::take(&mut self.has_changed_records) || is_first_write;
+        let needs_next_value = self.has_changed_records || is_first_write;
+        // The records that this boot found may come from an interrupted write, so they count as a change too.
+        self.has_changed_records = is_first_write;
         let is_counter_increment_due = needs_next_value && self.counter.is_some();
         self.counter = self.counter.map(|counter| counter + u64::from(needs_next_value));
         // An old disk stays old until the time of this boot is known.
         let completeness_time = self.get_completeness_time();
         let disk_counter = completeness_time.and(self.counter);
         let now = self.clock.get_time();
-        if !(needs_next_value || is_forced || now >= self.write_time || disk_counter != self.state.counter) {
+        let written_at = self.clock.get_undisputed_time().unwrap_or(self.state.written_at);
+        let has_learned_time = disk_counter != self.state.counter
+            || !(self.state.written_at..=self.state.written_at.add_ms(TIME_WRITE_INTERVAL_MS)).contains(&written_at);
+        if !(needs_next_value || is_forced || has_learned_time || now >= self.write_time) {
             return None;
         }
         self.state.counter = disk_counter;
         self.state.complete_after = completeness_time.unwrap_or(self.state.complete_after);
-        self.state.written_at = self.clock.get_undisputed_time().unwrap_or(self.state.written_at);
+        self.state.written_at = written_at;
         self.write_time = now.add_ms(TIME_WRITE_INTERVAL_MS);
         Some(GateWrite { state: self.state.clone(), is_counter_increment_due })
     }

@@ -302,7 +302,7 @@ fn never_start_command_that_flight_software_remembers() {
 
 #[test]
 fn encode_state_to_known_bytes() {
-    let mut satellite = TestSatellite::with_counter(Some(5));
+    let mut satellite = TestSatellite::with_counter(Some(4));
     satellite.disk = codec::encode(&orbital_command::GateState::default());
     satellite.restart_gate_at(MissionTime(3));
     satellite.open_ground_pass();

@@ -1,0 +1,145 @@
+//! Explores every sequence of events up to a bound on the production gate, and checks [`properties`] after each event.
+
+mod properties;
+mod world;
+
+use std::collections::HashSet;
+use world::{Event, Event::*, Fixture, Order, Peer, Signer, World, WriteStep};
+
+const MINUTE_MS: i64 = 60_000;
+const YEAR_MS: i64 = 365 * 24 * 60 * MINUTE_MS;
+
+const ACCEPTED_BURN: &[Event] =
+    &[Brief(Peer::Gateway), Uplink(Order::Predecessor), CopyDisk, Uplink(Order::Burn), Advance];
+const UNSENT_BURN: &[Event] = &[Brief(Peer::Gateway), Uplink(Order::Predecessor), CopyDisk, Advance];
+const IMMINENT_BURN: &[Event] =
+    &[Brief(Peer::Gateway), Uplink(Order::Predecessor), CopyDisk, Uplink(Order::Burn), Advance, Advance];
+
+const POWER_EVENTS: &[Event] = &[
+    Restart,
+    CopyDisk,
+    RestartFromCopy,
+    LosePowerBefore(WriteStep::Write),
+    LosePowerBefore(WriteStep::Increment),
+    LosePowerBefore(WriteStep::Dispatch),
+    Cancel(Signer::Owner),
+    Advance,
+];
+const ROLLBACK_EVENTS: &[Event] = &[
+    Restart,
+    CopyDisk,
+    RestartFromCopy,
+    Brief(Peer::Gateway),
+    Uplink(Order::Burn),
+    Cancel(Signer::Owner),
+    Confirm,
+    ReplayConfirmation,
+    Advance,
+];
+const CLOCK_EVENTS: &[Event] = &[
+    Restart,
+    RestartFromCopy,
+    SetClock(0),
+    SetClock(-20 * MINUTE_MS),
+    SetClock(20 * MINUTE_MS),
+    SetClock(YEAR_MS),
+    Brief(Peer::Gateway),
+    Brief(Peer::Neighbor),
+    Brief(Peer::HackedGateway(20 * MINUTE_MS)),
+    Brief(Peer::HackedGateway(-20 * MINUTE_MS)),
+    Brief(Peer::Recording),
+    Uplink(Order::Unrelated),
+    Advance,
+];
+const ORDER_EVENTS: &[Event] = &[
+    PowerOff,
+    Restart,
+    Brief(Peer::Gateway),
+    Uplink(Order::Burn),
+    Uplink(Order::Unrelated),
+    Cancel(Signer::Owner),
+    Cancel(Signer::Approver),
+    Cancel(Signer::Unrelated),
+    Advance,
+];
+
+/// Applies `prefix`, then every sequence of at most `max_depth` of `events`, and then lets all remaining time pass.
+fn check_model(counter: Option<u64>, prefix: &[Event], events: &[Event], max_depth: usize) {
+    let fixture = Fixture::new();
+    let mut initial = World::new(&fixture, counter);
+    prefix.iter().try_for_each(|event| initial.apply_event(&fixture, *event)).unwrap();
+    let mut visited = HashSet::from([initial.compute_hash()]);
+    let mut frontier = vec![(initial, Vec::new())];
+    let mut burn_count = 0;
+    for depth in 1..=max_depth {
+        for (world, trace) in std::mem::take(&mut frontier) {
+            for &event in events {
+                let trace = [&trace[..], &[event]].concat();
+                let mut next = world.clone();
+                next.apply_event(&fixture, event).unwrap_or_else(|violation| panic!("{violation} after {trace:?}"));
+                if !visited.insert(next.compute_hash()) {
+                    continue;
+                }
+                let result = next.clone().run_to_end(&fixture);
+                burn_count +=
+                    result.unwrap_or_else(|violation| panic!("{violation} after {trace:?} and no other event"));
+                if depth < max_depth {
+                    frontier.push((next, trace));
+                }
+            }
+        }
+    }
+    println!("{} states; the burn runs after {burn_count}", visited.len());
+    assert!((1..visited.len() - 1).contains(&burn_count), "the events never decide whether the burn runs");
+}
+
+#[test]
+fn check_power_loss_at_each_step_of_a_write() {
+    check_model(Some(0), IMMINENT_BURN, POWER_EVENTS, 5);
+}
+
+#[test]
+fn check_return_of_interrupted_writes() {
+    let events = [LosePowerBefore(WriteStep::Increment), Restart, RestartFromCopy, Cancel(Signer::Owner)];
+    check_model(Some(0), &[IMMINENT_BURN, &[CopyDisk]].concat(), &events, 8);
+}
+
+#[test]
+fn check_rollbacks_and_confirmations() {
+    check_model(Some(0), ACCEPTED_BURN, ROLLBACK_EVENTS, 6);
+}
+
+#[test]
+fn check_restarts_without_counter() {
+    check_model(None, ACCEPTED_BURN, ROLLBACK_EVENTS, 6);
+}
+
+#[test]
+fn check_wrong_clocks_and_recordings() {
+    check_model(Some(0), ACCEPTED_BURN, CLOCK_EVENTS, 5);
+}
+
+#[test]
+fn check_cancellations_predecessors_and_outages() {
+    check_model(Some(0), UNSENT_BURN, ORDER_EVENTS, 6);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn check_all_events_together() {
+    let mut events = [POWER_EVENTS, ROLLBACK_EVENTS, CLOCK_EVENTS, ORDER_EVENTS].concat();
+    events.sort_unstable();
+    events.dedup();
+    for prefix in [UNSENT_BURN, IMMINENT_BURN] {
+        check_model(Some(0), prefix, &events, 5);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn check_longer_sequences() {
+    check_model(Some(0), IMMINENT_BURN, POWER_EVENTS, 9);
+    check_model(Some(0), ACCEPTED_BURN, ROLLBACK_EVENTS, 10);
+    check_model(Some(0), ACCEPTED_BURN, CLOCK_EVENTS, 7);
+    check_model(Some(0), UNSENT_BURN, ORDER_EVENTS, 10);
+}

@@ -1,0 +1,201 @@
+//! The two properties of the gate: never a wrong run, and no miss without cause. They use only what has truly happened
+//! and what the satellite has signed. Each exception is a row of "Limits" in `docs/gate.md`.
+
+use super::YEAR_MS;
+use super::world::{BundleName, Order, Peer, Signer};
+use crate::{ledger::from_hours, satellite::from_minutes};
+use orbital_protocol::{MissionTime, OutcomeKind};
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+/// One hour, less the 10 minutes between two writes of the time.
+const MAX_SHORT_DOWNTIME_MS: u64 = from_minutes(50).0;
+
+pub type Verdict = Result<(), String>;
+
+impl Order {
+    pub fn get_window(self) -> RangeInclusive<MissionTime> {
+        match self {
+            Self::Predecessor => MissionTime::ZERO..=from_hours(12),
+            Self::Burn => from_hours(110)..=from_minutes(110 * 60 + 20),
+            Self::Unrelated => from_minutes(107 * 60 - 5)..=from_hours(120),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct History {
+    boot: BootHistory,
+    executed_orders: BTreeSet<Order>,
+    /// The orders with a signed terminal outcome.
+    ended_orders: BTreeSet<Order>,
+    /// Some boot has had a restored disk, or no counter.
+    has_had_old_disk: bool,
+    /// In some boot, a hacked gateway or a recording has coincided with a faulty clock.
+    has_had_false_time: bool,
+    has_run_at_wrong_time: bool,
+    /// A copy of the cancellation with authority has reached the satellite.
+    has_received_cancellation: bool,
+    /// The gate has had all that it needs to apply it, and no power loss interrupted that.
+    is_burn_cancelled: bool,
+    /// The burn is on board, and has been confirmed since any old disk.
+    is_burn_scheduled: bool,
+    /// A power loss has interrupted its start, or a faulty clock has ended it.
+    is_burn_lost: bool,
+    /// The last time at which the satellite ran and knew the time.
+    last_known_time: Option<MissionTime>,
+}
+
+#[derive(Debug, Clone, Default)]
+struct BootHistory {
+    initial_clock_offset_ms: i64,
+    has_had_wrong_clock: bool,
+    has_had_false_time: bool,
+    has_plausible_clock: bool,
+    honest_peers: BTreeSet<Peer>,
+    has_heard_hacked_gateway: bool,
+    has_heard_recording: bool,
+    knew_time_before_burn: bool,
+    is_burn_held: bool,
+}
+
+impl History {
+    pub fn has_run(&self, order: Order) -> bool {
+        self.executed_orders.contains(&order)
+    }
+
+    pub fn may_confirm_burn(&self) -> bool {
+        self.boot.is_burn_held
+            && !self.has_run(Order::Burn)
+            && !self.has_received_cancellation
+            && !self.ended_orders.contains(&Order::Burn)
+    }
+
+    pub fn record_boot(&mut self, now: MissionTime, clock_offset_ms: i64, may_be_old: bool) {
+        if may_be_old {
+            self.has_had_old_disk = true;
+            self.is_burn_scheduled = false;
+        }
+        if may_be_old || clock_offset_ms != 0 {
+            self.last_known_time = None;
+        }
+        self.boot = BootHistory {
+            initial_clock_offset_ms: clock_offset_ms,
+            has_plausible_clock: self
+                .last_known_time
+                .is_some_and(|time| now.get_ms_since(time) <= MAX_SHORT_DOWNTIME_MS),
+            ..BootHistory::default()
+        };
+    }
+
+    pub fn record_briefing(&mut self, peer: Peer) {
+        match peer {
+            Peer::Gateway | Peer::Neighbor => _ = self.boot.honest_peers.insert(peer),
+            Peer::HackedGateway(_) => self.boot.has_heard_hacked_gateway = true,
+            Peer::Recording => self.boot.has_heard_recording = true,
+        }
+    }
+
+    /// A day has passed without any pass.
+    pub fn expire_briefings(&mut self) {
+        self.boot.has_plausible_clock = self.boot.knows_time();
+        self.boot.honest_peers.clear();
+    }
+
+    pub fn record_inputs(&mut self, clock_offset_ms: i64, inbox: &BTreeSet<BundleName>) {
+        self.boot.has_had_wrong_clock |= clock_offset_ms != 0;
+        if self.boot.may_have_false_time() {
+            self.boot.has_had_false_time = true;
+            self.has_had_false_time = true;
+            self.last_known_time = None;
+        }
+        let has_copy = |signer| inbox.contains(&BundleName::Cancellation(signer));
+        self.has_received_cancellation |= has_copy(Signer::Owner) || has_copy(Signer::Approver);
+    }
+
+    /// Never a wrong run.
+    pub fn check_run(&mut self, now: MissionTime, order: Order) -> Verdict {
+        // Only this order was issued within a clock's error of a boot.
+        let may_repeat = order == Order::Unrelated && self.has_had_old_disk && self.has_had_false_time;
+        let is_first_run = self.executed_orders.insert(order);
+        if !may_repeat && (!is_first_run || self.ended_orders.contains(&order)) {
+            return Err(format!("{order:?} ran twice, or after its terminal outcome"));
+        }
+        if order == Order::Burn && (self.is_burn_cancelled || !self.has_run(Order::Predecessor)) {
+            return Err("the burn ran after its cancellation, or without its predecessor".into());
+        }
+        if !order.get_window().contains(&now) {
+            self.has_run_at_wrong_time = true;
+            if !self.boot.may_have_false_time() && !self.boot.has_undetectable_clock_error() {
+                return Err(format!("{order:?} ran outside its window, at {now}"));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_outcome(&mut self, order: Order, kind: OutcomeKind) -> Verdict {
+        if kind.is_terminal() {
+            self.ended_orders.insert(order);
+        }
+        if order == Order::Burn {
+            self.boot.is_burn_held = kind == OutcomeKind::Held;
+            let has_faulty_time = self.boot.has_had_false_time || self.boot.has_undetectable_clock_error();
+            self.is_burn_lost |= kind == OutcomeKind::Failed || (kind.is_terminal() && has_faulty_time);
+        }
+        let is_true = match kind {
+            OutcomeKind::Accepted | OutcomeKind::Failed => true,
+            OutcomeKind::Executed => self.has_run(order),
+            OutcomeKind::Held | OutcomeKind::EffectUnknown => self.has_had_old_disk,
+            OutcomeKind::Cancelled if !self.has_received_cancellation => false,
+            _ => {
+                !self.has_run(order)
+                    || (self.has_had_old_disk && (self.has_run_at_wrong_time || self.has_had_false_time))
+            }
+        };
+        if is_true { Ok(()) } else { Err(format!("{order:?} was reported as {kind:?} without cause")) }
+    }
+
+    /// No miss without cause: an idle gate has started the burn if anything allows it to.
+    pub fn check_idle_gate(&mut self, now: MissionTime, inbox: &BTreeSet<BundleName>, boot_number: u8) -> Verdict {
+        let has_burn = inbox.contains(&BundleName::Command(Order::Burn));
+        self.is_burn_scheduled |= has_burn && !self.has_had_old_disk;
+        self.is_burn_cancelled |= inbox.contains(&BundleName::Cancellation(Signer::Owner));
+        self.is_burn_cancelled |=
+            inbox.contains(&BundleName::Cancellation(Signer::Approver)) && (has_burn || self.is_burn_scheduled);
+        if !self.boot.knows_time() {
+            return Ok(());
+        }
+        self.last_known_time = Some(now);
+        self.is_burn_scheduled |= inbox.contains(&BundleName::Confirmation { boot_number });
+        let window = Order::Burn.get_window();
+        self.boot.knew_time_before_burn |= now < *window.start();
+        let must_have_run = window.contains(&now)
+            && self.is_burn_scheduled
+            && (self.boot.knew_time_before_burn || self.boot.honest_peers.contains(&Peer::Gateway))
+            && !self.has_received_cancellation
+            && !self.is_burn_lost;
+        if must_have_run && !self.has_run(Order::Burn) {
+            return Err(format!("the burn has not run at {now}"));
+        }
+        Ok(())
+    }
+}
+
+impl BootHistory {
+    fn knows_time(&self) -> bool {
+        let has_evidence =
+            !self.honest_peers.is_empty() || (self.has_plausible_clock && !self.has_heard_hacked_gateway);
+        self.initial_clock_offset_ms == 0 && has_evidence && !self.has_had_false_time
+    }
+
+    /// Returns whether the clock is faulty, and no majority contradicts a false peer that may support it.
+    fn may_have_false_time(&self) -> bool {
+        let has_hacked_support = self.has_heard_hacked_gateway && self.honest_peers.len() < 2;
+        let has_recorded_support = self.has_heard_recording && !self.honest_peers.contains(&Peer::Gateway);
+        self.has_had_wrong_clock && (has_hacked_support || has_recorded_support)
+    }
+
+    fn has_undetectable_clock_error(&self) -> bool {
+        ![0, YEAR_MS].contains(&self.initial_clock_offset_ms) && !self.honest_peers.contains(&Peer::Gateway)
+    }
+}
