@@ -15,6 +15,10 @@ impl ReleasedData {
         Self(directory)
     }
 
+    pub fn create_empty() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }

@@ -8,3 +8,4 @@ mod data;
 mod files;
 mod records;
 mod s3;
+mod satellite_image;
