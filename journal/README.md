@@ -53,6 +53,7 @@ were not measured with it.
 | | [link-encryption](link-encryption.md) | Nonces that survive a rollback, and peers with unknown keys |
 | | [later-versions](later-versions.md) | What a fallback image does with records that it cannot read |
 | | [uplink-copies](uplink-copies.md) | Logging an uplink whose gateway is lost |
+| | [gate-counter](gate-counter.md) | A monotonic counter in place of the gate's guesses; copies of a cancellation; the model check |
 | | [courier-fairness](courier-fairness.md) | Fair order in the courier's and the gateway's bounded lists |
 | | [flight-integration](flight-integration.md) | An outcome for a command handler that never answers, and a run against cFS |
 | Clients | [shared-keys](shared-keys.md) | Streams, which keep the order of processes that share a key |
