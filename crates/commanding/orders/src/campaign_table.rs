@@ -99,10 +99,16 @@ impl RowArguments {
         };
         let mut arguments = Arguments::new();
         for cell in &self.cells {
-            let (name, text) = match find_definition(&cell.name) {
-                Some(definition) => (&definition.name, cell.get_text(definition)?),
-                None if COMMENT_COLUMNS.contains(&normalize_name(&cell.name).trim_end_matches('s')) => continue,
-                None => (&cell.name, cell.text.as_str()),
+            // An argument's name may end in its unit, as `duration_s` does for the column `Duration (s)`.
+            let suffixed = cell.unit.as_ref().and_then(|unit| find_definition(&format!("{}_{unit}", cell.name)));
+            let (name, text) = match (find_definition(&cell.name), suffixed) {
+                (Some(definition), _) => {
+                    cell.check_unit(definition)?;
+                    (&definition.name, cell.get_text(definition))
+                }
+                (None, Some(definition)) => (&definition.name, cell.get_text(definition)),
+                _ if COMMENT_COLUMNS.contains(&normalize_name(&cell.name).trim_end_matches('s')) => continue,
+                _ => (&cell.name, cell.text.as_str()),
             };
             let earlier = arguments.insert(name.clone(), text.into());
             if earlier.is_some() {
@@ -121,14 +127,18 @@ impl RowArguments {
 
 impl ArgumentCell {
     /// Fails if the header states another unit than the dictionary. Values are never converted.
-    fn get_text(&self, definition: &ArgumentSummary) -> Result<&str, String> {
+    fn check_unit(&self, definition: &ArgumentSummary) -> Result<(), String> {
         if let Some(unit) = &self.unit
             && Some(normalize_unit(unit)) != definition.unit.as_deref().map(normalize_unit)
         {
             let expected = definition.unit.as_ref().map_or("no unit".into(), |unit| format!("the unit {unit:?}"));
             return Err(format!("the header gives {} in {unit:?}, but the dictionary has {expected}", definition.name));
         }
-        Ok(if definition.is_number { &self.number_text } else { &self.text })
+        Ok(())
+    }
+
+    fn get_text(&self, definition: &ArgumentSummary) -> &str {
+        if definition.is_number { &self.number_text } else { &self.text }
     }
 }
 

@@ -183,3 +183,12 @@ fn read_units_decimal_commas_and_times_of_a_table_or_name_the_ambiguity() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn match_unit_of_a_column_to_the_suffix_of_an_argument() {
+    let mut fixture = Fixture::new();
+    fixture.set_dictionary(&DICTIONARY.replace("delta_v", "delta_v_m_per_s"));
+    let table = "satellite,command,Delta V (m/s),direction\n1,burn,0.5,PROGRADE";
+    let orders = fixture.draft_file("a.csv", table).unwrap();
+    assert!(fixture.decode_order(&orders[0]).contains("delta_v_m_per_s = 0.5 m/s"));
+}
