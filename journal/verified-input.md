@@ -50,4 +50,9 @@ Overlaps on one antenna are refused only for added passes. The reference scenari
 |---|---|---|---|
 | 8.5 million predicted passes in 4 GiB of address space | The rows, and then 653 MB of text, were built in memory | Write to the file | Still aborted |
 | | A filter hid the size hint, so the contacts' vector doubled to 805 MB | Collect, then filter | 0.87 GB resident |
-| 301 satellites for a year | Each simulated satellite copied the plan into its topology, at 40 bytes for each of 2 million contacts | Topologies share the plan | See [scenarios](../docs/scenarios.md#generated-plans) |
+| 301 satellites for a year | Each simulated satellite copied the plan into its topology, at 40 bytes for each of 2 million contacts | Topologies share the plan | With 24 centers, 1.9 GB after four processor minutes, instead of an abort at the start under a limit of 8 GB |
+| Long simulations | Each of a log's copies stored every ancestor of each leaf amid filler: 38% of the heap | Store every fourth level | Half the memory (134 to 68 MB), but 17% more processor time in three pairs of runs. So a log switches only at 14,000 nodes. |
+
+What remains is mostly the simulated disks. With every fourth level and 6 centers, 4 satellites took 165 MB for 30 days, 100 took
+186 MB for 5 days and 294 MB for 15, and 301 took 1,016 MB for 3. The [limit](../docs/scenarios.md#generated-plans) extrapolates
+from these. A whole year of 301 satellites would take about six processor hours, and was not run to its end.

@@ -21,7 +21,25 @@ pub use simulation::Simulation;
 
 use orbital_scenario::{Report, Scenario};
 
+const MAX_MEMORY_MB: f64 = 16_000.0;
+
 /// Runs a scenario from start to end.
 pub fn run_scenario(scenario: &Scenario, options: &SimulationOptions) -> anyhow::Result<Report> {
+    check_memory_limit(scenario)?;
     Simulation::new(scenario, options).finish_run()
+}
+
+/// Simulated disks are in memory, so each center's log counts for every day. Each satellite also has state for every other.
+fn check_memory_limit(scenario: &Scenario) -> anyhow::Result<()> {
+    let satellite_count = f64::from(scenario.fleet.satellite_count);
+    let center_count = f64::from(scenario.fleet.center_count);
+    let constant_mb = satellite_count * satellite_count / 100.0;
+    let mb_per_day = center_count * (1.0 + satellite_count / 100.0);
+    let max_day_count = ((MAX_MEMORY_MB - constant_mb) / mb_per_day).floor();
+    anyhow::ensure!(
+        scenario.duration.to_fractional_seconds() <= max_day_count * 86_400.0,
+        "duration_s exceeds {max_day_count} days, for which a simulation of {satellite_count} satellites and \
+         {center_count} centers needs about {MAX_MEMORY_MB} MB of memory"
+    );
+    Ok(())
 }
