@@ -42,10 +42,10 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "Center {{ $labels.center }} cannot acknowledge entries." }
       - alert: OrbitalValidatorDown
-        expr: orbital_center_ready_validators < orbital_center_validators
+        expr: (orbital_center_ready_validators or orbital_center_answering_validators) < orbital_center_validators
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "Center {{ $labels.center }} has only {{ $value }} ready validators." }
+        annotations: { summary: "Center {{ $labels.center }} has only {{ $value }} working validators." }
       - alert: OrbitalGatewayDown
         expr: orbital_gateway_up == 0
         for: 5m
@@ -84,13 +84,50 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations: { summary: "Satellite {{ $labels.satellite }} keeps {{ $value }} outcomes that are not root-final at two centers." }
+      - alert: OrbitalSatelliteSilent
+        # One miss is often chance, and a pass that has drifted can still be heard.
+        expr: orbital_satellite_silent == 1 unless orbital_satellite_down == 1
+        for: 15m
+        labels: { severity: info }
+        annotations: { summary: "Satellite {{ $labels.satellite }} missed its last planned pass. Its commands may be late." }
+      - alert: OrbitalSatelliteDown
+        expr: orbital_satellite_down == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "Satellite {{ $labels.satellite }} keeps missing its passes. No command reaches it from the ground." }
+      - alert: OrbitalStationSilent
+        expr: orbital_station_silent == 1 unless orbital_station_down == 1
+        for: 15m
+        labels: { severity: info }
+        annotations: { summary: "The station of center {{ $labels.center }} has heard no satellite since a missed pass." }
+      - alert: OrbitalStationDown
+        expr: orbital_station_down == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The passes of center {{ $labels.center }} fail. Expedite the commands that rely on them." }
+      - alert: OrbitalQuorumAtRisk
+        expr: orbital_root_voting_satellites < orbital_root_quorum_size unless orbital_root_quorum_lost == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Only {{ $value }} satellites answer and vote. Hazardous commands wait unless a silent one returns." }
+      - alert: OrbitalQuorumLost
+        expr: orbital_root_quorum_lost == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "No hazardous command can become root-final. Run `orbital plan status`." }
+      - alert: OrbitalQuorumUnknown
+        # A new fleet needs a sweep to hear from every satellite.
+        expr: orbital_root_unknown_satellites > 0 unless orbital_root_quorum_lost
+        for: 6h
+        labels: { severity: warning }
+        annotations: { summary: "No gateway reports the last pass of {{ $value }} satellites, so the quorum is unknown." }
       - alert: OrbitalQuorumMargin
-        # A gateway that has just started needs a sweep of the fleet to hear from every satellite.
+        # A satellite that missed a pass by chance is heard again within 6 hours.
         # In a fleet of fewer than 13, the margin is below 4 even while all vote.
         expr: >-
-          max(orbital_gateway_voting_satellites) - max(orbital_root_quorum_size) < 4
-          and max(orbital_gateway_voting_satellites) < max(orbital_root_satellites)
-        for: 12h
+          max(orbital_root_voting_satellites) - max(orbital_root_quorum_size) < 4
+          and max(orbital_root_voting_satellites) < max(orbital_root_satellites)
+        for: 6h
         labels: { severity: warning }
         annotations: { summary: "Few satellites vote beyond the quorum. Retire dead ones while a quorum remains." }
       - alert: OrbitalScrubError

@@ -67,6 +67,7 @@ were not measured with it.
 | | [unaltered-input](unaltered-input.md) | Stated layouts instead of guessed ones, and packet boundaries in a TCP stream |
 | | [python-binding](python-binding.md) | One verifier for Rust and Python |
 | | [server-freshness](server-freshness.md) | The HTTP server confirms its state before it answers |
+| | [fleet-health](fleet-health.md) | Which missed passes mean an outage, and whose |
 | | [operator-console](operator-console.md) | Paging on the server, the age of all data, and signing decoded bytes |
 | | [command-dictionary](command-dictionary.md) | Which dictionary decodes a packet, the comparison with Yamcs, and the meaning of UTC |
 | | [verified-input](verified-input.md) | Packets that decode to what was typed, tables that drop nothing, and stale plans |

@@ -74,7 +74,7 @@ fn expedite_by_name_and_utc_or_name_cause_of_failure() {
     for (options, expected) in [
         ("--submit-s 18000 --satellite 3 --deadline +20min", "after the deadline"),
         ("--submit-s 18000 --satellite 3 --deadline 3600", "--deadline must be after 2030-01-01T05:00:00Z"),
-        ("--submit-s 900000 --satellite 3", "do not deliver the command"),
+        ("--submit-s 900000 --satellite 3", "baseline.csv is outdated"),
         ("--submit-s 0 --satellite 11", "node 11 is not a satellite"),
         ("--submit-s 0 --satellite 3 --center 1007", "node 1007 is not a center"),
         ("--submit-s 0 --satellite 3 --center SAT-2", "node 2 is not a center"),

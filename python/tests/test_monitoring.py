@@ -32,8 +32,15 @@ CASES = {
         "1x900",
     ),
     "OrbitalOutcomeBacklog": ({"orbital_outcome_chain_unproven_links": 20}, "1500x900"),
+    "OrbitalSatelliteSilent": ({"orbital_satellite_silent": 0, "orbital_satellite_down": 0}, "1x900"),
+    "OrbitalSatelliteDown": ({"orbital_satellite_down": 0}, "1x900"),
+    "OrbitalStationSilent": ({"orbital_station_silent": 0, "orbital_station_down": 0}, "1x900"),
+    "OrbitalStationDown": ({"orbital_station_down": 0}, "1x900"),
+    "OrbitalQuorumAtRisk": ({"orbital_root_voting_satellites": 21, "orbital_root_quorum_size": 21}, "20x900"),
+    "OrbitalQuorumLost": ({"orbital_root_quorum_lost": 0}, "1x900"),
+    "OrbitalQuorumUnknown": ({"orbital_root_quorum_lost": 0, "orbital_root_unknown_satellites": 11}, "0 stale"),
     "OrbitalQuorumMargin": (
-        {"orbital_gateway_voting_satellites": 31, "orbital_root_quorum_size": 21, "orbital_root_satellites": 31},
+        {"orbital_root_voting_satellites": 31, "orbital_root_quorum_size": 21, "orbital_root_satellites": 31},
         "24x900",
     ),
     "OrbitalScrubError": ({"orbital_validator_scrub_errors": 3}, "3x770 4x130"),
@@ -46,7 +53,11 @@ MIRROR_METRICS = {
     "orbital_center_mirror_lag_seconds",
     "orbital_center_unmirrored_anchored_entries",
 }
-FLEET_OF_FOUR = {"orbital_gateway_voting_satellites": 4, "orbital_root_quorum_size": 3, "orbital_root_satellites": 4}
+FLEET_OF_FOUR = {"orbital_root_voting_satellites": 4, "orbital_root_quorum_size": 3, "orbital_root_satellites": 4}
+FURTHER_CASES = {
+    "OrbitalQuorumMargin": (FLEET_OF_FOUR, "3x900"),
+    "OrbitalValidatorDown": ({"orbital_center_answering_validators": 7, "orbital_center_validators": 7}, "4x900"),
+}
 
 
 def read_metrics(deployment):
@@ -65,7 +76,7 @@ def test_export_every_metric_that_a_rule_reads(deployment, operator):
 def test_fire_each_alert_only_on_its_condition(tmp_path):
     assert CASES.keys() == {rule["alert"] for rule in yaml.safe_load(RULE_FILE.read_text())["groups"][0]["rules"]}
     tests = []
-    for alert, (healthy, faulty_values) in [*CASES.items(), ("OrbitalQuorumMargin", (FLEET_OF_FOUR, "3x900"))]:
+    for alert, (healthy, faulty_values) in [*CASES.items(), *FURTHER_CASES.items()]:
         for is_faulty in (False, True):
             series = [{"series": name, "values": f"{value}x900"} for name, value in healthy.items()]
             if is_faulty:

@@ -48,7 +48,7 @@ paths:
     get:
       operationId: getExpeditingGain
       summary: When a waiting command would be on board with up to 24 extra ground passes, if no pass is missed.
-      description: The code is `not-found` without `orbital serve --opportunities`, and `too-late` if the command no longer waits.
+      description: The code is `not-found` without `orbital serve --opportunities`, `too-late` if the command no longer waits, and `cannot-expedite` if the opportunities are outdated or a node that it needs is down.
       responses:
         "200":
           description: Unproven advice. A time is null if it is more than four days ahead.
@@ -86,7 +86,7 @@ paths:
                       phase: { enum: [proposal, prepare, commit, final], description: In `proposal` no block holds the command yet. }
                       fast_voters: { type: [array, "null"], description: Null unless fast votes can finalize the block. }
                       missing:
-                        description: By `next_pass`, which is the `center` and `start_ms` of the next planned downlink, or null.
+                        description: By `next_pass`, which is the `center` and `start_ms` of the next planned downlink without a silent node, or null.
                         type: array
                         items: { type: object, required: [satellite, is_silent, next_pass] }
         default: { $ref: "#/components/responses/Error" }
@@ -284,6 +284,7 @@ paths:
         - { name: satellite, in: query, schema: { $ref: "#/components/schemas/Node" } }
         - { name: stage, in: query, explode: false, schema: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Stage" } } }
         - { name: class, in: query, schema: { enum: [routine, hazardous] } }
+        - { name: id_prefix, in: query, description: The first digits of the identifier. Several commands can share them., schema: { type: string, pattern: "^[0-9a-fA-F]{1,64}$" } }
         - { name: is_terminal, in: query, description: "`false` selects the commands in flight.", schema: { type: boolean } }
         - { name: kind, in: query, description: Any other kind of entry is an error., schema: { enum: [command] } }
         - { name: client, in: query, description: The principal that logged the order or its approval., schema: { type: integer, minimum: 0, maximum: 4294967295 } }
@@ -477,7 +478,7 @@ components:
         code:
           description: After `retry`, repeat the identical request; a submission may or may not have been logged.
           enum: [invalid-request, unauthorized, forbidden, not-found, method-not-allowed, retry, sequence-gap, sequence-conflict, epoch-closed,
-                 forked, orphaned, unavailable, too-late, cancellation-requested, already-approved, conflicting-heads]
+                 forked, orphaned, unavailable, too-late, cannot-expedite, cancellation-requested, already-approved, conflicting-heads]
         message: { type: string }
         reason: { $ref: "#/components/schemas/RefusalReason" }
     RefusalReason:
@@ -643,12 +644,17 @@ components:
         forecast:
           description: For a command that is under way and waits for more than a pass; from the plan and gateways' unproven reports.
           type: [object, "null"]
-          required: [root_final, uplinked, executed, warning]
+          required: [root_final, uplinked, executed, warning, awaited]
           properties:
             root_final: { $ref: "#/components/schemas/Estimate" }
             uplinked: { $ref: "#/components/schemas/Estimate" }
             executed: { $ref: "#/components/schemas/Estimate" }
             warning: { enum: [null, may-miss-window, expected-to-miss-window] }
+            awaited:
+              type: [object, "null"]
+              description: Why `executed` has no expected time. A `quorum` also has `available_count` and `quorum_size`.
+              required: [kind]
+              properties: { kind: { enum: [quorum, target, station, planned-passes, predecessor] } }
     Decoding:
       type: [object, "null"]
       description: The packet under the dictionary that its order names. Null for any other action.
@@ -673,13 +679,34 @@ components:
         late_ms: { type: [integer, "null"], description: About the 90th percentile. }
     Pass:
       type: object
-      required: [start_ms, end_ms, sender, receiver, bytes_per_s]
+      required: [start_ms, end_ms, sender, receiver, bytes_per_s, result, has_down_node]
+      properties:
+        result: { enum: [null, heard, missed, gateway-down], description: Null unless a gateway reports the pass. }
+        has_down_node: { type: boolean, description: Whether either end is down or unreachable now. }
       patternProperties: { _utc$: { type: [string, "null"], format: date-time } }
       additionalProperties: { $ref: "#/components/schemas/Count" }
+    NodeHealth:
+      type: object
+      required: [state, last_heard_at_ms, consecutive_miss_count, observed_pass_count, failed_pass_count, outage_probability]
+      properties:
+        state: { enum: [responsive, silent, down, unreachable, unknown] }
+        observed_pass_count: { type: integer, description: Its planned passes of the last 3 days that a gateway reports. }
+    FleetHealth:
+      type: object
+      description: From the gateways' unproven reports of their passes; docs/monitoring.md defines the states.
+      required: [satellites, stations, non_voting_satellites, unreliable_satellites, quorum, miss_probability]
+      properties:
+        satellites: { type: object, additionalProperties: { $ref: "#/components/schemas/NodeHealth" } }
+        stations: { type: object, description: By center., additionalProperties: { $ref: "#/components/schemas/NodeHealth" } }
+        quorum:
+          type: object
+          required: [state, size, voting_count, unknown_count]
+          properties: { state: { enum: [reachable, at-risk, lost, unknown] } }
     Overview:
       type: object
-      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, fast_quorum_size, age_ms, head_age_ms, blocks_in_flight, centers, forks]
+      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, fast_quorum_size, age_ms, head_age_ms, blocks_in_flight, centers, forks, health]
       properties:
+        health: { $ref: "#/components/schemas/FleetHealth" }
         time_ms: { $ref: "#/components/schemas/Count" }
         age_ms: { type: integer, description: Wall milliseconds since the collection of the nodes' reports began. }
         head_age_ms: { type: integer, description: Wall milliseconds since validators last confirmed `head`. }
@@ -690,15 +717,16 @@ components:
         clock_speed: { type: number, description: Mission seconds per wall second. }
         genesis_hash: { $ref: "#/components/schemas/Hash" }
         head: { type: object, required: [committee_epoch, view, height, hash] }
-        satellites: { type: array, items: { type: object, required: [satellite, incarnation] } }
+        satellites: { type: array, items: { type: object, required: [satellite, incarnation, next_pass] } }
         quorum_size: { $ref: "#/components/schemas/Count" }
         fast_quorum_size: { type: [integer, "null"], description: The votes that finalize a block in one sweep. Null without the fast path. }
         centers:
           type: array
           items:
             type: object
-            required: [center, epoch, state, size, root_final_size, indexed_size, unavailable_count, root_lag_ms, is_accepting, validator_count, validators, gateway]
+            required: [center, epoch, state, size, root_final_size, indexed_size, unavailable_count, root_lag_ms, is_accepting, validator_count, ready_validator_count, validators, gateway]
             properties:
+              ready_validator_count: { type: [integer, "null"], description: Null unless a quorum answers. }
               state: { enum: [accepting, stopped, forked, unknown], description: It is `unknown` if no validator answers this server. }
               size: { type: [integer, "null"], description: Null if unknown. }
               unavailable_count: { type: [integer, "null"], description: Null if unknown. }

@@ -116,8 +116,18 @@ class Page:
         self.run_script("location.hash = `command=${arguments[0]}`", command_id)
         self.expect_text("#command h2", command_id[:12])
 
-    def download_proof(self, scope):
-        self.click_button("proof.json", scope)
-        path = self.download_directory / "proof.json"
+    def reload_page(self) -> None:
+        self.driver.refresh()
+        self.run_script(RECORD_ERRORS)
+
+    def has_focus(self, selector: str) -> bool:
+        return bool(self.run_script("return document.activeElement.matches(arguments[0])", selector))
+
+    def tab_to(self, selector: str) -> None:
+        self.wait_until(lambda: self.has_focus(selector) or self.press_key(webdriver.Keys.TAB), f"focus on {selector}")
+
+    def download_proof(self, scope, center, position):
+        path = self.download_directory / f"proof-{center}-{position.epoch}-{position.entry_index}.json"
+        self.click_button(path.name, scope)
         self.wait_until(lambda: path.exists() and path.read_text().endswith("\n}"), "the download")
         return path

@@ -1,8 +1,11 @@
-"""The review and approval of a campaign."""
+"""The review, approval and cancellation of a campaign."""
 
-from conftest import CAMPAIGN_PATH
+from conftest import CAMPAIGN_PATH, Deployment
 
-from .test_signing import REPLACE_IN_RESPONSES, sign_draft
+from orbital_ledger import Client
+
+from .browser import Page
+from .test_signing import REPLACE_IN_RESPONSES, request_cancellation, sign_draft
 
 
 def test_approve_campaign_only_as_it_was_issued(deployment, operator, page, tmp_path):
@@ -19,7 +22,37 @@ def test_approve_campaign_only_as_it_was_issued(deployment, operator, page, tmp_
     page.run_script("window.replacement = ['', '']")
     for expected in ("burn(delta_v = 0.25 m/s, direction = PROGRADE)", r"<b>\u{202e}Drag", "12 awaiting-approval"):
         page.expect_text("#campaign", expected)
-    assert [len(page.list_texts(f"#campaign {selector}")) for selector in ("article", "tbody tr")] == [3, 12]
+    assert [len(page.list_texts(f"#campaign {selector}")) for selector in ("table", "tbody tr")] == [1, 12]
     page.click_button("Approve campaign", "#actions")
     assert sign_draft(page, deployment, "operator-2") == campaign_id
     page.expect_text("#campaign", "12 executed")
+
+
+def test_show_differing_burns_in_one_table_and_cancel_them(
+    deployment: Deployment, operator: Client, page: Page
+) -> None:
+    steps = (
+        f'[[step]]\nsatellites = [{number}]\ncommand = "burn"\nexecute_at = "+{40 + number}h"\n'
+        f'arguments = {{ delta_v = {number}.25, direction = "PROGRADE" }}\n'
+        for number in range(1, 5)
+    )
+    path = deployment.directory / "phasing.toml"
+    path.write_text('name = "phasing"\nreason = "Spread the plane"\n' + "".join(steps))
+    campaign_id = operator.issue_campaign(path)
+    command_id = operator.get_campaign(campaign_id).commands[1].report["id"]
+    request_cancellation(deployment, command_id)
+    page.sign_in(deployment, "operator-2")
+    page.expect_text(f"#campaigns tr:has(a[title='{campaign_id}'])", "cancellation requested for 1")
+    page.find_element(f"#campaigns a[title='{campaign_id}']").click()
+    page.expect_text("#campaign tr:nth-child(2) [data-label=Stage]", "cancellation requested")
+    assert len(page.list_texts("#campaign table")) == page.get_text("#campaign").count("Spread the plane") == 1
+    for column in ("Action", "Execution"):
+        assert len(set(page.list_texts(f"#campaign [data-label={column}]"))) == 4
+    page.click_button("Approve campaign", "#actions")
+    page.expect_text("#review [role=alert]", f"operator-2 asked to cancel command {command_id[:12]}")
+    sign_draft(page, deployment, "operator-2")
+    page.expect_text("#campaign", "4 accepted")
+    page.click_button("Cancel campaign", "#actions")
+    page.expect_text("#review", "Your signature cancels 4 of the 4 commands")
+    page.click_button("Sign cancellation", "#review")
+    page.expect_text("#campaign", "4 cancelled")

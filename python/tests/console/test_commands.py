@@ -3,12 +3,12 @@
 import json
 import re
 
-from conftest import BURN, HOUSEKEEPING
+from conftest import BURN, HOUSEKEEPING, Deployment
 from selenium.webdriver import Keys
 
 from orbital_ledger import Verifier
 
-from .browser import format_row_selector
+from .browser import Page, format_row_selector
 
 
 def test_follow_burn_and_download_its_proof(deployment, operator, page):
@@ -21,7 +21,7 @@ def test_follow_burn_and_download_its_proof(deployment, operator, page):
     page.expect_text(row, "awaiting-approval")
     assert re.search(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ\s+in \d+ h", page.get_text(f"{row} td:last-child"))
     assert "token" not in page.driver.current_url
-    deployment.create_client("operator-2").approve_command(command_id)
+    approval = deployment.create_client("operator-2").approve_command(command_id)
     page.expect_text("#votes rect.prepare title", "prepare votes")
     page.expect_text("#passes rect title", "and 1001")
     page.expect_text(row, "executed")
@@ -29,7 +29,8 @@ def test_follow_burn_and_download_its_proof(deployment, operator, page):
     page.find_element(f"{row} a").click()
     page.expect_text("#command", "root-final")
     assert start_ms <= operator.genesis.convert_to_mission_ms(page.find_element(".order time").text) <= end_ms
-    entry = Verifier(deployment.read_genesis()).verify_proof(json.loads(page.download_proof("#command").read_text()))
+    proof = json.loads(page.download_proof("#command", 1001, approval.position).read_text())
+    entry = Verifier(deployment.read_genesis()).verify_proof(proof)
     assert entry.entry["order"]["action"]["bytes"] == BURN.hex()
 
 
@@ -96,19 +97,49 @@ def test_keep_keyboard_focus_when_rows_are_added(offline_deployment, page):
     page.wait_until(lambda: page.driver.switch_to.active_element == link and not page.list_texts("#command"))
 
 
-def test_name_satellites_whose_votes_are_missing(private_deployment, page):
-    deployment = private_deployment
+def test_keep_focus_when_link_or_opener_of_dialog_is_gone(offline_deployment: Deployment, page: Page) -> None:
+    operator = offline_deployment.create_client("operator-1")
+    predecessor_id = operator.issue_command(1, BURN)
+    command_id = operator.issue_command(1, BURN, predecessor=predecessor_id)
+    page.sign_in(offline_deployment)
+    page.select_option("Stage", "awaiting-approval")
+    page.tab_to(f"{format_row_selector(command_id)} a")
+    page.press_key(Keys.ENTER)
+    page.find_element(f".order a[title='{predecessor_id}']").send_keys(Keys.ENTER)
+    page.expect_text("#command h2", predecessor_id[:12])
+    assert page.has_focus("dialog .close")
+    operator.cancel_command(command_id)
+    page.wait_until(lambda: not page.list_texts(format_row_selector(command_id)))
+    page.press_key(Keys.ESCAPE)
+    page.wait_until(lambda: page.has_focus("#commands"))
+    assert page.driver.current_url.endswith("#stage=awaiting-approval")
+
+
+def test_restore_filters_and_lookup_after_reload(deployment: Deployment, page: Page) -> None:
     page.sign_in(deployment)
-    deployment.kill_nodes("satellite-[34]")
-    command_id = deployment.create_client("operator-1").issue_command(1, BURN)
-    deployment.create_client("operator-2").approve_command(command_id)
-    page.open_command(command_id)
-    page.expect_text("#missing-votes", "2 of the 3 prepare votes")
-    rows = page.list_texts("#missing-votes tbody tr")
-    assert sorted(row[0] for row in rows) == ["3", "4"]
-    assert all(re.search(r"(Z in \d.*|in progress)\s+1001", row) for row in rows), rows
-    deployment.kill_nodes("gateway")
-    page.expect_text("#command", "The votes are unknown")
+    page.select_option("Class", "any")
+    page.select_option("Satellite", "4")
+    page.submit_text("query", "governance")
+    page.reload_page()
+    page.expect_text("#lookup-1001", "No entry has this kind")
+    assert page.list_texts("#commands option:checked") == ["any", "in progress", "4", "any"]
+    assert page.find_element("input[name=query]").get_attribute("value") == "governance"
+    page.run_script("location.hash = 'stage=constructor'")
+    page.expect_text("#commands [role=alert]", "constructor")
+
+
+def test_read_votes_and_pass_times_with_keyboard(offline_deployment: Deployment, page: Page) -> None:
+    command_id = offline_deployment.create_client("operator-1").issue_command(1, BURN)
+    offline_deployment.create_client("operator-2").approve_command(command_id)
+    page.sign_in(offline_deployment)
+    for panel, pattern in (("#votes", r"#\d+\s+[01] of 3\s+0 of 3"), ("#passes", r"T\d\d:\d\d:\d\dZ\s+4\s+1001")):
+        page.find_element(f"{panel} summary")
+        page.tab_to(f"{panel} summary")
+        page.press_key(Keys.ENTER)
+        page.find_element(f"{panel} tbody tr")
+        assert re.search(pattern, page.get_text(f"{panel} tbody"))
+        page.press_key(Keys.TAB)
+        assert page.has_focus(f"{panel} .scroll")
 
 
 def test_fit_phone_screen(deployment, operator, page):

@@ -72,6 +72,8 @@ def test_follow_fork_and_search_across_its_epochs(two_center_deployment, page):
     for selector in ("#forks", format_row_selector(command_id), "#lookup-1002 .bad"):
         page.expect_text(selector, "orphaned")
     page.expect_text("#centers", "forked")
+    names = page.list_texts("#lookup-1002 article button")
+    assert names and len(set(names)) == len(names), "each branch's proof has its own file name"
 
     deployment.replace_validators(1002)
     new_entry = deployment.create_client("operator-1", center=1002).submit_entries([create_telemetry(1, PACKET)])
@@ -81,7 +83,7 @@ def test_follow_fork_and_search_across_its_epochs(two_center_deployment, page):
     page.expect_text("#lookup-1002 dl > :first-child dd", str(new_entry.position))
     positions = [str(entry.position) for entry in (new_entry, lost_entry, final_entry)]
     page.wait_until(lambda: page.list_texts("#lookup-1002 dl > :first-child dd") == positions)
-    proof = json.loads(page.download_proof("#lookup-1002 article:last-child").read_text())
+    proof = json.loads(page.download_proof("#lookup-1002 article:last-child", 1002, final_entry.position).read_text())
     assert Verifier(deployment.read_genesis()).verify_proof(proof).status == "root-final"
 
 

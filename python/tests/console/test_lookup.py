@@ -1,6 +1,10 @@
 """Lookups of entries."""
 
-from orbital_ledger import create_operator_action, create_telemetry
+from conftest import BURN, CAMPAIGN_PATH, Deployment
+
+from orbital_ledger import Client, create_operator_action, create_telemetry
+
+from .browser import Page, format_row_selector
 
 # Delays the responses for one path until `releaseResponses()`, even if the page aborts their requests.
 DELAY_RESPONSES = """
@@ -47,3 +51,20 @@ def test_show_newest_lookup_as_text_despite_slower_earlier_one(deployment, opera
     assert page.list_texts("#lookup pre") == ["<b>Δv</b>\\u{202e}"]
     page.submit_text("query", "<b>1</b>")
     page.expect_text("#lookup", "Expected EPOCH:INDEX")
+
+
+def test_look_up_identifiers_as_they_are_shown(deployment: Deployment, operator: Client, page: Page) -> None:
+    campaign_id = operator.issue_campaign(CAMPAIGN_PATH)
+    command_id = operator.issue_command(1, BURN)
+    operator.submit_entries([create_operator_action("filler")] * 1000)
+    entry = operator.submit_entries([create_operator_action("found by index")])
+    page.sign_in(deployment)
+    page.submit_text("query", page.find_element(f"{format_row_selector(command_id)} a").text)
+    page.expect_text("#lookup-command", command_id)
+    page.submit_text("query", campaign_id[:12])
+    page.expect_text("#lookup-command q", "orbit-raise")
+    page.submit_text("query", f"{entry.position.entry_index:,}")
+    page.expect_text("#lookup-1001 pre", "found by index")
+    page.submit_text("query", "123456789012")
+    page.expect_text("#lookup-command", "No command's identifier starts")
+    page.expect_text("#lookup-1001", "No entry has this position")

@@ -3,7 +3,9 @@
 import hashlib
 import signal
 
-from conftest import BURN, wait_until
+from conftest import BURN, Deployment, wait_until
+
+from .browser import Page, format_row_selector
 
 RECORD_REQUESTS = """
     const sendRequest = window.fetch;
@@ -25,6 +27,11 @@ def get_key_path(deployment, name):
     return deployment.directory / "cluster/clients" / name / "secret.key"
 
 
+def request_cancellation(deployment: Deployment, command_id: str) -> None:
+    result = deployment.run_orbital("command", "cancel", command_id, "--as", "operator-2", check=False)
+    assert result.stdout.startswith("awaiting-approval"), result
+
+
 def start_review(page, deployment, name, command_id, label):
     page.sign_in(deployment, name)
     page.open_command(command_id)
@@ -40,10 +47,13 @@ def sign_draft(page, deployment, name):
 
 def test_approve_burn_without_sending_or_storing_key(deployment, operator, page):
     command_id = operator.issue_command(1, BURN)
-    for name, expected in (("auditor", []), ("operator-1", ["Cancel command…"])):
+    for name, refusal, expected in (
+        ("auditor", "lacks the approver role", []),
+        ("operator-1", "you have already signed", ["Cancel command…"]),
+    ):
         page.sign_in(deployment, name)
         page.open_command(command_id)
-        page.expect_text("#actions", "an approver who has not signed")
+        page.expect_text("#actions", refusal)
         assert page.list_texts("#actions button") == expected
     start_review(page, deployment, "operator-2", command_id, "Approve")
     page.run_script(RECORD_REQUESTS)
@@ -69,7 +79,8 @@ def test_show_only_what_signed_bytes_contain(deployment, operator, page):
     order_hex = http.get(f"/v1/commands/{command_id}").json()["order_hex"]
     page.sign_in(deployment, "operator-2")
     page.open_command(load_id)
-    page.expect_text(".order", f"{hashlib.sha256(b'image').hexdigest()}, 5 bytes")
+    page.expect_text(".order", hashlib.sha256(b"image").hexdigest())
+    page.expect_text(".order", "software-load of 5 bytes")
     page.run_script(REPLACE_IN_RESPONSES, [f'"bytes":"{BURN.hex()}"', '"bytes":"1010c00000010000"'])
     page.open_command(command_id)
     page.expect_text("#actions", "Approve")
@@ -123,11 +134,51 @@ def test_cancel_burn_of_another_operator_with_two_signers(private_deployment, pa
     page.expect_text("#review", "until a second person approves")
     cancellation_id = sign_draft(page, deployment, "operator-2")
     assert owner.get_command(command_id).stage == "awaiting-approval"
-    start_review(page, deployment, "operator-1", cancellation_id, "Approve")
+    start_review(page, deployment, "operator-1", cancellation_id, "Approve cancellation")
     assert page.list_texts("#target pre") == [BURN.hex()]
+    page.expect_text("#review", f"Your signature cancels command {command_id[:12]}")
+    assert "Sign cancellation" in page.get_text("#review") and "releases" not in page.get_text("#command")
     sign_draft(page, deployment, "operator-1")
     page.expect_text("#target .status", "cancelled")
     assert owner.get_command(cancellation_id).outcome == "executed"
+
+
+def test_show_cancellation_request_wherever_burn_is_shown(offline_deployment: Deployment, page: Page) -> None:
+    deployment = offline_deployment
+    command_id = deployment.create_client("operator-1").issue_command(1, BURN)
+    start_review(page, deployment, "operator-2", command_id, "Approve")
+    page.expect_text("#review", f"Your signature releases command {command_id[:12]}")
+    request_cancellation(deployment, command_id)
+    page.expect_text("#review", "state has changed")
+    page.click_button("Back", "#review")
+    page.click_button("Approve", "#actions")
+    for selector in ("#review [role=alert]", "#command > [role=alert]"):
+        page.expect_text(selector, f"operator-2 asked to cancel command {command_id[:12]}")
+    page.click_button("Close")
+    page.submit_text("query", command_id)
+    for selector in (format_row_selector(command_id), "#lookup-command"):
+        page.expect_text(selector, "cancellation requested")
+
+
+def test_show_refusal_for_revoked_author_and_approve_open_request(private_deployment: Deployment, page: Page) -> None:
+    deployment = private_deployment
+    public_key_path = deployment.directory / "auditor.pub"
+    public_key_path.write_text(deployment.run_orbital("key", "show", get_key_path(deployment, "auditor")).stdout)
+    deployment.apply_operation("set-principal", 3, public_key_path, "--name", "auditor", "--roles", "approver")
+    command_id = deployment.create_client("operator-1").issue_command(1, BURN)
+    request_cancellation(deployment, command_id)
+    start_review(page, deployment, "auditor", command_id, "Cancel command")
+    page.expect_text("#review", "Your signature cancels")
+    request_id = page.find_element("#review [role=alert] a").get_attribute("title")
+    assert sign_draft(page, deployment, "auditor") == request_id
+    page.expect_text("#stage .status", "cancelled")
+
+    command_id = deployment.create_client("operator-2").issue_command(1, BURN)
+    page.open_command(command_id)
+    page.expect_text("#actions button", "Approve")
+    deployment.apply_operation("revoke-principal", 2)
+    page.expect_text("#actions", "whose key or role was revoked")
+    assert page.list_texts("#actions button") == []
 
 
 def test_confirm_held_burn_with_two_signers(private_deployment, page):

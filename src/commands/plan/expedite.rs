@@ -1,15 +1,20 @@
 //! `orbital plan expedite`.
 
+use super::health::format_node;
 use super::loader::{PlanLoader, PlanOptions};
 use super::planning_options::{ModelArguments, SlewArgument, parse_probability};
 use crate::commands::client_session::{ClientArguments, ClientSession};
 use crate::commands::input::parse_hash;
 use crate::commands::progress::start_spinner;
 use anyhow::{Context, bail, ensure};
+use orbital_client::NodeState;
 use orbital_config::{UtcScale, format_duration};
 use orbital_contact_plan::{ContactPlan, PlanContext};
 use orbital_orders::{TimeArgument, parse_time};
-use orbital_planner::{Booking, CastVotes, ExpediteOptions, ExpediteReport, Fleet, WaitingCommand, expedite_command};
+use orbital_planner::{
+    Booking, CastVotes, DEFAULT_MISS_PROBABILITY, ExpediteOptions, ExpediteReport, Fleet, WaitingCommand,
+    expedite_command,
+};
 use orbital_protocol::{CommandAction, CommandId, MissionTime, NodeId};
 use std::fmt::Write;
 use std::path::PathBuf;
@@ -75,6 +80,8 @@ struct Request {
     plan: ContactPlan,
     opportunities: ContactPlan,
     command: WaitingCommand,
+    /// Applies without `--miss-probability`.
+    miss_probability: f64,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -103,11 +110,19 @@ fn read_offline_request(arguments: &Arguments) -> anyhow::Result<Request> {
         center: center.context("no pass has a center; centers are the nodes from 1001")?,
         target: loader.get_context().names.parse_node(satellite).map_err(anyhow::Error::msg)?,
         votes: CastVotes::default(),
+        availability: 1.0,
     };
+    if let Some(end) = plan.get_last_end().filter(|end| *end <= command.now) {
+        bail!(
+            "{} is outdated: its last pass ends at {}, before --submit",
+            path.display(),
+            format_time(loader.get_context(), end)
+        );
+    }
     if !arguments.model.running_fleet {
         command.assume_cold_start(&plan);
     }
-    Ok(Request { loader, plan, opportunities, command })
+    Ok(Request { loader, plan, opportunities, command, miss_probability: DEFAULT_MISS_PROBABILITY })
 }
 
 async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments: &Arguments) -> anyhow::Result<()> {
@@ -121,8 +136,16 @@ async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments
     let (order, progress) = (&report.command.order, client.get_command_votes(&report).await?);
     let registry = &client.get_session().get_head().state.registry;
     let (clock_speed, center) = (session.profile.read_clock()?.get_speed(), report.location.log.center);
-    let command = WaitingCommand::from_progress(registry, progress, now, clock_speed, center, order.satellite);
-    let on_board = answer_request(&Request { loader, plan, opportunities, command }, arguments)?;
+    let health = client.get_fleet_health(&plan, now).await;
+    for (node, node_health) in health.list_nodes() {
+        if node_health.state.is_silent() || (node.is_center() && node_health.state == NodeState::Unknown) {
+            eprintln!("warning: {}", format_node(&health, loader.get_context(), node));
+        }
+    }
+    let command =
+        WaitingCommand::from_progress(registry, progress, &health, now, clock_speed, center, order.satellite)?;
+    let request = Request { loader, plan, opportunities, command, miss_probability: health.miss_probability };
+    let on_board = answer_request(&request, arguments)?;
     if on_board > order.get_start_deadline() {
         eprintln!("warning: command {id} arrives after its last start time even so, and then does not run");
     }
@@ -134,13 +157,13 @@ async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments
 
 /// Prints and writes the bookings, and returns when the command is on board. Fails if that is never or too late.
 fn answer_request(request: &Request, arguments: &Arguments) -> anyhow::Result<MissionTime> {
-    let Request { loader, plan, opportunities, command } = request;
+    let Request { loader, plan, opportunities, command, miss_probability } = request;
     let context = loader.get_context();
     let options = ExpediteOptions {
         max_pass_count: arguments.max_passes,
         deadline: arguments.deadline.map(|time| resolve_time(time, context, command.now)).transpose()?,
         confidence: arguments.confidence,
-        miss_probability: arguments.model.miss_probability,
+        miss_probability: arguments.model.miss_probability.unwrap_or(*miss_probability),
         lead_ms: arguments.lead_s.saturating_mul(1000),
         slew_ms: arguments.slew.get_slew_ms(),
         allows_crosslinks: arguments.crosslinks,
@@ -153,6 +176,13 @@ fn answer_request(request: &Request, arguments: &Arguments) -> anyhow::Result<Mi
     let spinner = start_spinner("choosing passes".to_owned());
     let report = expedite_command(plan, opportunities, command, &options)?;
     drop(spinner);
+    let arrival = report.with_bookings.on_board.unwrap_or(MissionTime::MAX);
+    if let Some(end) = opportunities.get_last_end().filter(|end| *end < arrival) {
+        eprintln!(
+            "warning: the opportunities end at {}, before the command is on board; later ones may help",
+            format_time(context, end)
+        );
+    }
     for (path, base) in [(&arguments.output, plan), (&arguments.bookings, &ContactPlan::default())] {
         if let Some(path) = path {
             loader.write_plan(path, &report.extend_plan(base, opportunities))?;
@@ -198,7 +228,7 @@ fn format_time(context: &PlanContext, time: MissionTime) -> String {
 }
 
 fn format_report(report: &ExpediteReport, context: &PlanContext, now: MissionTime) -> Result<String, std::fmt::Error> {
-    let format_node =
+    let format_name =
         |node: NodeId| context.names.get_name(node).map_or(node.to_string(), |name| name.escape_debug().to_string());
     let format_wait =
         |time: Option<MissionTime>| time.map_or("never".to_owned(), |time| format_duration(time.get_ms_since(now)));
@@ -212,7 +242,7 @@ fn format_report(report: &ExpediteReport, context: &PlanContext, now: MissionTim
     }
     for &Booking { pass, gain_ms, mean_gain_ms } in &report.bookings {
         let [start, end] = [pass.start, pass.end].map(|time| format_time(context, time));
-        let [satellite, peer] = [pass.satellite, pass.peer].map(format_node);
+        let [satellite, peer] = [pass.satellite, pass.peer].map(format_name);
         let gain = if gain_ms == 0 { "backup".to_owned() } else { format_duration(gain_ms) };
         writeln!(
             text,

@@ -2,6 +2,7 @@
 
 mod expedite;
 mod generate;
+mod health;
 mod inspect;
 pub mod loader;
 mod optimize;

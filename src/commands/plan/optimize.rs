@@ -108,7 +108,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         rules: arguments.rules.to_rules(),
         fixed: ContactPlan::new(fixed.iter().chain(listed.get_contacts()).copied()),
         fast_quorum: if arguments.no_wan { FastQuorum::Off } else { fast_quorum },
-        miss_probability: arguments.model.miss_probability,
+        miss_probability: arguments.model.miss_probability.unwrap_or(orbital_planner::DEFAULT_MISS_PROBABILITY),
         is_fleet_running: arguments.model.running_fleet,
         last_submit: arguments.last_submit_s,
         time_limit: arguments.time_limit,

@@ -1,6 +1,6 @@
 //! The options that `optimize`, `baseline` and `expedite` share.
 
-use orbital_planner::{BookingRules, DEFAULT_MISS_PROBABILITY};
+use orbital_planner::BookingRules;
 use orbital_protocol::{FastQuorum, MissionTime, NodeId};
 use std::collections::BTreeSet;
 
@@ -25,9 +25,9 @@ pub struct SlewArgument {
 
 #[derive(clap::Args)]
 pub struct ModelArguments {
-    /// The share of booked passes that do not occur.
-    #[arg(long, default_value_t = DEFAULT_MISS_PROBABILITY, value_parser = parse_probability)]
-    pub miss_probability: f64,
+    /// The share of booked passes that do not occur [default: 0.05, or for a logged command the observed share].
+    #[arg(long, value_parser = parse_probability)]
+    pub miss_probability: Option<f64>,
     /// The gateways are already running at second 0, so the first commands can use the fast path.
     #[arg(long)]
     pub running_fleet: bool,

@@ -1,12 +1,13 @@
 //! `orbital plan status`.
 
+use super::health::{format_nodes, format_quorum};
 use super::loader::NameOptions;
 use crate::commands::client_session::ClientArguments;
 use orbital_contact_plan::UtcScale;
 use orbital_protocol::{MissionTime, PLAN_END_WARNING_MS};
 use std::path::PathBuf;
 
-/// Show the plan of a running fleet, and warn if it ends within two days.
+/// Show the plan of a running fleet, its missed passes and silent nodes, and warn if it ends within two days.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Write the passes that have not ended: CSV if FILE ends in .csv, and otherwise ionrc.
@@ -22,20 +23,26 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.client.run_session(async |session| {
         let (plan, now) = (session.client.get_fleet_plan().await?, session.get_time()?);
         let remaining = plan.current.select_unfinished_contacts(now);
+        let loader = arguments.name_options.create_fleet_loader(session.utc)?;
         if let Some(path) = &arguments.output {
-            arguments.name_options.create_fleet_loader(session.utc)?.write_plan(path, &remaining)?;
+            loader.write_plan(path, &remaining)?;
         }
         let registry = &session.client.get_session().get_head().state.registry;
         let ends_at = plan.current.compute_quorum_end(&registry.committee);
         let (pass_count, change_count) = (remaining.list_passes().count(), plan.changes.list_changes().len());
+        let health = session.client.get_fleet_health(&plan.current, now).await;
         let result = serde_json::json!({
             "base_plan": registry.contact_plan.digest, "change_count": change_count, "remaining_pass_count": pass_count,
-            "ends_at": ends_at, "is_ending": is_ending(ends_at, now),
+            "ends_at": ends_at, "is_ending": is_ending(ends_at, now), "health": health,
         });
         let end = describe_plan_end(session.utc, ends_at, now);
+        let quorum = format_quorum(&health);
+        let nodes = format_nodes(&health, loader.get_context()).join("\n  ");
         session.print_result(
             &result,
-            format!("{pass_count} passes remain, under {change_count} changes by planners.\n{end}"),
+            format!(
+                "{pass_count} passes remain, under {change_count} changes by planners.\n{end}\n{quorum}\n  {nodes}"
+            ),
         )
     })
 }

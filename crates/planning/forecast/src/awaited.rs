@@ -27,7 +27,7 @@ impl fmt::Display for Awaited {
                 write!(formatter, "a quorum of satellites: {available_count} can vote, and {quorum_size} are needed")
             }
             Self::Target => formatter.write_str("its satellite, which is silent"),
-            Self::Station => formatter.write_str("a silent station, or a pass at another one"),
+            Self::Station => formatter.write_str("a pass at a station that is not silent"),
             Self::PlannedPasses => formatter.write_str("passes that the plan of the next week lacks"),
             Self::Predecessor => formatter.write_str("its predecessor, which is not under way"),
         }

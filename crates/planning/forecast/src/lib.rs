@@ -114,7 +114,11 @@ impl ForecastInput<'_> {
     }
 
     fn get_outage_probability(&self, node: NodeId) -> f64 {
-        if self.progress.silent_nodes.contains(&node) { 1.0 } else { self.health.get_node(node).outage_probability }
+        if self.progress.silent_nodes.contains(&node) || self.health.unreliable_satellites.contains(&node) {
+            1.0
+        } else {
+            self.health.get_node(node).outage_probability
+        }
     }
 
     fn may_be_down(&self, node: NodeId) -> bool {

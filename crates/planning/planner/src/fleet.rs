@@ -25,6 +25,8 @@ pub struct Fleet {
     satellites: Vec<NodeId>,
     centers: Vec<NodeId>,
     has_wan: bool,
+    /// Members whose passes carry nothing.
+    silent_nodes: BTreeSet<NodeId>,
     /// Mission time that adds to the transfer margin.
     processing_delay_ms: u64,
 }
@@ -46,7 +48,7 @@ impl Fleet {
         let centers = nodes.iter().copied().filter(|node| node.is_center()).collect();
         // Every gateway must endorse a block of the fast path, which takes a WAN.
         let quorums = Quorums { fast: quorums.fast.filter(|_| has_wan), ..quorums };
-        Self { quorums, satellites, centers, has_wan, processing_delay_ms: 0 }
+        Self { quorums, satellites, centers, has_wan, silent_nodes: BTreeSet::new(), processing_delay_ms: 0 }
     }
 
     /// Returns the fleet whose committee is all satellites among `nodes`.
@@ -60,6 +62,10 @@ impl Fleet {
     /// Widens the transfer margin for a mission clock that runs `clock_speed` times faster than the wall clock.
     pub fn set_clock_speed(&mut self, clock_speed: f64) {
         self.processing_delay_ms = (PROCESSING_WALL_MS * (clock_speed - 1.0).max(0.0)) as u64;
+    }
+
+    pub(crate) fn set_silent_nodes(&mut self, nodes: BTreeSet<NodeId>) {
+        self.silent_nodes = nodes;
     }
 
     pub(crate) fn get_margin_ms(&self) -> u64 {
@@ -91,8 +97,11 @@ impl Fleet {
         self.get_index(pass.satellite).and(self.get_index(pass.peer)).is_some()
     }
 
-    /// Returns `None` if `pass` has a node outside the fleet or is no longer than the transfer margin.
+    /// Returns `None` if `pass` has a node that is silent or outside the fleet, or is no longer than the transfer margin.
     pub(crate) fn create_link(&self, pass: &Pass) -> Option<Link> {
+        if self.silent_nodes.contains(&pass.satellite) || self.silent_nodes.contains(&pass.peer) {
+            return None;
+        }
         let nodes = [self.get_index(pass.satellite)? as u16, self.get_index(pass.peer)? as u16];
         let end = MissionTime(pass.end.0.saturating_sub(TRANSFER_MARGIN_MS));
         // Data that a node holds at the start of a pass crosses it at any clock speed.

@@ -1,9 +1,9 @@
 //! The overview in the OpenMetrics text format.
 
 use crate::overview::{CenterOverview, Overview};
-use orbital_client::ValidatorStatus;
+use orbital_client::{FleetHealth, NodeHealth, NodeState, QuorumState, ValidatorStatus};
 use orbital_net::gateway::GatewayStatus;
-use orbital_protocol::ChainStatus;
+use orbital_protocol::{ChainStatus, NodeId};
 use prometheus_client::{
     metrics::{family::Family, gauge::Gauge},
     registry::Registry,
@@ -11,9 +11,6 @@ use prometheus_client::{
 use std::sync::atomic::AtomicU64;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
-/// A satellite whose newest vote is further below the final head counts as silent: about a day at the default cadence.
-const MAX_VOTE_LAG: u64 = 96;
 
 type Labels = Vec<(&'static str, String)>;
 /// A name, a description and the value for one source, if it has one.
@@ -26,6 +23,20 @@ const FLEET_METRICS: &[Metric<Overview>] = &[
     }),
     ("root_satellites", "Satellites in the committee", |overview| Some(overview.satellites.len() as u64)),
     ("root_quorum_size", "Satellites needed to finalize a block", |overview| Some(overview.quorum_size as u64)),
+    ("root_voting_satellites", "Satellites that answered in their last planned pass, and vote", |overview| {
+        let quorum = overview.report.health.quorum;
+        (quorum.state != QuorumState::Unknown).then_some(quorum.voting_count as u64)
+    }),
+    ("root_unknown_satellites", "Satellites whose last planned pass no gateway reports", |overview| {
+        Some(overview.report.health.quorum.unknown_count as u64)
+    }),
+    ("root_quorum_lost", "1 if too few satellites or stations work to finalize a block", |overview| {
+        let state = overview.report.health.quorum.state;
+        (state != QuorumState::Unknown).then_some((state == QuorumState::Lost).into())
+    }),
+    ("root_head_age_seconds", "Wall time since validators last confirmed the head", |overview| {
+        Some(overview.head_age_ms? / 1000)
+    }),
     ("forks_pending", "Forks on which the root has not ruled", |overview| {
         Some(overview.report.forks.iter().filter(|fork| !fork.is_ruled).count() as u64)
     }),
@@ -61,8 +72,13 @@ const CENTER_METRICS: &[Metric<CenterOverview>] = &[
         Some(center.root_lag_ms? / 1000)
     }),
     ("center_validators", "Validators in the current epoch", |center| Some(center.validator_count as u64)),
-    ("center_ready_validators", "Validators that report being ready", |center| {
-        Some(center.validators.iter().filter(|status| status.is_ready).count() as u64)
+    (
+        "center_answering_validators",
+        "Validators that answer this server",
+        |center| Some(center.validators.len() as u64),
+    ),
+    ("center_ready_validators", "Validators that report being ready, while a quorum answers", |center| {
+        Some(center.ready_validator_count? as u64)
     }),
     ("gateway_up", "1 if the gateway answers", |center| Some(center.gateway.is_some().into())),
 ];
@@ -71,16 +87,12 @@ const GATEWAY_METRICS: &[Metric<GatewayStatus>] = &[
     ("gateway_blocks_in_flight", "Root blocks that are not final yet", |gateway| {
         Some(gateway.blocks_in_flight.len() as u64)
     }),
-    ("gateway_voting_satellites", "Satellites whose newest vote is recent", |gateway| {
-        let heights = gateway.satellite_last_vote_heights.iter().map(|(_, height)| height);
-        Some(heights.filter(|height| gateway.root_height.saturating_sub(**height) <= MAX_VOTE_LAG).count() as u64)
-    }),
     (
         "gateway_max_clock_offset_seconds",
         "Largest difference between a satellite's clock and the gateway's",
         |gateway| {
             let offsets_ms = gateway.satellite_clock_offsets_ms.iter().map(|(_, offset_ms)| offset_ms.unsigned_abs());
-            Some(offsets_ms.max().unwrap_or(0) / 1000)
+            Some(offsets_ms.max()? / 1000)
         },
     ),
     ("gateway_pending_commands", "Commands without a terminal outcome", |gateway| {
@@ -102,6 +114,25 @@ const GATEWAY_METRICS: &[Metric<GatewayStatus>] = &[
     }),
     ("gateway_unproven_entries", "Uplinks and outcomes that are not proven root-final", |gateway| {
         Some(gateway.unproven_entry_count.into())
+    }),
+];
+
+const VOTER_METRICS: &[Metric<u64>] =
+    &[("gateway_voting_satellites", "Voting satellites of which the gateway holds a vote", |count| Some(*count))];
+
+/// Each exists with the prefixes `satellite` and `station`.
+const NODE_METRICS: &[Metric<NodeHealth>] = &[
+    ("silent", "1 if it has had no contact since a missed pass, or is unreachable", |node| {
+        (node.state != NodeState::Unknown).then_some(node.state.is_silent().into())
+    }),
+    ("down", "1 if forecasts count on none of its passes", |node| {
+        (node.state != NodeState::Unknown).then_some(node.state.is_down().into())
+    }),
+    ("observed_passes", "Its planned passes of the last 3 days that a gateway reports", |node| {
+        Some(node.observed_pass_count.into())
+    }),
+    ("failed_passes", "Its observed passes that did not occur", |node| {
+        (node.observed_pass_count > 0).then_some(node.failed_pass_count.into())
     }),
 ];
 
@@ -146,11 +177,27 @@ pub(crate) fn format_metrics(overview: &Overview) -> String {
     register_metrics(&mut registry, FLEET_METRICS, &[(Vec::new(), overview)]);
     register_metrics(&mut registry, CENTER_METRICS, &centers);
     register_metrics(&mut registry, GATEWAY_METRICS, &gateways);
+    register_health(&mut registry, &overview.report.health, &gateways);
     register_metrics(&mut registry, CHAIN_METRICS, &chains);
     register_metrics(&mut registry, VALIDATOR_METRICS, &validators);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string does not fail");
     text
+}
+
+fn register_health(registry: &mut Registry, health: &FleetHealth, gateways: &[(Labels, &GatewayStatus)]) {
+    let voter_counts = Vec::from_iter(gateways.iter().map(|(_, gateway)| {
+        gateway.satellite_last_vote_heights.iter().filter(|(satellite, _)| health.is_voting(*satellite)).count() as u64
+    }));
+    let gateway_labels = gateways.iter().map(|(labels, _)| labels.clone());
+    register_metrics(registry, VOTER_METRICS, &Vec::from_iter(gateway_labels.zip(&voter_counts)));
+    for (prefix, label, nodes) in
+        [("satellite", "satellite", &health.satellites), ("station", "center", &health.stations)]
+    {
+        let label_node = |node: &NodeId| vec![(label, node.to_string())];
+        let sources = Vec::from_iter(nodes.keys().map(label_node).zip(nodes.values()));
+        register_metrics(registry.sub_registry_with_prefix(prefix), NODE_METRICS, &sources);
+    }
 }
 
 fn register_metrics<Source>(registry: &mut Registry, metrics: &[Metric<Source>], sources: &[(Labels, &Source)]) {

@@ -2,11 +2,12 @@
 
 use crate::{indexer::Indexer, state::ServerState};
 use futures::future::join_all;
-use orbital_client::{Client, ClientError, EntryLocation, MirrorReport, Refusal, ValidatorStatus};
+use orbital_client::{Client, ClientError, EntryLocation, FleetHealth, MirrorReport, Refusal, ValidatorStatus};
 use orbital_net::gateway::{BlockVotes, GatewayStatus};
 use orbital_protocol::*;
 use serde::Serialize;
 use std::{
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -43,6 +44,16 @@ pub(crate) struct FleetReport {
     pub start_time: Instant,
     pub centers: Vec<CenterOverview>,
     pub forks: Vec<ForkOverview>,
+    pub health: FleetHealth,
+    #[serde(skip)]
+    pub next_passes: BTreeMap<NodeId, Downlink>,
+}
+
+/// A satellite's first planned downlink that has not ended and has no silent node.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+pub(crate) struct Downlink {
+    pub center: NodeId,
+    pub start_ms: MissionTime,
 }
 
 impl Overview {
@@ -52,6 +63,7 @@ impl Overview {
         let describe_satellite = |member: &Satellite| SatelliteOverview {
             satellite: member.id,
             incarnation: head.state.get_incarnation(member.id),
+            next_pass: report.next_passes.get(&member.id).copied(),
         };
         let gateways = report.centers.iter().filter_map(|center| center.gateway.as_ref());
         Self {
@@ -87,6 +99,7 @@ pub(crate) enum CenterState {
 pub(crate) struct SatelliteOverview {
     pub satellite: NodeId,
     pub incarnation: u32,
+    pub next_pass: Option<Downlink>,
 }
 
 /// `size`, `validators` and `gateway` are the nodes' own, unproven reports.
@@ -108,6 +121,8 @@ pub(crate) struct CenterOverview {
     pub mirror: Option<MirrorReport>,
     pub is_accepting: bool,
     pub validator_count: usize,
+    /// `None` unless a quorum answers: without one, a validator cannot tell whether it is up to date.
+    pub ready_validator_count: Option<usize>,
     /// Those that answered.
     pub validators: Vec<ValidatorStatus>,
     pub gateway: Option<GatewayStatus>,
@@ -138,7 +153,8 @@ pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
         let _unreachable_centers = state.heads.catch_up(state.home_center).await;
         let registry = state.client.get_session().get_head().state.registry.clone();
         let active_centers = state.centers.iter().filter(|center| registry.is_center_active(**center));
-        let centers = join_all(active_centers.map(|center| collect_center(&state, *center))).await;
+        let centers = join_all(active_centers.map(|center| collect_center(&state, *center)));
+        let (centers, (health, next_passes)) = tokio::join!(centers, collect_health(&state));
         let head = state.client.get_session().get_head();
         let logs = head.state.chain.logs.keys().filter(|log| state.centers.contains(&log.center));
         let forks = join_all(logs.map(|log| collect_fork(&state.client, &head, *log))).await;
@@ -146,9 +162,25 @@ pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
             start_time,
             centers: add_mirror_reports(&head, centers.into_iter().flatten().collect()),
             forks: forks.into_iter().flatten().collect(),
+            health,
+            next_passes,
         })));
         tokio::time::sleep(REFRESH_INTERVAL).await;
     }
+}
+
+async fn collect_health(state: &ServerState) -> (FleetHealth, BTreeMap<NodeId, Downlink>) {
+    let now = state.clock.get_time();
+    let (plan, reports) =
+        tokio::join!(timeout(STATUS_TIMEOUT, state.get_contact_plan()), state.client.fetch_link_reports());
+    // Without a plan, the reports still show the missed passes, and no pass is offered as next.
+    let plan = plan.ok().and_then(Result::ok).unwrap_or_default();
+    let head = state.client.get_session().get_head();
+    let health = FleetHealth::from_reports(now, &head.state.registry, &plan, &reports);
+    let downlinks = health.find_next_downlinks(now, &plan).into_iter();
+    let next_passes = downlinks
+        .map(|(satellite, contact)| (satellite, Downlink { center: contact.receiver, start_ms: contact.start }));
+    (health, next_passes.collect())
 }
 
 fn add_mirror_reports(head: &RootSnapshot, centers: Vec<CenterOverview>) -> Vec<CenterOverview> {
@@ -215,6 +247,7 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
         mirror: None,
         is_accepting: center_state == CenterState::Accepting,
         validator_count: validator_set.members.len(),
+        ready_validator_count: (validators.len() >= validator_set.get_quorum_size()).then_some(sizes.len()),
         validators,
         gateway: gateway.ok().and_then(Result::ok),
     })

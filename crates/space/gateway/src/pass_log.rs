@@ -7,7 +7,7 @@ use orbital_relay::{RecordName, Records, Write};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// A satellite's message counts for its nearest planned pass within this time.
+/// A satellite's briefing counts for its nearest planned pass within this time.
 const MAX_DRIFT_MS: u64 = 45 * 60_000;
 /// How long the cached passes of one plan suffice.
 const CACHE_PERIOD_MS: u64 = 3_600_000;
@@ -42,7 +42,7 @@ impl PassLog {
         Self { center, started_at: now, record, has_unwritten_result: false, cache: None }
     }
 
-    /// `heard_satellites` have sent a message since the last call that cannot be a replay.
+    /// `heard_satellites` have sent a briefing since the last call that cannot be a replay.
     pub fn observe_passes(&mut self, now: MissionTime, plan: &Arc<ContactPlan>, heard_satellites: BTreeSet<NodeId>) {
         if now < self.record.complete_until {
             self.record.rewind_time(now);
@@ -55,7 +55,7 @@ impl PassLog {
             passes: list_nearby_passes(now, plan, self.center, self.record.complete_until),
         });
         for satellite in heard_satellites {
-            self.has_unwritten_result |= self.record.record_message(now, satellite, &cache.passes);
+            self.has_unwritten_result |= self.record.record_briefing(now, satellite, &cache.passes);
         }
         self.has_unwritten_result |= self.record.record_failures(now, self.started_at, &cache.passes);
     }
@@ -100,7 +100,7 @@ impl PassCache {
 
 /// The methods that record return whether a result changed.
 impl PassRecord {
-    fn record_message(&mut self, now: MissionTime, satellite: NodeId, planned: &[GroundPass]) -> bool {
+    fn record_briefing(&mut self, now: MissionTime, satellite: NodeId, planned: &[GroundPass]) -> bool {
         self.last_heard_at.insert(satellite, now);
         let compute_drift_ms = |pass: &&GroundPass| pass.start.get_ms_since(now).max(now.get_ms_since(pass.end));
         let nearest = planned.iter().filter(|pass| pass.satellite == satellite).min_by_key(compute_drift_ms);

@@ -127,7 +127,7 @@ impl Relay {
         &mut self.protocols.courier
     }
 
-    /// Returns the satellites that have sent a fresh message since the last call.
+    /// Returns the satellites that have sent a fresh briefing since the last call. A faulty one may send only other data.
     pub fn take_heard_satellites(&mut self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.heard_satellites)
     }
@@ -189,7 +189,7 @@ impl Relay {
 
     /// `is_fresh`: the message cannot be a recording from before this node's start.
     pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: Message, is_fresh: bool) {
-        if is_fresh && peer.is_satellite() {
+        if is_fresh && peer.is_satellite() && matches!(message, Message::Briefing(_)) {
             self.heard_satellites.insert(peer);
         }
         match message {

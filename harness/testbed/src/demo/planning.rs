@@ -114,7 +114,9 @@ async fn book_extra_passes(
     let (progress, head) = (client.get_command_votes(&command_report).await?, client.get_session().get_head());
     let now = context.clock.get_time();
     let (registry, clock_speed) = (&head.state.registry, context.clock.get_speed());
-    let command = WaitingCommand::from_progress(registry, progress, now, clock_speed, BURN.center, BURN.satellite);
+    let health = client.get_fleet_health(&plan.current, now).await;
+    let command =
+        WaitingCommand::from_progress(registry, progress, &health, now, clock_speed, BURN.center, BURN.satellite)?;
     let mut options = ExpediteOptions { allows_crosslinks: true, ..ExpediteOptions::default() };
     let report = loop {
         let report = block_in_place(|| expedite_command(&plan.current, &opportunities, &command, &options))?;

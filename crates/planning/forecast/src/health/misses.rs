@@ -8,6 +8,12 @@ use std::collections::BTreeMap;
 
 /// [`DEFAULT_MISS_PROBABILITY`] counts as this many observed passes.
 const PRIOR_PASS_COUNT: f64 = 20.0;
+/// A satellite is unreliable if the median one would miss as many passes with less than this probability.
+const UNRELIABILITY_SIGNIFICANCE: f64 = 0.001;
+/// The same for the misses outside its longest run, so that one outage that has ended does not suffice.
+const RECURRENCE_SIGNIFICANCE: f64 = 0.1;
+/// A longer run of misses at one station says nothing about the reliability of its satellites.
+const MAX_CHANCE_RUN_LENGTH: usize = 4;
 
 type PassResults = BTreeMap<GroundPass, Option<PassResult>>;
 
@@ -44,12 +50,12 @@ fn list_attempts(passes: &PassResults) -> impl Iterator<Item = (GroundPass, bool
 }
 
 /// Samples the passes before which neither node had missed its last one. An outage then counts as one miss, whatever
-/// its length, and independent misses keep their share.
-pub(super) fn estimate_miss_probability(passes: &PassResults) -> f64 {
+/// its length, and independent misses keep their share. The passes of `excluded_satellites` are left out.
+pub(super) fn estimate_miss_probability(passes: &PassResults, excluded_satellites: &[NodeId]) -> f64 {
     let mut has_missed_last = BTreeMap::new();
     let mut sample_count = PRIOR_PASS_COUNT;
     let mut miss_count = PRIOR_PASS_COUNT * DEFAULT_MISS_PROBABILITY;
-    for (pass, is_missed) in list_attempts(passes) {
+    for (pass, is_missed) in list_attempts(passes).filter(|(pass, _)| !excluded_satellites.contains(&pass.satellite)) {
         let previous = [pass.satellite, pass.center].map(|node| has_missed_last.insert(node, is_missed));
         if !previous.contains(&Some(true)) {
             sample_count += 1.0;
@@ -57,6 +63,48 @@ pub(super) fn estimate_miss_probability(passes: &PassResults) -> f64 {
         }
     }
     miss_count / sample_count
+}
+
+/// Lists the satellites that are heard at times, and keep missing far more passes than the others. The worst is first.
+pub(super) fn list_unreliable_satellites(passes: &PassResults) -> Vec<NodeId> {
+    let satellite_runs = compute_run_lengths(passes, Side::Satellite);
+    let station_runs = compute_run_lengths(passes, Side::Station);
+    let mut histories: BTreeMap<NodeId, Vec<bool>> = BTreeMap::new();
+    for (pass, is_missed) in list_attempts(passes) {
+        if !is_missed || station_runs[&pass] <= satellite_runs[&pass].max(MAX_CHANCE_RUN_LENGTH) {
+            histories.entry(pass.satellite).or_default().push(is_missed);
+        }
+    }
+    let count_misses = |history: &[bool]| history.iter().filter(|is_missed| **is_missed).count();
+    let mut shares =
+        Vec::from_iter(histories.values().map(|history| count_misses(history) as f64 / history.len() as f64));
+    shares.sort_by(f64::total_cmp);
+    let typical_share = shares.get(shares.len() / 2).map_or(0.0, |share| share.max(DEFAULT_MISS_PROBABILITY));
+    let mut outliers = Vec::new();
+    for (satellite, history) in histories {
+        let miss_count = count_misses(&history);
+        let longest_run = history.split(|is_missed| !is_missed).map(<[bool]>::len).max().unwrap_or(0);
+        let chance = compute_tail_probability(history.len(), miss_count, typical_share);
+        let recurrence_chance =
+            compute_tail_probability(history.len() - longest_run, miss_count - longest_run, typical_share);
+        if chance < UNRELIABILITY_SIGNIFICANCE && recurrence_chance < RECURRENCE_SIGNIFICANCE {
+            outliers.push((chance, satellite));
+        }
+    }
+    outliers.sort_by(|left, right| left.0.total_cmp(&right.0));
+    outliers.into_iter().map(|(_, satellite)| satellite).collect()
+}
+
+/// Returns the binomial probability of at least `miss_count` misses in `pass_count` passes.
+fn compute_tail_probability(pass_count: usize, miss_count: usize, miss_share: f64) -> f64 {
+    let mut combination_count = 1.0;
+    let mut sum = 0.0;
+    for heard_count in 0..=pass_count - miss_count {
+        let other_count = pass_count - heard_count;
+        sum += combination_count * (1.0 - miss_share).powi(heard_count as i32) * miss_share.powi(other_count as i32);
+        combination_count *= other_count as f64 / (heard_count + 1) as f64;
+    }
+    sum
 }
 
 /// Counts for each of `nodes` the misses since it was last heard. A miss belongs to the end at which it is part of the

@@ -4,11 +4,12 @@ mod misses;
 #[cfg(test)]
 mod tests;
 
-use misses::{Side, count_attributed_misses, estimate_miss_probability};
+use misses::{Side, count_attributed_misses, estimate_miss_probability, list_unreliable_satellites};
 use orbital_contact_plan::{Contact, ContactPlan, GroundPass};
 use orbital_protocol::{LinkReport, MissionTime, NodeId, PassObservation, PassResult, Registry};
 use serde::Serialize;
 use std::collections::BTreeMap;
+use std::fmt;
 
 /// The assumed probability that an outage of a node begins between two of its passes.
 const OUTAGE_PRIOR: f64 = 0.02;
@@ -80,12 +81,27 @@ pub struct FleetHealth {
     pub stations: BTreeMap<NodeId, NodeHealth>,
     /// The satellites whose votes at least half of the reporting gateways have long lacked, heard or not.
     pub non_voting_satellites: Vec<NodeId>,
+    /// The satellites that keep missing far more passes than the others, as far as a quorum remains without them.
+    /// Forecasts do not count on them, whatever their state.
+    pub unreliable_satellites: Vec<NodeId>,
     pub quorum: QuorumHealth,
     /// The share of passes that fail between working nodes.
     pub miss_probability: f64,
     /// The passes of the last [`LinkReport::PERIOD_MS`] that have ended or been heard. `None`: no gateway reports it.
     #[serde(skip)]
     pub passes: BTreeMap<GroundPass, Option<PassResult>>,
+}
+
+impl fmt::Display for NodeState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl fmt::Display for QuorumState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 impl NodeState {
@@ -108,10 +124,11 @@ impl FleetHealth {
     /// `plan` is the plan in force, with the planners' changes.
     pub fn from_reports(now: MissionTime, registry: &Registry, plan: &ContactPlan, reports: &LinkReports) -> Self {
         let passes = collect_passes(now, registry, plan, reports);
+        let unreliable_satellites = list_unreliable_satellites(&passes);
         let mut health = Self {
             satellites: registry.committee.members.iter().map(|member| (member.id, NodeHealth::default())).collect(),
             stations: registry.list_active_centers().map(|center| (center, NodeHealth::default())).collect(),
-            miss_probability: estimate_miss_probability(&passes),
+            miss_probability: estimate_miss_probability(&passes, &unreliable_satellites),
             passes,
             ..Self::default()
         };
@@ -121,12 +138,17 @@ impl FleetHealth {
         health.mark_unreachable_stations(reports);
         health.non_voting_satellites = health.list_non_voting_satellites(reports);
         health.quorum = health.assess_quorum(registry.committee.get_quorum_size());
+        health.unreliable_satellites = health.select_dispensable_satellites(unreliable_satellites);
         health
     }
 
     /// A node outside the registry is unknown.
     pub fn get_node(&self, node: NodeId) -> NodeHealth {
         self.satellites.get(&node).or_else(|| self.stations.get(&node)).copied().unwrap_or_default()
+    }
+
+    pub fn is_voting(&self, satellite: NodeId) -> bool {
+        self.get_node(satellite).state == NodeState::Responsive && !self.non_voting_satellites.contains(&satellite)
     }
 
     /// Lists the satellites, and then the stations.
@@ -216,6 +238,13 @@ impl FleetHealth {
             reports.values().flatten().filter(|report| report.non_voting_satellites.contains(satellite)).count()
         };
         self.satellites.keys().copied().filter(|satellite| count_reports(satellite) >= min_report_count).collect()
+    }
+
+    /// Returns the first of `candidates` that the quorum can do without.
+    fn select_dispensable_satellites(&self, candidates: Vec<NodeId>) -> Vec<NodeId> {
+        let may_vote = |id: &NodeId| !self.get_node(*id).state.is_down() && !self.non_voting_satellites.contains(id);
+        let spare_count = self.satellites.keys().copied().filter(may_vote).count().saturating_sub(self.quorum.size);
+        candidates.into_iter().filter(may_vote).take(spare_count).collect()
     }
 
     fn assess_quorum(&self, size: usize) -> QuorumHealth {

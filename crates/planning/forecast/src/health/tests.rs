@@ -109,3 +109,15 @@ fn estimate_share_of_independent_misses_and_keep_quorum() {
         assert_ne!(health.quorum.state, QuorumState::Lost, "seed {seed}");
     }
 }
+
+#[test]
+fn report_recurring_misses_as_unreliable_but_not_ended_outage() {
+    let is_missed = |pass: &GroundPass| match (pass.satellite.0, pass.start.0 / 3_600_000) {
+        (2, hour) => hour % 3 != 2,
+        (5, hour) => (5..25).contains(&hour) || hour == 1,
+        _ => false,
+    };
+    let health = assess_reports(30, &create_reports(30, is_missed));
+    assert_eq!(list_nodes(&health, NodeState::Responsive).len(), 10);
+    assert_eq!(health.unreliable_satellites, [NodeId(2)]);
+}

@@ -3,6 +3,7 @@
 //! The search has three steps: the earliest arrival within the budget, the fewest passes that keep that arrival or
 //! meet the deadline, and backup passes against misses. It removes no pass from the plan.
 
+mod availability;
 mod backups;
 mod search;
 
@@ -10,10 +11,12 @@ use crate::fleet::{Fleet, Quorums, TRANSFER_MARGIN_MS};
 use crate::flood::{Arrival, CastVotes, compute_first_sweep_end};
 use crate::pass::{Pass, list_two_way_passes, select_contacts};
 use crate::{BookingRules, DEFAULT_MISS_PROBABILITY};
+use availability::{Availability, assess_availability};
 use orbital_contact_plan::ContactPlan;
+use orbital_forecast::{Awaited, FleetHealth};
 use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};
 use rayon::prelude::*;
-use search::{Search, Selection, remove_candidate};
+use search::{HORIZON_MS, Search, Selection, remove_candidate};
 use serde::Serialize;
 use std::ops::Range;
 
@@ -60,31 +63,38 @@ pub struct WaitingCommand {
     pub center: NodeId,
     pub target: NodeId,
     pub votes: CastVotes,
+    /// The probability that no silent node on which the delivery relies is in an outage.
+    pub availability: f64,
 }
 
 impl WaitingCommand {
-    /// Takes the votes from `progress`, the account of the gateway of `center`. Its silent nodes get no bookings, unless
-    /// they are `center` or `target`. `clock_speed` is the fleet's mission time per wall time.
+    /// Takes the votes from `progress`, a gateway's account. Passes of nodes that are down are neither counted on nor
+    /// booked, nor are those of silent nodes that the command can do without. `clock_speed` is the fleet's mission time
+    /// per wall time.
     pub fn from_progress(
         registry: &Registry,
         progress: VoteProgress,
+        health: &FleetHealth,
         now: MissionTime,
         clock_speed: f64,
         center: NodeId,
         target: NodeId,
-    ) -> Self {
-        let nodes = (registry.committee.members.iter().map(|member| member.id).chain(registry.centers.keys().copied()))
-            .filter(|node| [center, target].contains(node) || !progress.silent_nodes.contains(node));
+    ) -> Result<Self, ExpediteError> {
+        let Availability { excluded_nodes, probability } =
+            assess_availability(health, &progress, target).map_err(ExpediteError::Unreachable)?;
+        let nodes = registry.committee.members.iter().map(|member| member.id).chain(registry.centers.keys().copied());
         let quorums = Quorums {
             two_phase: registry.committee.get_quorum_size(),
             fast: registry.get_fast_quorum_size().filter(|_| progress.is_fast_path_open),
         };
         let mut fleet = Fleet::new(&nodes.collect(), quorums, registry.parameters.has_wan);
         fleet.set_clock_speed(clock_speed);
-        let pending_proposer = progress.proposer.filter(|_| progress.height.is_none());
+        let proposer = progress.proposer.filter(|proposer| !excluded_nodes.contains(proposer));
+        let pending_proposer = if progress.height.is_none() { proposer } else { None };
+        fleet.set_silent_nodes(excluded_nodes);
         let VoteProgress { fast_voters, prepare_voters, commit_voters, is_prepared, is_final, .. } = progress;
         let votes = CastVotes { pending_proposer, fast_voters, prepare_voters, commit_voters, is_prepared, is_final };
-        Self { fleet, now, center, target, votes }
+        Ok(Self { fleet, now, center, target, votes, availability: probability })
     }
 
     /// Assumes that the gateways start with `plan`, if it begins at second 0. Until it has brought them a quorum of
@@ -141,6 +151,12 @@ pub enum ExpediteError {
     UnknownCenter(NodeId),
     #[error("node {0} is not a satellite with a pass in the plan or the opportunities")]
     UnknownSatellite(NodeId),
+    #[error("no extra pass can deliver the command: it waits for {0}")]
+    Unreachable(Awaited),
+    #[error(
+        "the opportunities are outdated or of another period: none starts after the lead time and within four days"
+    )]
+    NoOpportunity,
 }
 
 /// Equal inputs give equal bookings.
@@ -155,6 +171,11 @@ pub fn expedite_command(
     }
     if !command.fleet.get_satellites().contains(&command.target) {
         return Err(ExpediteError::UnknownSatellite(command.target));
+    }
+    let first_opportunity = opportunities.get_contacts_from(command.now.add_ms(options.lead_ms)).first();
+    let has_opportunity = first_opportunity.is_some_and(|contact| contact.start < command.now.add_ms(HORIZON_MS));
+    if options.max_pass_count > 0 && !has_opportunity {
+        return Err(ExpediteError::NoOpportunity);
     }
     let search = Search::new(plan, opportunities, command, options);
     let earliest = search.find_earliest_selection();
@@ -196,7 +217,8 @@ fn create_report(search: &Search<'_>, selection: &Selection) -> ExpediteReport {
             root_final: add_transfer_time(root_final),
             on_board: add_transfer_time(on_board),
             late_on_board: add_transfer_time(trials[trials.len() * 9 / 10].on_board),
-            deadline_probability: trials.partition_point(is_timely) as f64 / trials.len() as f64,
+            deadline_probability: search.command.availability * trials.partition_point(is_timely) as f64
+                / trials.len() as f64,
         }
     };
     let compute_mean_wait_ms = |selection: &Selection| {

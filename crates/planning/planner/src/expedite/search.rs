@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use std::ops::Range;
 
 /// Passes that start later than this after the present are ignored, which bounds the work.
-const HORIZON_MS: u64 = 4 * 86_400_000;
+pub(super) const HORIZON_MS: u64 = 4 * 86_400_000;
 const CHAIN_COUNT: u64 = 8;
 const MOVE_COUNT: u32 = 30_000;
 

@@ -1,5 +1,6 @@
 use super::*;
 use itertools::Itertools;
+use orbital_forecast::{Awaited, FleetHealth, NodeHealth, NodeState};
 use orbital_planner::{
     BookingRules, CastVotes, ExpediteError, ExpediteOptions, ExpediteReport, Fleet, Pass, WaitingCommand,
     create_baseline, expedite_command, list_passes,
@@ -18,7 +19,14 @@ impl Problem {
     fn new(plan: ContactPlan, opportunities: ContactPlan, now: MissionTime) -> Self {
         let fleet =
             Fleet::from_nodes(&(&plan.collect_nodes() | &opportunities.collect_nodes()), FastQuorum::High, true);
-        let command = WaitingCommand { fleet, now, center: CENTER, target: TARGET, votes: CastVotes::default() };
+        let command = WaitingCommand {
+            fleet,
+            now,
+            center: CENTER,
+            target: TARGET,
+            votes: CastVotes::default(),
+            availability: 1.0,
+        };
         Self { plan, opportunities, command }
     }
 
@@ -194,4 +202,57 @@ fn reject_unknown_target() {
     let result =
         expedite_command(&plan, &opportunities, &WaitingCommand { target: NodeId(99), ..command }, &Default::default());
     assert_eq!(result, Err(ExpediteError::UnknownSatellite(NodeId(99))));
+}
+
+#[test]
+fn refuse_opportunities_of_another_period() {
+    for minute in [10, 610, 7000] {
+        let plan = create_plan((1..=4).map(|satellite| (900 + 10 * u64::from(satellite), satellite)));
+        let Problem { plan, opportunities, command } =
+            Problem::new(plan, create_plan([(minute, 1)]), MissionTime(10 * HOUR_MS));
+        let result = expedite_command(&plan, &opportunities, &command, &ExpediteOptions::default());
+        assert_eq!(result, Err(ExpediteError::NoOpportunity), "minute {minute}");
+    }
+}
+
+/// Four satellites pass over `CENTER` as planned, and can be booked at a second center a little later.
+fn expedite_with_health(nodes: &[u16], state: NodeState) -> Result<ExpediteReport, ExpediteError> {
+    let list_passes = |first_minute: u64, center| {
+        (0..40).map(move |slot| (first_minute + 20 * u64::from(slot), NodeId(slot % 4 + 1), center))
+    };
+    let plan = create_plan_with_peers(list_passes(20, CENTER));
+    let opportunities = create_plan_with_peers(list_passes(30, NodeId(1002)));
+    let genesis = orbital_fixtures::TestFleet::create_stand_in(&orbital_protocol::FleetSpec::new(4, 2)).genesis;
+    let now = MissionTime::ZERO;
+    let mut health = FleetHealth::from_reports(now, &genesis.registry, &plan, &Default::default());
+    let outage_probability = if state.is_down() { 1.0 } else { 0.25 };
+    for (_, node) in health.satellites.iter_mut().chain(&mut health.stations).filter(|(id, _)| nodes.contains(&id.0)) {
+        *node = NodeHealth { state, outage_probability, ..NodeHealth::default() };
+    }
+    let command =
+        WaitingCommand::from_progress(&genesis.registry, Default::default(), &health, now, 1.0, CENTER, TARGET)?;
+    let options =
+        ExpediteOptions { deadline: Some(MissionTime(6 * HOUR_MS)), miss_probability: 0.0, ..Default::default() };
+    expedite_command(&plan, &opportunities, &command, &options)
+}
+
+#[test]
+fn replace_planned_passes_of_silent_station() {
+    assert_eq!(expedite_with_health(&[], NodeState::Down).unwrap().bookings, []);
+    for state in [NodeState::Silent, NodeState::Down, NodeState::Unreachable] {
+        let report = expedite_with_health(&[CENTER.0], state).unwrap();
+        assert_eq!((report.without_bookings.on_board, report.without_bookings.deadline_probability), (None, 0.0));
+        assert!(report.meets_deadline() && report.bookings.len() >= 3, "{report:?}");
+    }
+}
+
+#[test]
+fn lower_probability_for_silent_target_and_refuse_without_way() {
+    let report = expedite_with_health(&[TARGET.0], NodeState::Silent).unwrap();
+    assert_eq!(report.with_bookings.deadline_probability, 0.75);
+    let quorum = Awaited::Quorum { available_count: 2, quorum_size: 3 };
+    for (nodes, expected) in [(&[TARGET.0][..], Awaited::Target), (&[1, 2], quorum), (&[1001, 1002], Awaited::Station)]
+    {
+        assert_eq!(expedite_with_health(nodes, NodeState::Down), Err(ExpediteError::Unreachable(expected)));
+    }
 }

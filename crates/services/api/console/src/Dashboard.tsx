@@ -2,6 +2,7 @@ import type { VNode } from "preact";
 import { CampaignList } from "./commands/Campaigns";
 import { CommandDialog } from "./commands/CommandDialog";
 import { CommandList } from "./commands/CommandList";
+import { OutageAlerts, QuorumStatus, StationTable } from "./fleet/health";
 import { PassChart } from "./fleet/PassChart";
 import { CenterTable, ForkReport, SatelliteTable } from "./fleet/tables";
 import { VoteChart } from "./fleet/VoteChart";
@@ -19,12 +20,12 @@ export function Dashboard(): VNode {
   const query = usePolledQuery<Overview>("overview", { refetchInterval: OVERVIEW_INTERVAL_MS });
   const error = useLastError(query);
   if (!query.data) return <Placeholder error={error} />;
-  const { age_ms, head_age_ms, forks } = query.data;
+  const { age_ms, head, head_age_ms, forks } = query.data;
   const source = { query, sourceAgeMs: age_ms };
   return (
     <OverviewContext.Provider value={query}>
       <main>
-        <Panel id="summary" title="Fleet" query={query} sourceAgeMs={head_age_ms ?? Infinity}>
+        <Panel id="summary" title="Fleet" query={query} sourceAgeMs={Math.max(age_ms, head_age_ms ?? Infinity)}>
           <Summary />
         </Panel>
         {forks.length > 0 && (
@@ -40,8 +41,12 @@ export function Dashboard(): VNode {
         <Panel id="centers" title="Centers" {...source}>
           <CenterTable />
         </Panel>
+        <Panel id="stations" title="Stations" {...source}>
+          <StationTable />
+        </Panel>
         <Panel id="votes" title="Root blocks in flight" {...source}>
           <VoteChart />
+          <Fields values={{ [`Final head #${head.height}`]: <code>{head.hash}</code> }} />
         </Panel>
         <Panel id="satellites" title="Satellites" {...source}>
           <SatelliteTable />
@@ -54,7 +59,7 @@ export function Dashboard(): VNode {
 }
 
 function Summary(): VNode {
-  const { time_ms, head, satellites, quorum_size, blocks_in_flight, centers } = useOverview();
+  const { time_ms, head, blocks_in_flight, centers } = useOverview();
   const { clock_speed } = useSession();
   const planEndMs = Math.min(...centers.map(({ gateway }) => gateway?.plan.ends_at ?? Infinity));
   const proposer = head.view.rank === 0 ? "sequencer" : `rank ${head.view.rank}`;
@@ -63,12 +68,13 @@ function Summary(): VNode {
       <Fields
         values={{
           Time: <Time timeMs={time_ms} hasOffset={false} />,
-          "Root head": `#${head.height} · ${head.hash.slice(0, 12)}`,
+          "Root head": `#${head.height}`,
           Proposer: head.height === 0 ? "no block yet" : `${proposer}, term ${head.view.term}`,
-          Quorum: `${quorum_size} of ${satellites.length} satellites`,
+          Quorum: <QuorumStatus />,
           "Accelerated clock": clock_speed !== 1 && `${clock_speed}×; UTC runs ahead of the wall clock`,
         }}
       />
+      <OutageAlerts />
       {planEndMs - time_ms < PLAN_END_WARNING_MS && (
         <Alert>
           The contact plan {planEndMs > time_ms ? "ends" : "ended"} at <Time timeMs={planEndMs} />. Extend it with{" "}

@@ -1,17 +1,31 @@
-// Parameters in the URL's fragment, which never reaches the server or its logs.
+// Parameters in the URL's fragment, which never reaches the server or its logs. A reload or a link restores the view.
 
-import { useEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 
-export const readFragmentParameter = (name: string): string | null =>
-  new URLSearchParams(location.hash.slice(1)).get(name);
+/** `null` removes a parameter. */
+type FragmentChanges = Record<string, string | null>;
 
-/** Calls `handleFragment` after the first render, and after each change of the fragment. */
-export function useFragmentListener(handleFragment: () => void): void {
-  useEffect(() => {
-    handleFragment();
-    addEventListener("hashchange", handleFragment);
-    return () => removeEventListener("hashchange", handleFragment);
+const readFragment = (): URLSearchParams => new URLSearchParams(location.hash.slice(1));
+
+export function useFragment(): URLSearchParams {
+  const [parameters, setParameters] = useState(readFragment);
+  useLayoutEffect(() => {
+    const handleChange = (): void => setParameters(readFragment());
+    addEventListener("hashchange", handleChange);
+    return () => removeEventListener("hashchange", handleChange);
   }, []);
+  return parameters;
+}
+
+/** Keeps the other parameters. Unlike a link's default action, it does not move the keyboard focus. */
+export function updateFragment(changes: FragmentChanges, method: "pushState" | "replaceState" = "replaceState"): void {
+  const parameters = readFragment();
+  for (const [name, value] of Object.entries(changes)) {
+    if (value === null) parameters.delete(name);
+    else parameters.set(name, value);
+  }
+  history[method](null, "", parameters.size > 0 ? `#${parameters}` : location.pathname);
+  dispatchEvent(new HashChangeEvent("hashchange"));
 }
 
 export interface Selection {
@@ -19,24 +33,18 @@ export interface Selection {
   id: string;
 }
 
-/** Sets `#command=ID` or `#campaign=ID`. Unlike a link's default action, it does not move the keyboard focus. */
-export function setSelection({ kind, id }: Selection): void {
-  history.pushState(null, "", `#${kind}=${id}`);
-  dispatchEvent(new HashChangeEvent("hashchange"));
-}
+const NO_SELECTION = { command: null, campaign: null };
 
-function readSelection(kind: Selection["kind"]): Selection | null {
-  const id = readFragmentParameter(kind)?.toLowerCase();
-  return id ? { kind, id } : null;
-}
+export const setSelection = ({ kind, id }: Selection): void =>
+  updateFragment({ ...NO_SELECTION, [kind]: id }, "pushState");
+export const clearSelection = (): void => updateFragment(NO_SELECTION);
 
-/** Returns the selection in the fragment, and a function that removes it. */
-export function useSelection(): [Selection | null, () => void] {
-  const [selection, setState] = useState<Selection | null>(null);
-  useFragmentListener(() => setState(readSelection("command") ?? readSelection("campaign")));
-  function clearSelection(): void {
-    history.replaceState(null, "", location.pathname);
-    setState(null);
+/** Returns what `#command=ID` or `#campaign=ID` names. */
+export function useSelection(): Selection | null {
+  const parameters = useFragment();
+  for (const kind of ["command", "campaign"] as const) {
+    const id = parameters.get(kind);
+    if (id) return { kind, id: id.toLowerCase() };
   }
-  return [selection, clearSelection];
+  return null;
 }

@@ -2,10 +2,10 @@
 
 import { QueryCache, QueryClient, QueryClientProvider, useQuery } from "@tanstack/preact-query";
 import { render, type VNode } from "preact";
-import { useErrorBoundary, useState } from "preact/hooks";
+import { useEffect, useErrorBoundary, useState } from "preact/hooks";
 import { fetchJson, hasErrorCode } from "./api";
 import { Dashboard } from "./Dashboard";
-import { readFragmentParameter, useFragmentListener } from "./fragment";
+import { updateFragment, useFragment } from "./fragment";
 import { SessionContext } from "./session";
 import { KeyContext } from "./signing/key";
 import type { Identity } from "./types";
@@ -37,12 +37,12 @@ function App(): VNode {
     setToken(match[0]);
   }
 
-  useFragmentListener(() => {
-    const text = readFragmentParameter("token");
-    if (text === null) return;
-    history.replaceState(null, "", location.pathname);
-    signIn(text);
-  });
+  const fragmentToken = useFragment().get("token");
+  useEffect(() => {
+    if (fragmentToken === null) return;
+    updateFragment({ token: null });
+    signIn(fragmentToken);
+  }, [fragmentToken]);
 
   if (renderError instanceof Error) return <Alert>The console failed: {renderError.message}. Reload the page.</Alert>;
   if (token) return <SessionProvider key={token} token={token} onSignOut={signOut} />;

@@ -18,12 +18,39 @@ export interface Overview {
   age_ms: number;
   head_age_ms: number | null;
   head: { height: number; hash: string; view: { term: number; rank: number } };
-  satellites: { satellite: number; incarnation: number }[];
+  satellites: { satellite: number; incarnation: number; next_pass: Downlink | null }[];
   quorum_size: number;
   fast_quorum_size: number | null;
   blocks_in_flight: { height: number; prepare_count: number; commit_count: number; fast_count: number }[] | null;
   centers: Center[];
   forks: Fork[];
+  health: FleetHealth;
+}
+
+export interface FleetHealth {
+  satellites: Record<number, NodeHealth>;
+  stations: Record<number, NodeHealth>;
+  non_voting_satellites: number[];
+  unreliable_satellites: number[];
+  quorum: {
+    state: "reachable" | "at-risk" | "lost" | "unknown";
+    size: number;
+    voting_count: number;
+    unknown_count: number;
+  };
+}
+
+export interface NodeHealth {
+  state: "responsive" | "silent" | "down" | "unreachable" | "unknown";
+  last_heard_at_ms: number | null;
+  consecutive_miss_count: number;
+  observed_pass_count: number;
+  failed_pass_count: number;
+}
+
+export interface Downlink {
+  center: number;
+  start_ms: number;
 }
 
 export interface Center {
@@ -35,9 +62,15 @@ export interface Center {
   root_lag_ms: number | null;
   unavailable_count: number | null;
   validator_count: number;
-  validators: { is_ready: boolean }[];
+  ready_validator_count: number | null;
+  validators: object[];
   gateway: Gateway | null;
-  mirror: { lag_ms: number | null; unmirrored_anchored_count: number } | null;
+  mirror: {
+    mirrored_size: number | null;
+    lag_ms: number | null;
+    unmirrored_anchored_count: number | null;
+    anchor_wait_ms: number | null;
+  } | null;
 }
 
 export interface Gateway {
@@ -52,7 +85,6 @@ export interface ChainStatus {
   missing_link_count: number;
   branch_count: number;
   lost_disk_count: number;
-  last_heard_at: number;
 }
 
 export interface Fork {
@@ -69,6 +101,8 @@ export interface Pass {
   end_ms: number;
   sender: number;
   receiver: number;
+  result: "heard" | "missed" | "gateway-down" | null;
+  has_down_node: boolean;
 }
 
 export interface CommandSigner {
@@ -90,7 +124,24 @@ export interface Estimate {
   expected_ms: number | null;
 }
 
+export interface Awaited {
+  kind: "quorum" | "target" | "station" | "planned-passes" | "predecessor";
+}
+
+/** The server's answer on whether the signed-in principal may take an action. */
+export interface Permission {
+  is_allowed: boolean;
+  effect: "release" | "cancel" | "confirm" | "request-cancellation" | "request-confirmation" | null;
+  /** Another person's request, which the action approves. */
+  request: string | null;
+  /** What the signature does, or why it is refused. */
+  text: string;
+  command_ids?: string[];
+}
+
 export interface Command extends CommandRequest {
+  actions: Record<"approve" | "cancel" | "confirm", Permission>;
+  cancellation_request: CommandRequest | null;
   class: "routine" | "hazardous";
   is_terminal: boolean;
   status: string;
@@ -112,7 +163,13 @@ export interface Command extends CommandRequest {
   outcomes: { time: number; kind: string }[];
   held_boot: string | null;
   unread_centers: number[];
-  forecast: { root_final: Estimate; uplinked: Estimate; executed: Estimate; warning: string | null } | null;
+  forecast: {
+    root_final: Estimate;
+    uplinked: Estimate;
+    executed: Estimate;
+    warning: string | null;
+    awaited: Awaited | null;
+  } | null;
   decoded: { result: "decoded" | "ambiguous" | "undecodable"; text: string; warnings?: string[] } | null;
   image_sent_bytes: number | null;
 }
@@ -121,11 +178,14 @@ export interface CampaignSummary {
   id: string;
   name: string;
   stage_counts: Record<string, number>;
+  cancellation_request_count: number;
   signers: CommandSigner[];
   issued_at_ms: number;
 }
 
 export interface Campaign {
+  actions: Record<"approve" | "cancel", Permission>;
+  cancellation_request_count: number;
   stage_counts: Record<string, number>;
   commands: (Command & { order_hex: string })[];
 }
@@ -141,7 +201,7 @@ export interface PendingVotes {
   height: number | null;
   voters: number[];
   fast_voters: number[] | null;
-  missing: { satellite: number; is_silent: boolean; next_pass: { center: number; start_ms: number } | null }[];
+  missing: { satellite: number; is_silent: boolean; next_pass: Downlink | null }[];
 }
 
 export interface Page<Item> {
@@ -160,9 +220,11 @@ export interface LoggedEntry {
   position: string;
   status: string;
   command_id?: string;
+  leaf_hash: string;
   leaf: { time_ms: number; client: number; entry: { kind: string; bytes?: string } };
 }
 
 export interface ProvenEntry extends LoggedEntry {
   proof: object;
+  other_branches?: ProvenEntry[];
 }

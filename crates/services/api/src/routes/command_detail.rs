@@ -7,12 +7,12 @@ use super::{
 };
 use crate::{
     error::{ApiError, ApiResult},
+    overview::Downlink,
     state::ServerState,
 };
 use axum::{Extension, Json, extract::State};
 use futures::future::select_ok;
-use orbital_client::{ClientError, CommandReport, CommandStage, UnreadLog};
-use orbital_contact_plan::ContactPlan;
+use orbital_client::{ClientError, CommandReport, CommandStage, FleetHealth, UnreadLog};
 use orbital_protocol::*;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -55,14 +55,7 @@ struct PendingVotes {
 struct MissingVote {
     satellite: NodeId,
     is_silent: bool,
-    /// The first planned downlink that has not ended.
     next_pass: Option<Downlink>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
-struct Downlink {
-    center: NodeId,
-    start_ms: MissionTime,
 }
 
 pub(super) async fn get_command_detail(
@@ -114,11 +107,10 @@ async fn fetch_votes(state: &ServerState, report: &CommandReport) -> Option<Pend
     if report.stage != CommandStage::AwaitingRoot {
         return None;
     }
+    let fleet = &state.get_overview().await.report;
     let query_gateway = |gateway| async move {
         let progress = state.client.get_vote_progress(gateway, report.location).await?;
-        let (plan, head) = (state.get_contact_plan().await?, state.client.get_session().get_head());
-        let satellites: Vec<_> = head.state.registry.committee.members.iter().map(|member| member.id).collect();
-        ApiResult::Ok(summarize_votes(gateway, progress, &satellites, &plan, state.clock.get_time()))
+        ApiResult::Ok(summarize_votes(gateway, progress, &fleet.health, &fleet.next_passes))
     };
     if let Ok(Ok(votes)) = timeout(GATEWAY_TIMEOUT, query_gateway(report.location.log.center)).await {
         return Some(votes);
@@ -130,9 +122,8 @@ async fn fetch_votes(state: &ServerState, report: &CommandReport) -> Option<Pend
 fn summarize_votes(
     gateway: NodeId,
     progress: VoteProgress,
-    satellites: &[NodeId],
-    plan: &ContactPlan,
-    now: MissionTime,
+    health: &FleetHealth,
+    next_passes: &BTreeMap<NodeId, Downlink>,
 ) -> PendingVotes {
     let (phase, voters) = match progress.height {
         _ if progress.is_final => (VotePhase::Final, Vec::new()),
@@ -140,16 +131,13 @@ fn summarize_votes(
         Some(_) if progress.is_prepared => (VotePhase::Commit, progress.commit_voters),
         Some(_) => (VotePhase::Prepare, progress.prepare_voters),
     };
-    let mut next_passes = BTreeMap::new();
-    for contact in plan.get_contacts().iter().filter(|contact| contact.end > now && contact.receiver.is_center()) {
-        next_passes.entry(contact.sender).or_insert(Downlink { center: contact.receiver, start_ms: contact.start });
-    }
-    let mut missing: Vec<_> = satellites
-        .iter()
+    let mut missing: Vec<_> = health
+        .satellites
+        .keys()
         .filter(|satellite| phase != VotePhase::Final && !voters.contains(satellite))
         .map(|satellite| MissingVote {
             satellite: *satellite,
-            is_silent: progress.silent_nodes.contains(satellite),
+            is_silent: progress.silent_nodes.contains(satellite) || health.get_node(*satellite).state.is_silent(),
             next_pass: next_passes.get(satellite).copied(),
         })
         .collect();
@@ -165,9 +153,6 @@ mod tests {
 
     #[test]
     fn list_missing_voters_of_current_phase_by_next_downlink() {
-        // Of satellite 2: a past downlink, an uplink and a crosslink, which do not count, and two later downlinks.
-        let plan = "a contact +0 +50 2 1001 9\na contact +110 +120 1001 2 9\na contact +130 +140 2 3 9\n\
-                    a contact +300 +350 2 1002 9\na contact +400 +450 2 1001 9\na contact +90 +150 4 1001 9\n";
         let progress = VoteProgress {
             height: Some(7),
             is_prepared: true,
@@ -176,13 +161,17 @@ mod tests {
             silent_nodes: vec![NodeId(3)],
             ..VoteProgress::default()
         };
-        let (plan, satellites) = (ContactPlan::parse(plan).unwrap(), [1, 2, 3, 4].map(NodeId));
-        let votes = summarize_votes(NodeId(1001), progress, &satellites, &plan, MissionTime(100_000));
-        let create_pass = |center, start_ms| Some(Downlink { center: NodeId(center), start_ms: MissionTime(start_ms) });
+        let mut health = FleetHealth::default();
+        health.satellites.extend((1..=5).map(|satellite| (NodeId(satellite), Default::default())));
+        health.satellites.entry(NodeId(5)).or_default().state = orbital_client::NodeState::Silent;
+        let create_pass = |center, start_ms| Downlink { center: NodeId(center), start_ms: MissionTime(start_ms) };
+        let next_passes = [(NodeId(2), create_pass(1002, 300_000)), (NodeId(4), create_pass(1001, 90_000))];
+        let votes = summarize_votes(NodeId(1001), progress, &health, &next_passes.into());
         let expected = vec![
-            MissingVote { satellite: NodeId(4), is_silent: false, next_pass: create_pass(1001, 90_000) },
-            MissingVote { satellite: NodeId(2), is_silent: false, next_pass: create_pass(1002, 300_000) },
+            MissingVote { satellite: NodeId(4), is_silent: false, next_pass: Some(create_pass(1001, 90_000)) },
+            MissingVote { satellite: NodeId(2), is_silent: false, next_pass: Some(create_pass(1002, 300_000)) },
             MissingVote { satellite: NodeId(3), is_silent: true, next_pass: None },
+            MissingVote { satellite: NodeId(5), is_silent: true, next_pass: None },
         ];
         assert_eq!((votes.phase, votes.missing), (VotePhase::Commit, expected));
     }

@@ -27,6 +27,7 @@ pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct ListParameters {
     center: Option<NodeId>,
     satellite: Option<NodeId>,
+    id_prefix: Option<String>,
     /// Separated by commas.
     stage: Option<String>,
     class: Option<CommandClass>,
@@ -89,6 +90,8 @@ impl SortKey {
 struct PageRequest {
     center: Option<NodeId>,
     satellite: Option<NodeId>,
+    /// Lowercase hexadecimal digits.
+    id_prefix: Option<String>,
     stages: Option<Vec<CommandStage>>,
     class: Option<CommandClass>,
     is_terminal: Option<bool>,
@@ -109,6 +112,12 @@ impl PageRequest {
         if !(1..=MAX_PAGE_SIZE).contains(&limit) {
             return Err(format!("limit {limit} is outside 1..={MAX_PAGE_SIZE}"));
         }
+        let id_prefix = parameters.id_prefix.map(|prefix| prefix.to_ascii_lowercase());
+        if let Some(prefix) = &id_prefix
+            && (!(1..=64).contains(&prefix.len()) || !prefix.bytes().all(|digit| digit.is_ascii_hexdigit()))
+        {
+            return Err("id_prefix must have 1 to 64 hexadecimal digits".to_owned());
+        }
         let stages = parameters.stage.map(|names| names.split(',').map(str::parse).collect()).transpose()?;
         let parse_cursor = |text: String| {
             SortKey::parse_cursor(&text, center)
@@ -117,12 +126,13 @@ impl PageRequest {
         let cursor = parameters.cursor.map(parse_cursor).transpose()?;
         let (from_time, to_time) = (parameters.from_ms, parameters.to_ms);
         let entry_filter = Filter { client, from_time, to_time, packet_digest, ..Filter::default() };
-        Ok(Self { center, satellite, stages, class, is_terminal, entry_filter, cursor, order, limit })
+        Ok(Self { center, satellite, id_prefix, stages, class, is_terminal, entry_filter, cursor, order, limit })
     }
 
     fn matches_report(&self, catalog: &CommandCatalog, report: &CommandReport, now: MissionTime) -> bool {
         let (stage, is_terminal) = report.get_stage_at(now);
         self.satellite.is_none_or(|satellite| satellite == report.command.order.satellite)
+            && self.id_prefix.as_ref().is_none_or(|prefix| report.id.to_string().starts_with(prefix))
             && self.stages.as_ref().is_none_or(|stages| stages.contains(&stage))
             && self.class.is_none_or(|class| class == report.get_class_at(now))
             && self.is_terminal.is_none_or(|expected| expected == is_terminal)

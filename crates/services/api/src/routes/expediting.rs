@@ -10,7 +10,7 @@ use axum::{Json, extract::State, http::StatusCode};
 use orbital_client::CommandReport;
 use orbital_config::{ConfigError, read_text};
 use orbital_contact_plan::{ContactPlan, PlanContext};
-use orbital_planner::{ExpediteOptions, WaitingCommand, expedite_command};
+use orbital_planner::{ExpediteError, ExpediteOptions, WaitingCommand, expedite_command};
 use orbital_protocol::{CommandId, MissionTime};
 use serde::Serialize;
 
@@ -46,21 +46,33 @@ async fn compute_gain(
     let (plan, progress) = (state.get_contact_plan().await?, state.client.get_command_votes(report).await?);
     let (head, now) = (state.client.get_session().get_head(), state.clock.get_time());
     let (center, target) = (report.location.log.center, report.command.order.satellite);
+    let health = &state.get_overview().await.report.health;
+    let clock_speed = state.clock.get_speed();
     let command =
-        WaitingCommand::from_progress(&head.state.registry, progress, now, state.clock.get_speed(), center, target);
+        WaitingCommand::from_progress(&head.state.registry, progress, health, now, clock_speed, center, target)
+            .map_err(convert_error)?;
     tokio::task::block_in_place(|| {
         let opportunities = read_opportunities(state, path).map_err(|error| {
             tracing::warn!(%error, "cannot read the opportunities");
             ApiError::from_temporary_failure("the server cannot read its file of opportunities")
         })?;
         let options = ExpediteOptions { miss_probability: 0.0, ..ExpediteOptions::default() };
-        let result = expedite_command(&plan, &opportunities, &command, &options).map_err(ApiError::from_not_found)?;
+        let result = expedite_command(&plan, &opportunities, &command, &options).map_err(convert_error)?;
         Ok(ExpeditingGain {
             pass_count: result.bookings.len(),
             planned_on_board_at_ms: result.without_bookings.on_board,
             expedited_on_board_at_ms: result.with_bookings.on_board,
         })
     })
+}
+
+fn convert_error(error: ExpediteError) -> ApiError {
+    match error {
+        ExpediteError::Unreachable(_) | ExpediteError::NoOpportunity => {
+            ApiError::new(StatusCode::CONFLICT, "cannot-expedite", error)
+        }
+        ExpediteError::UnknownCenter(_) | ExpediteError::UnknownSatellite(_) => ApiError::from_not_found(error),
+    }
 }
 
 pub(crate) fn read_opportunities(state: &ServerState, path: &std::path::Path) -> Result<ContactPlan, ConfigError> {

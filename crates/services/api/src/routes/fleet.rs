@@ -7,8 +7,10 @@ use crate::{
     overview::Overview,
 };
 use axum::{Json, extract::State, http::header, response::IntoResponse};
-use orbital_protocol::{Hashed, MissionTime, NodeId, Registry};
+use orbital_contact_plan::Contact;
+use orbital_protocol::{Hashed, MissionTime, NodeId, PassResult, Registry};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 const MAX_PASS_COUNT: usize = 20_000;
 
@@ -47,6 +49,10 @@ pub(super) struct Pass {
     sender: NodeId,
     receiver: NodeId,
     bytes_per_s: u32,
+    /// `None` unless a gateway has reported it.
+    result: Option<PassResult>,
+    /// Whether a node at either end is down or unreachable now.
+    has_down_node: bool,
 }
 
 pub(super) async fn list_passes(
@@ -54,6 +60,16 @@ pub(super) async fn list_passes(
     Query(interval): Query<Interval>,
 ) -> ApiResult<Json<Vec<Pass>>> {
     let plan = state.get_contact_plan().await?;
+    let health = &state.get_overview().await.report.health;
+    let results = BTreeMap::from_iter(
+        health.passes.iter().map(|(pass, result)| ((pass.satellite, pass.center, pass.start), (pass.end, *result))),
+    );
+    // A long contact has the result of its newest segment.
+    let find_result = |contact: &Contact| {
+        let create_key = |start| (contact.sender.min(contact.receiver), contact.sender.max(contact.receiver), start);
+        let (_, &(end, result)) = results.range(create_key(MissionTime::ZERO)..create_key(contact.end)).next_back()?;
+        if end > contact.start { result } else { None }
+    };
     let contacts =
         plan.get_contacts().iter().filter(|contact| contact.end > interval.from_ms && contact.start < interval.to_ms);
     let passes: Vec<_> = contacts
@@ -63,6 +79,8 @@ pub(super) async fn list_passes(
             sender: contact.sender,
             receiver: contact.receiver,
             bytes_per_s: contact.bytes_per_s,
+            result: find_result(contact),
+            has_down_node: [contact.sender, contact.receiver].iter().any(|node| health.get_node(*node).state.is_down()),
         })
         .take(MAX_PASS_COUNT + 1)
         .collect();

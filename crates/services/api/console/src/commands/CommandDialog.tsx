@@ -2,7 +2,8 @@
 
 import type { VNode } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
-import { useSelection } from "../fragment";
+import { NextPass, NodeStatus } from "../fleet/health";
+import { clearSelection, useSelection } from "../fragment";
 import { ProofButton } from "../lookup/ProofButton";
 import { useOverview, usePolledQuery } from "../session";
 import { Actions } from "../signing/Actions";
@@ -14,6 +15,7 @@ import { Time } from "../ui/Time";
 import { CampaignPanel } from "./Campaigns";
 import { EXPEDITABLE_STAGES, ExpeditingGain } from "./ExpeditingGain";
 import {
+  CancellationAlert,
   CommandLink,
   expectsForecast,
   Forecast,
@@ -25,14 +27,44 @@ import {
 } from "./labels";
 import { OrderView, useVerifiedOrder } from "./OrderView";
 
-/** A modal dialog, which returns the keyboard focus to the link that opened it. */
+/**
+ * Returns a function that focuses the element that has the focus now. If that is gone by then, as the row of a command
+ * that no longer matches the filters, it focuses the element's panel.
+ */
+function saveFocus(): () => void {
+  const opener = document.querySelector<HTMLElement>("main :focus");
+  const candidates = [opener, opener?.closest<HTMLElement>("main > section"), document.getElementById("commands")];
+  return () => candidates.find((element) => element?.isConnected)?.focus();
+}
+
 export function CommandDialog(): VNode {
-  const [selection, clearSelection] = useSelection();
+  const selection = useSelection();
   const dialog = useRef<HTMLDialogElement>(null);
-  useLayoutEffect(() => (selection ? dialog.current?.showModal() : dialog.current?.close()), [selection]);
+  const closeButton = useRef<HTMLButtonElement>(null);
+  const isOpen = selection !== null;
+  useLayoutEffect(() => {
+    if (!isOpen) return;
+    const restoreFocus = saveFocus();
+    dialog.current?.showModal();
+    return () => {
+      dialog.current?.close();
+      restoreFocus();
+    };
+  }, [isOpen]);
+  // A link within the dialog replaces the content that holds the focus.
+  useLayoutEffect(() => closeButton.current?.focus(), [selection?.kind, selection?.id]);
+  // The event is queued, so it can arrive after the dialog has opened again.
+  function handleClose(): void {
+    if (!dialog.current?.open) clearSelection();
+  }
   return (
-    <dialog ref={dialog} aria-label={selection?.kind === "campaign" ? "Campaign" : "Command"} onClose={clearSelection}>
-      <button class="close" onClick={clearSelection}>
+    <dialog
+      ref={dialog}
+      class={selection?.kind}
+      aria-label={selection?.kind === "campaign" ? "Campaign" : "Command"}
+      onClose={handleClose}
+    >
+      <button ref={closeButton} class="close" onClick={clearSelection}>
         Close
       </button>
       {selection?.kind === "command" && <CommandPanel key={selection.id} id={selection.id} />}
@@ -52,6 +84,7 @@ function CommandPanel({ id }: { id: string }): VNode {
           <p id="stage">
             <Stage command={command} /> <span class="hint">{STAGES[command.stage]?.[1]}</span>
           </p>
+          <CancellationAlert command={command} />
           <UnreadCentersAlert centers={command.unread_centers} />
           {command.claimed_location && (
             <Alert>
@@ -78,6 +111,7 @@ function CommandPanel({ id }: { id: string }): VNode {
 }
 
 function Progress({ command }: { command: Command }): VNode {
+  const { health } = useOverview();
   const { log, index } = command.location;
   const position = `${log.epoch}:${index}`;
   const describeRequest = (name: string, request: CommandRequest) => ({
@@ -109,6 +143,7 @@ function Progress({ command }: { command: Command }): VNode {
       <Fields
         values={{
           Class: command.class,
+          Target: !command.is_terminal && <NodeStatus node={health.satellites[command.command.order.satellite]} />,
           Signers: formatSigners(command.signers),
           "Ledger entry": (
             <>
@@ -136,7 +171,7 @@ function Progress({ command }: { command: Command }): VNode {
 }
 
 function MissingVotes({ votes }: { votes: PendingVotes | null }): VNode {
-  const { quorum_size, fast_quorum_size, time_ms } = useOverview();
+  const { quorum_size, fast_quorum_size } = useOverview();
   if (!votes) return <Alert>The votes are unknown: no gateway answers.</Alert>;
   const tally = `Block ${votes.height} has ${votes.voters.length} of the ${quorum_size} ${votes.phase} votes that it needs`;
   const summary = {
@@ -159,12 +194,10 @@ function MissingVotes({ votes }: { votes: PendingVotes | null }): VNode {
         columns={{
           Satellite: (row) => (
             <>
-              {row.satellite} {row.is_silent && <Status severity="bad" text="no recent vote" />}
+              {row.satellite} {row.is_silent && <Status severity="bad" text="silent" />}
             </>
           ),
-          "Next pass": ({ next_pass: pass }) =>
-            !pass ? "not in plan" : pass.start_ms <= time_ms ? "in progress" : <Time timeMs={pass.start_ms} />,
-          Center: (row) => row.next_pass?.center,
+          "Next pass": (row) => <NextPass pass={row.next_pass} />,
         }}
       />
     </div>

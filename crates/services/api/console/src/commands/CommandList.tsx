@@ -1,8 +1,8 @@
 // The commands of all centers. The server filters and pages them.
 
 import type { VNode } from "preact";
-import { useState } from "preact/hooks";
 import { formatPath } from "../api";
+import { updateFragment, useFragment } from "../fragment";
 import { useOverview, usePolledQuery } from "../session";
 import { getStartDeadline } from "../signing/order";
 import type { Command, CommandPage } from "../types";
@@ -29,21 +29,44 @@ const COUNTED_STAGES = ["awaiting-approval", "held", "may have run"];
 type Filter = typeof EMPTY_FILTER;
 
 const formatListPath = ({ stage, ...filter }: Filter, limit: number, cursor?: string): string =>
-  formatPath("commands", { ...filter, ...(STAGE_GROUPS[stage] ?? { stage }), order: "descending", limit, cursor });
+  formatPath("commands", {
+    ...filter,
+    ...(Object.hasOwn(STAGE_GROUPS, stage) ? STAGE_GROUPS[stage] : { stage }),
+    order: "descending",
+    limit,
+    cursor,
+  });
+
+const FILTER_FIELDS = Object.keys(EMPTY_FILTER) as (keyof Filter)[];
+
+function readFilter(fragment: URLSearchParams): Filter {
+  const filter = { ...DEFAULT_FILTER };
+  for (const field of FILTER_FIELDS) filter[field] = fragment.get(field) ?? filter[field];
+  return filter;
+}
+
+/** Stores the fields that differ from the default, and returns to the first page. */
+function writeFilter(filter: Filter): void {
+  const fields = FILTER_FIELDS.map(
+    (field) => [field, filter[field] === DEFAULT_FILTER[field] ? null : filter[field]] as const,
+  );
+  updateFragment({ ...Object.fromEntries(fields), cursors: null });
+}
 
 export function CommandList(): VNode {
   const { satellites, centers } = useOverview();
-  const [{ filter, cursors }, setView] = useState({ filter: DEFAULT_FILTER, cursors: [] as string[] });
+  const fragment = useFragment();
+  const filter = readFilter(fragment);
+  const cursors = fragment.get("cursors")?.split(",") ?? [];
   const query = usePolledQuery<CommandPage>(formatListPath(filter, PAGE_SIZE, cursors.at(-1)));
   const page = query.data;
-  const updateFilter = (change: Partial<Filter>): void => setView({ filter: { ...filter, ...change }, cursors: [] });
   const renderSelect = (label: string, field: keyof Filter, options: (string | number)[]): VNode => (
     <Select
       label={label}
       value={filter[field]}
       options={options}
       emptyLabel="any"
-      onChange={(value) => updateFilter({ [field]: value })}
+      onChange={(value) => writeFilter({ ...filter, [field]: value })}
     />
   );
   const controls = (
@@ -62,13 +85,13 @@ export function CommandList(): VNode {
       )}
       <span class="controls grow">
         {COUNTED_STAGES.map((stage) => (
-          <StageCount key={stage} stage={stage} onSelect={updateFilter} />
+          <StageCount key={stage} stage={stage} onSelect={writeFilter} />
         ))}
       </span>
       <PageButtons
         cursors={cursors}
         nextCursor={page?.next_cursor}
-        onChange={(cursors) => setView({ filter, cursors })}
+        onChange={(cursors) => updateFragment({ cursors: cursors.join() || null })}
       />
     </div>
   );

@@ -2,7 +2,7 @@
 // packet's meaning in the dictionary.
 
 import { skipToken, useQuery, type UseQueryResult } from "@tanstack/preact-query";
-import type { VNode } from "preact";
+import type { ComponentChildren, VNode } from "preact";
 import { decodeHex } from "../hex";
 import { usePrincipalName } from "../session";
 import { DEFAULT_TOLERANCE_MS, verifyOrder, type Order } from "../signing/order";
@@ -19,56 +19,100 @@ export function useVerifiedOrder(id: string, orderHex: string | undefined): UseQ
   return useQuery({ queryKey: ["order", id, orderHex], queryFn, refetchInterval: false, staleTime: Infinity });
 }
 
-interface OrderViewProps {
-  order: Order;
-  /** The server's report, unless the order is a draft. */
-  command?: Command;
-  /** Omits the fields that a campaign's table shows for each satellite. */
-  isShared?: boolean;
+/** A signed field. Orders with equal values render it equally. */
+export interface OrderTerm {
+  name: string;
+  getValue: (order: Order) => string | number | boolean | null;
+  render: (order: Order) => ComponentChildren;
 }
 
-export function OrderView({ order, command, isShared = false }: OrderViewProps): VNode {
+const formatTolerance = ({ executeAtMs, toleranceMs }: Order): string | null =>
+  executeAtMs === null ? null : `${(toleranceMs ?? DEFAULT_TOLERANCE_MS) / 1000} s`;
+
+export const ORDER_TERMS: OrderTerm[] = [
+  {
+    name: "Reason",
+    getValue: ({ reason }) => reason,
+    render: ({ reason, targetId }) =>
+      reason === null ? targetId === null && "none given" : <q>{escapeText(reason)}</q>,
+  },
+  {
+    name: "Valid from",
+    getValue: ({ notBeforeMs }) => notBeforeMs,
+    render: ({ notBeforeMs }) => <Time timeMs={notBeforeMs} hasMilliseconds />,
+  },
+  {
+    name: "Valid until",
+    getValue: ({ notAfterMs }) => notAfterMs,
+    render: ({ notAfterMs }) => <Time timeMs={notAfterMs} hasMilliseconds />,
+  },
+  {
+    name: "Execution",
+    getValue: ({ executeAtMs }) => executeAtMs,
+    render: ({ executeAtMs }) => (executeAtMs === null ? "on arrival" : <Time timeMs={executeAtMs} hasMilliseconds />),
+  },
+  { name: "Tolerance", getValue: formatTolerance, render: formatTolerance },
+  {
+    name: "Issued",
+    getValue: ({ issuedAtMs }) => issuedAtMs,
+    render: ({ issuedAtMs }) => issuedAtMs !== null && <Time timeMs={issuedAtMs} />,
+  },
+  {
+    name: "Signatures",
+    getValue: ({ needsApprover }) => needsApprover,
+    render: ({ needsApprover }) => needsApprover && "an operator and a different approver",
+  },
+];
+
+/** `command` is the server's report, unless the order is a draft. */
+export function describeAction({ action, targetId }: Order, command?: Command): Record<string, ComponentChildren> {
+  switch (action.kind) {
+    case "packet": {
+      const decoded = command?.command.order.action.bytes === action.packetHex ? command.decoded : null;
+      return {
+        Command: <DecodedPacket decoded={decoded} />,
+        Packet: describePacket(action.packetHex),
+        Bytes: <pre>{action.packetHex}</pre>,
+      };
+    }
+    case "software-load":
+      return {
+        Action: <strong>software-load of {formatCount(action.size)} bytes</strong>,
+        "Image SHA-256": <code>{action.digest}</code>,
+      };
+    default:
+      return {
+        Action: (
+          <>
+            <strong>{action.kind}</strong> {targetId && <CommandLink id={targetId} />}
+          </>
+        ),
+        Boot: action.kind === "confirm" && <code>{action.boot}</code>,
+      };
+  }
+}
+
+export function OrderView({ order, command }: { order: Order; command?: Command }): VNode {
   const hasOwnerSigned = command?.signers.some((signer) => signer.principal === order.owner) ?? false;
-  const { action, executeAtMs, issuedAtMs, owner, predecessor, targetId } = order;
+  const { campaign, owner, predecessor } = order;
   return (
     <div class="order">
       <Fields
         values={{
-          Satellite: !isShared && `${order.satellite}, incarnation ${order.incarnation}`,
-          Action: (
-            <>
-              {action.kind} {targetId && <CommandLink id={targetId} />}
-            </>
-          ),
-          Command: action.kind === "packet" && (
-            <DecodedPacket
-              decoded={command?.command.order.action.bytes === action.packetHex ? command.decoded : null}
-            />
-          ),
-          Reason: targetId === null && (order.reason === null ? "none given" : <q>{escapeText(order.reason)}</q>),
-          "Valid from": <Time timeMs={order.notBeforeMs} hasMilliseconds />,
-          "Valid until": <Time timeMs={order.notAfterMs} hasMilliseconds />,
-          Execution: executeAtMs === null ? "on arrival" : <Time timeMs={executeAtMs} hasMilliseconds />,
-          Tolerance: executeAtMs !== null && `${(order.toleranceMs ?? DEFAULT_TOLERANCE_MS) / 1000} s`,
-          Campaign:
-            !isShared &&
-            order.campaign &&
-            `${escapeText(order.campaign.name)}, command ${order.campaign.index + 1} of ${order.campaign.commandCount}`,
-          Predecessor: !isShared && predecessor && <CommandLink id={predecessor} />,
-          Issued: issuedAtMs !== null && <Time timeMs={issuedAtMs} />,
-          [hasOwnerSigned ? "Author" : "Owner"]: owner !== null && <PrincipalName id={owner} />,
-          Signatures: order.needsApprover && "an operator and a different approver",
-          Boot: action.kind === "confirm" && <code>{action.boot}</code>,
-          "Image SHA-256": action.kind === "software-load" && (
-            <>
-              <code>{action.digest}</code>, {formatCount(action.size)} bytes
-            </>
-          ),
-          Packet: action.kind === "packet" && describePacket(action.packetHex),
+          Satellite: `${order.satellite}, incarnation ${order.incarnation}`,
+          ...describeAction(order, command),
         }}
       />
-      {action.kind === "packet" && <pre>{action.packetHex}</pre>}
-      {!isShared && <Fields values={{ Identifier: <code>{order.id}</code> }} />}
+      <Fields
+        values={{
+          ...Object.fromEntries(ORDER_TERMS.map(({ name, render }) => [name, render(order)])),
+          Campaign:
+            campaign && `${escapeText(campaign.name)}, command ${campaign.index + 1} of ${campaign.commandCount}`,
+          Predecessor: predecessor && <CommandLink id={predecessor} />,
+          [hasOwnerSigned ? "Author" : "Owner"]: owner !== null && <PrincipalName id={owner} />,
+          Identifier: <code>{order.id}</code>,
+        }}
+      />
     </div>
   );
 }

@@ -2,7 +2,7 @@
 
 import type { VNode } from "preact";
 import { setSelection, type Selection } from "../fragment";
-import type { Command, CommandRequest, CommandSigner } from "../types";
+import type { Awaited, Command, CommandRequest, CommandSigner } from "../types";
 import { Alert } from "../ui/elements";
 import { formatCount } from "../ui/format";
 import { Status, type Severity } from "../ui/Status";
@@ -34,10 +34,32 @@ export const STAGES: Record<string, [Severity, string]> = {
   orphaned: ["bad", "It was logged on a branch that lost."],
 };
 
-export function Stage({ command: { stage, is_authorized } }: { command: CommandRequest }): VNode {
+/** Every view shows a stage through this, so that none omits a request to cancel the command. */
+export function Stage({ command }: { command: Command | CommandRequest }): VNode {
+  const { stage, is_authorized } = command;
   // A command that lost its authorization to a revocation could be sent before that, so the stage stays in the text.
   const text = stage === "window-ended" && !is_authorized ? "window-ended, not approved in time" : stage;
-  return <Status severity={STAGES[stage]?.[0] ?? "bad"} text={text} />;
+  const request = "cancellation_request" in command && stage !== "withdrawn" && command.cancellation_request;
+  return (
+    <>
+      <Status severity={STAGES[stage]?.[0] ?? "bad"} text={text} />
+      {request && <strong class="request bad">cancellation {request.is_authorized ? "under way" : "requested"}</strong>}
+    </>
+  );
+}
+
+export function CancellationAlert({ command }: { command: Command }): VNode | null {
+  const request = command.cancellation_request;
+  if (!request || command.stage === "withdrawn") return null;
+  return (
+    <Alert>
+      {formatSigners(request.signers)} asked to cancel command <code>{command.id.slice(0, 12)}</code>. Cancellation{" "}
+      <CommandLink id={request.id} />{" "}
+      {request.is_authorized
+        ? "holds only if it arrives before the command starts."
+        : "has no effect until a second person approves it."}
+    </Alert>
+  );
 }
 
 export function CommandLink({ id, kind = "command" }: { id: string; kind?: Selection["kind"] }): VNode {
@@ -75,6 +97,14 @@ export function UnreadCentersAlert({ centers }: { centers: number[] }): VNode | 
 
 const FORECAST_STAGES = ["awaiting-approval", "awaiting-root", "awaiting-uplink", "uplinked", "accepted"];
 
+const AWAITED_TEXTS: Record<Awaited["kind"], string> = {
+  quorum: "awaits a quorum of satellites",
+  target: "awaits its silent satellite",
+  station: "awaits a working station",
+  "planned-passes": "not in plan",
+  predecessor: "awaits its predecessor",
+};
+
 export const expectsForecast = (command: Command): boolean =>
   (command.class === "hazardous" || command.forecast !== null) && FORECAST_STAGES.includes(command.stage);
 
@@ -90,11 +120,16 @@ export function Forecast({
   if (event === "root_final" && command.class === "routine") return <>not needed</>;
   if (event === "uplinked" && command.stage === "accepted") return <>reached</>;
   if (!command.forecast) return <>unknown</>;
-  const [timeMs, warning] = [command.forecast[event].expected_ms, command.forecast.warning];
+  const timeMs = command.forecast[event].expected_ms;
+  const { awaited, warning } = command.forecast;
   return (
     <>
-      {timeMs === null ? "not in plan" : <Time timeMs={timeMs} />}{" "}
-      {event === "executed" && warning && <Status severity="bad" text={warning} />}
+      {timeMs === null ? (
+        <Status severity="bad" text={awaited ? AWAITED_TEXTS[awaited.kind] : "unknown"} />
+      ) : (
+        <Time timeMs={timeMs} />
+      )}{" "}
+      {event === "executed" && timeMs !== null && warning && <Status severity="bad" text={warning} />}
     </>
   );
 }

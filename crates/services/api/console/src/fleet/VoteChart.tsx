@@ -2,7 +2,7 @@ import type { VNode } from "preact";
 import { useContext } from "preact/hooks";
 import { useOverview } from "../session";
 import { Chart } from "../ui/Chart";
-import { Alert } from "../ui/elements";
+import { Alert, Table } from "../ui/elements";
 import { StaleContext } from "../ui/Panel";
 
 const [TOP, BOTTOM, LEFT] = [8, 130, 72];
@@ -56,6 +56,26 @@ export function VoteChart(): VNode | null {
       </>
     );
   };
+  const renderTable = (): VNode => (
+    <Table
+      rows={blocks}
+      getKey={(block) => block.height}
+      columns={{
+        Block: (block) => `#${block.height}`,
+        "Prepare votes": (block) => `${block.prepare_count} of ${quorum_size}`,
+        "Commit votes": (block) => `${block.commit_count} of ${quorum_size}`,
+        "Fast votes": (block) => (fast_quorum_size ? `${block.fast_count} of ${fast_quorum_size}` : "off"),
+      }}
+    />
+  );
   const legend = Object.fromEntries(phases.map((phase) => [`${phase} votes`, phase]));
-  return <Chart label="Votes per block" height={BOTTOM + 20} legend={legend} renderShapes={renderShapes} />;
+  return (
+    <Chart
+      label="Votes per block"
+      height={BOTTOM + 20}
+      legend={legend}
+      renderShapes={renderShapes}
+      renderTable={renderTable}
+    />
+  );
 }

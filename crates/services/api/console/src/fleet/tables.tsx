@@ -3,13 +3,15 @@
 import type { VNode } from "preact";
 import { useOverview } from "../session";
 import type { Center, Fork, Gateway } from "../types";
-import { Table } from "../ui/elements";
+import { ScrollArea, Table } from "../ui/elements";
 import { formatCount, formatDuration, formatPreciseDuration } from "../ui/format";
 import { Status } from "../ui/Status";
-import { Time } from "../ui/Time";
+import { LastContact, NextPass, NodeStatus } from "./health";
 
 const MAX_CLOCK_OFFSET_MS = 30_000;
-const MAX_MIRROR_LAG_MS = 60_000;
+/** The threshold of the alert `OrbitalMirrorLag`. */
+const MAX_MIRROR_LAG_MS = 5000;
+const MAX_ANCHOR_WAIT_MS = 10_000;
 
 export const CenterTable = (): VNode => (
   <Table
@@ -19,16 +21,13 @@ export const CenterTable = (): VNode => (
       Center: (row) => row.center,
       Epoch: (row) => row.epoch,
       State: (row) => <Status severity={row.state === "accepting" ? "good" : "bad"} text={row.state} />,
-      Validators: ({ validators, validator_count }) =>
-        validators.length === 0
-          ? "no answer"
-          : `${validators.filter((validator) => validator.is_ready).length} of ${validator_count}`,
+      Validators: (row) => <ValidatorCount center={row} />,
       Gateway: (row) =>
         row.gateway ? <Status severity="good" text="up" /> : <Status severity="bad" text="no answer" />,
       Entries: (row) => formatCount(row.size),
       "Root-final": (row) => (
         <>
-          {formatCount(row.root_final_size)}{" "}
+          {formatCount(row.root_final_size)} {row.unavailable_count === null && <small>availability unknown</small>}
           {!!row.unavailable_count && (
             <Status severity="bad" text={`${formatCount(row.unavailable_count)} unavailable`} />
           )}
@@ -40,24 +39,41 @@ export const CenterTable = (): VNode => (
   />
 );
 
+function ValidatorCount({ center }: { center: Center }): VNode {
+  const { validators, validator_count: count, ready_validator_count: readyCount } = center;
+  if (validators.length === 0) return <Status severity="bad" text="no answer" />;
+  if (readyCount === null) return <Status severity="bad" text={`${validators.length} of ${count} answer: no quorum`} />;
+  const text = `${validators.length} of ${count}${readyCount < validators.length ? ` answer, ${readyCount} ready` : ""}`;
+  return <Status severity={readyCount < count ? "pending" : "neutral"} text={text} />;
+}
+
 function MirrorLag({ mirror }: Pick<Center, "mirror">): VNode {
-  const [lagMs, unmirroredCount] = [mirror?.lag_ms ?? null, mirror?.unmirrored_anchored_count];
+  if (!mirror) return <>no mirror known</>;
+  const { mirrored_size, lag_ms, unmirrored_anchored_count: unmirroredCount, anchor_wait_ms: waitMs } = mirror;
+  const cause = mirrored_size === null ? "no mirror answers" : `catching up, at ${formatCount(mirrored_size)}`;
   return (
     <>
-      {lagMs === null ? (
-        "unknown"
+      {lag_ms === null ? (
+        <Status severity="bad" text={`unknown: ${cause}`} />
       ) : (
-        <Status severity={lagMs > MAX_MIRROR_LAG_MS ? "bad" : "neutral"} text={formatPreciseDuration(lagMs)} />
+        <Status severity={lag_ms > MAX_MIRROR_LAG_MS ? "bad" : "neutral"} text={formatPreciseDuration(lag_ms)} />
       )}{" "}
-      {!!unmirroredCount && <small>{formatCount(unmirroredCount)} anchored, not mirrored</small>}
+      {!!unmirroredCount && (
+        <small>
+          {formatCount(unmirroredCount)} anchored{mirrored_size === null ? " since its last answer" : ", not mirrored"}
+        </small>
+      )}{" "}
+      {waitMs !== null && waitMs > MAX_ANCHOR_WAIT_MS && (
+        <Status severity="bad" text={`has lacked an anchor for ${formatDuration(waitMs)}`} />
+      )}
     </>
   );
 }
 
 interface SatelliteReport {
   satellite: number;
+  hasChainReport: boolean;
   defects: string[];
-  lastHeardMs: number | undefined;
   clockOffsetMs: number | undefined;
   hasClockError: boolean;
 }
@@ -78,53 +94,65 @@ function summarizeSatellite(satellite: number, gateways: Gateway[]): SatelliteRe
   const [clockOffsetMs] = offsets
     .map(([, offsetMs]) => offsetMs)
     .toSorted((left, right) => Math.abs(right) - Math.abs(left));
-  const [lastHeardMs] = chains.map((chain) => chain.last_heard_at).toSorted((left, right) => right - left);
   return {
     satellite,
     defects,
-    lastHeardMs,
+    hasChainReport: chains.length > 0,
     clockOffsetMs,
     hasClockError: Math.abs(clockOffsetMs ?? 0) > MAX_CLOCK_OFFSET_MS,
   };
 }
 
 export function SatelliteTable(): VNode {
-  const { satellites, centers } = useOverview();
+  const { satellites, centers, health } = useOverview();
   const gateways = centers.flatMap((center) => center.gateway ?? []);
-  const countFaults = (report: SatelliteReport): number => report.defects.length + Number(report.hasClockError);
-  const reports = satellites
-    .map(({ satellite }) => summarizeSatellite(satellite, gateways))
-    .toSorted((left, right) => countFaults(right) - countFaults(left));
+  const rows = satellites.map(({ satellite, next_pass: nextPass }) => {
+    const report = summarizeSatellite(satellite, gateways);
+    const node = health.satellites[satellite];
+    const isOutdated = node?.state !== "responsive";
+    const lacksVotes = health.non_voting_satellites.includes(satellite);
+    const isUnreliable = health.unreliable_satellites.includes(satellite);
+    const hasFault = report.defects.length > 0 || report.hasClockError || lacksVotes || isUnreliable;
+    const rank = [node?.state === "down", node?.state === "silent", hasFault, isOutdated, true].indexOf(true);
+    return { ...report, node, nextPass, isOutdated, lacksVotes, isUnreliable, rank };
+  });
   return (
     <>
       <p class="hint">
-        The worst unproven report among {gateways.length} of {centers.length} gateways. Faults come first.
+        From the unproven reports of {gateways.length} of {Object.keys(health.stations).length} gateways. Faults come
+        first.
       </p>
-      <div class="scroll">
+      <ScrollArea label="Table of satellites">
         <Table
-          rows={reports}
+          rows={rows.toSorted((left, right) => left.rank - right.rank)}
           getKey={(row) => row.satellite}
           columns={{
             Satellite: (row) => row.satellite,
-            "Outcome chain": ({ defects, lastHeardMs }) =>
-              lastHeardMs === undefined ? (
-                "unknown"
-              ) : (
-                <Status severity={defects.length > 0 ? "bad" : "good"} text={defects.join(", ") || "no gap"} />
-              ),
-            "Clock offset": ({ clockOffsetMs: offsetMs, hasClockError }) =>
+            State: (row) => (
+              <>
+                <NodeStatus node={row.node} /> {row.lacksVotes && <Status severity="bad" text="does not vote" />}{" "}
+                {row.isUnreliable && <Status severity="bad" text="unreliable" />}
+              </>
+            ),
+            "Last contact": (row) => <LastContact node={row.node} />,
+            "Next pass": (row) => <NextPass pass={row.nextPass} />,
+            "Outcome chain": ({ defects, hasChainReport, isOutdated }) => {
+              if (defects.length > 0) return <Status severity="bad" text={defects.join(", ")} />;
+              return hasChainReport ? <Status severity="good" text="no gap" isOutdated={isOutdated} /> : "unknown";
+            },
+            "Clock offset": ({ clockOffsetMs: offsetMs, hasClockError, isOutdated }) =>
               offsetMs === undefined ? (
                 "unknown"
               ) : (
                 <Status
                   severity={hasClockError ? "bad" : "neutral"}
                   text={`${formatPreciseDuration(Math.abs(offsetMs))} ${offsetMs < 0 ? "behind" : "ahead"}`}
+                  isOutdated={isOutdated && !hasClockError}
                 />
               ),
-            "Last report": ({ lastHeardMs }) => (lastHeardMs === undefined ? "unknown" : <Time timeMs={lastHeardMs} />),
           }}
         />
-      </div>
+      </ScrollArea>
     </>
   );
 }

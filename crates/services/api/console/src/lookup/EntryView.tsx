@@ -11,7 +11,11 @@ import { Time } from "../ui/Time";
 import { ProofButton } from "./ProofButton";
 
 /** The status is never green: a root-final entry may hold a command that was cancelled or has failed. */
-export const EntryView = ({ entry: { center, position, status, leaf, command_id } }: { entry: LoggedEntry }): VNode => (
+export const EntryView = ({
+  entry: { center, position, status, leaf, leaf_hash, command_id },
+}: {
+  entry: LoggedEntry;
+}): VNode => (
   <article>
     <Fields
       values={{
@@ -25,6 +29,7 @@ export const EntryView = ({ entry: { center, position, status, leaf, command_id 
           <ProofButton
             center={center}
             position={position}
+            leafHash={status.endsWith("-final") ? undefined : leaf_hash}
             isExpectedLeaf={(proven) => JSON.stringify(proven) === JSON.stringify(leaf)}
           />
         ),

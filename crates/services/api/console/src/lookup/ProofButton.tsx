@@ -1,6 +1,6 @@
 import { useMutation } from "@tanstack/preact-query";
 import type { VNode } from "preact";
-import { fetchJson } from "../api";
+import { fetchJson, formatPath } from "../api";
 import { useSession } from "../session";
 import type { LoggedEntry, ProvenEntry } from "../types";
 import { Alert } from "../ui/elements";
@@ -10,28 +10,34 @@ const OBJECT_URL_LIFETIME_MS = 60_000;
 interface ProofButtonProps {
   center: number;
   position: string;
-  /** In a forked log, two entries can have one position. */
+  /** In a forked log, two entries can have one position. This selects one of them. */
+  leafHash?: string;
   isExpectedLeaf: (leaf: LoggedEntry["leaf"]) => boolean;
 }
 
 /** Downloads the proof file that `orbital verify` reads. */
-export function ProofButton({ center, position, isExpectedLeaf }: ProofButtonProps): VNode {
+export function ProofButton({ center, position, leafHash, isExpectedLeaf }: ProofButtonProps): VNode {
   const { token } = useSession();
+  const suffix = leafHash ? `-${leafHash.slice(0, 12)}` : "";
+  const fileName = `proof-${center}-${position.replace(":", "-")}${suffix}.json`;
   async function downloadProof(): Promise<void> {
-    const { leaf, proof } = await fetchJson<ProvenEntry>(token, `centers/${center}/entries/${position}`);
+    const { leaf, proof } = await fetchJson<ProvenEntry>(
+      token,
+      formatPath(`centers/${center}/entries/${position}`, { leaf_hash: leafHash }),
+    );
     if (!isExpectedLeaf(leaf))
       throw new Error(
         `Center ${center} returned another branch's entry at ${position}. Try again after the root has ruled.`,
       );
     const href = URL.createObjectURL(new Blob([JSON.stringify(proof, null, 2)], { type: "application/json" }));
-    Object.assign(document.createElement("a"), { href, download: "proof.json" }).click();
+    Object.assign(document.createElement("a"), { href, download: fileName }).click();
     setTimeout(() => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
   }
   const { mutate, error } = useMutation({ mutationFn: downloadProof });
   return (
     <>
       <button class="link" onClick={() => mutate()}>
-        proof.json
+        {fileName}
       </button>
       {error && <Alert>{error.message}</Alert>}
     </>

@@ -5,8 +5,8 @@ import type { ComponentChildren, VNode } from "preact";
 import { useRef, useState } from "preact/hooks";
 import { CommandLink, Stage } from "../commands/labels";
 import { OrderView, useVerifiedOrder } from "../commands/OrderView";
-import { useOverview, usePolledQuery, useSession } from "../session";
-import type { Command, CommandDetail, LoggedEntry } from "../types";
+import { usePolledQuery, useSession } from "../session";
+import type { Command, CommandDetail, LoggedEntry, Permission } from "../types";
 import { Alert } from "../ui/elements";
 import { Panel } from "../ui/Panel";
 import { listOperations, type Operation } from "./operations";
@@ -20,9 +20,15 @@ interface ActionsProps {
 
 /** A cancellation or confirmation can be approved only below the verified order of the command that it names. */
 export function Actions({ command, order }: ActionsProps): VNode {
-  const operations = listOperations(useSession(), command, order, useOverview().time_ms);
-  const hint = order.campaign ? "It is approved with its whole campaign, in the panel Campaigns." : undefined;
-  const buttons = <OperationButtons command={command} operations={operations} approvalHint={hint} />;
+  const operations = listOperations(useSession(), command, order);
+  const buttons = (
+    <OperationButtons
+      commands={[command]}
+      actions={command.actions}
+      operations={operations}
+      center={command.location.log.center}
+    />
+  );
   return order.targetId === null ? (
     buttons
   ) : (
@@ -63,17 +69,33 @@ function Target({
 }
 
 interface OperationButtonsProps {
-  command: Command;
+  /** One command, or those of a campaign. */
+  commands: Command[];
+  actions: Partial<Command["actions"]>;
   operations: Operation[];
-  /** Shown if the command awaits an approval that is not among `operations`. */
-  approvalHint?: string;
+  /** The center that logged `commands`. */
+  center: number;
 }
 
-export function OperationButtons({
-  command,
-  operations,
-  approvalHint = "Send this page's address to an approver who has not signed.",
-}: OperationButtonsProps): VNode {
+/** Shows the server's reason against each action that the stages of `commands` call for. */
+function Refusals({ commands, actions }: Pick<OperationButtonsProps, "commands" | "actions">): VNode {
+  const openCommands = commands.filter((command) => !command.is_terminal);
+  const renderRefusal = (verb: string, permission: Permission | undefined): ComponentChildren =>
+    permission?.is_allowed === false && (
+      <p class="hint">
+        You cannot {verb} it: {permission.text}.
+      </p>
+    );
+  return (
+    <>
+      {commands.some((command) => !command.is_authorized) && renderRefusal("approve", actions.approve)}
+      {openCommands.some((command) => command.held_boot !== null) && renderRefusal("confirm", actions.confirm)}
+      {openCommands.length > 0 && renderRefusal("cancel", actions.cancel)}
+    </>
+  );
+}
+
+export function OperationButtons({ commands, actions, operations, center }: OperationButtonsProps): VNode {
   const {
     data: draft,
     variables: selected,
@@ -97,8 +119,6 @@ export function OperationButtons({
     reset();
   }
 
-  const needsOtherApprover =
-    command.stage === "awaiting-approval" && !operations.some(({ noun }) => noun === "approval");
   return (
     <div id="actions" ref={container} tabIndex={-1}>
       {error && <Alert>{error.message}</Alert>}
@@ -113,18 +133,20 @@ export function OperationButtons({
           operation={selected}
           draft={draft}
           isCurrent={operations.some(({ key }) => key === selected.key)}
-          preferredCenter={command.location.log.center}
+          preferredCenter={center}
           onEnd={endReview}
         />
       ) : (
-        <div class="controls">
-          {operations.map((operation) => (
-            <button key={operation.noun} onClick={() => startReview(operation)}>
-              {operation.label}…
-            </button>
-          ))}
-          {needsOtherApprover && <p class="hint">{approvalHint}</p>}
-        </div>
+        <>
+          <div class="controls">
+            {operations.map((operation) => (
+              <button key={operation.label} onClick={() => startReview(operation)}>
+                {operation.label}…
+              </button>
+            ))}
+          </div>
+          <Refusals commands={commands} actions={actions} />
+        </>
       )}
     </div>
   );

@@ -4,7 +4,7 @@ import { useMutation, useQueryClient } from "@tanstack/preact-query";
 import type { VNode } from "preact";
 import { useContext, useRef, useState } from "preact/hooks";
 import { hasErrorCode } from "../api";
-import { CommandLink, formatSigners } from "../commands/labels";
+import { CancellationAlert } from "../commands/labels";
 import { OrderView } from "../commands/OrderView";
 import { useOverview, useSession } from "../session";
 import type { LoggedEntry } from "../types";
@@ -32,7 +32,7 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
   const isStale = useContext(StaleContext);
   const accepting = centers.filter(({ state }) => state === "accepting").map(({ center }) => center);
   const [center, setCenter] = useState(
-    accepting.includes(preferredCenter) ? preferredCenter : (accepting[0] ?? preferredCenter),
+    accepting.find((center) => center === preferredCenter) ?? accepting[0] ?? preferredCenter,
   );
   const { mutate, error, isPending } = useMutation({
     mutationFn: (signingKey: CryptoKey) => submitDraft(session, signingKey, center, draft),
@@ -49,12 +49,12 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
   return (
     <div id="review" ref={container} tabIndex={-1}>
       <h3>Review the {operation.noun}</h3>
-      {operation.noun !== "approval" && <OrderView order={draft.order} />}
-      <p>{operation.consequence}</p>
-      {operation.openRequests.map(({ id, signers }) => (
-        <p key={id} class="pending">
-          An earlier {operation.noun} by {formatSigners(signers)} awaits approval: <CommandLink id={id} />
-        </p>
+      {operation.noun !== "approval" && !draft.earlier && <OrderView order={draft.order} />}
+      <p>
+        <strong>{operation.consequence}</strong>
+      </p>
+      {operation.commands.map((command) => (
+        <CancellationAlert key={command.id} command={command} />
       ))}
       {!isCurrent && !isPending && <Alert>The command's state has changed. Go back and check its stage.</Alert>}
       {error && (

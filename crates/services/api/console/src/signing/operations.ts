@@ -1,113 +1,139 @@
-// What the signed-in principal can do with a command. The server and the satellite check each rule again.
+// Turns the actions that the server allows into drafts. The kind of a draft always derives from its signed bytes.
 
-import type { Command, CommandDetail, CommandRequest, Identity } from "../types";
-import { createCancellation, createConfirmation, getStartDeadline, type Order } from "./order";
-import type { Draft } from "./submission";
+import { fetchJson } from "../api";
+import type { Session } from "../session";
+import type { Campaign, Command, CommandDetail, Permission } from "../types";
+import { createCancellation, createConfirmation, verifyOrder, type Action, type Order } from "./order";
+import type { Draft, SignedOrder } from "./submission";
 
 export interface Operation {
-  /** Changes with any input of the draft, so that a review does not outlive the state that it was made for. */
+  /** Changes with all that the review shows, so that a review does not outlive the state that it was made for. */
   key: string;
   label: string;
-  noun: string;
+  noun: "approval" | "cancellation" | "confirmation";
   consequence: string;
-  /** Requests of the same kind that lack a second signature. */
-  openRequests: CommandRequest[];
+  /** The commands that it covers. */
+  commands: Command[];
   createDraft: () => Promise<Draft>;
 }
-
-const SECOND_SIGNER_NOTE = " Your signature has no effect until a second person approves.";
-
-const listSignerIds = (command: Command): number[] =>
-  command.signers.filter((signer) => signer.key_removed_at_ms === null).map((signer) => signer.principal);
-
-const listValidSignatures = (command: Command): [number, string][] =>
-  command.command.signatures.filter(([id]) => listSignerIds(command).includes(id));
-
-const canApprove = (identity: Identity, command: Command): boolean =>
-  command.stage === "awaiting-approval" &&
-  identity.roles.includes("approver") &&
-  !listSignerIds(command).includes(identity.principal);
 
 export interface CampaignRow {
   command: Command;
   order: Order;
 }
 
-/** Offers the approval only if it can cover every command that lacks one. */
+const NOUNS: Record<Action["kind"], Operation["noun"]> = {
+  packet: "approval",
+  "software-load": "approval",
+  cancel: "cancellation",
+  confirm: "confirmation",
+};
+
+/** Returns the operation if `permission` allows it. */
+function offerOperation(permission: Permission, operation: Omit<Operation, "key" | "consequence">): Operation[] {
+  if (!permission.is_allowed) return [];
+  const requestIds = operation.commands.map((command) => command.cancellation_request?.id);
+  const boots = operation.commands.map((command) => command.held_boot);
+  const key = JSON.stringify([operation.label, permission, requestIds, boots]);
+  return [{ ...operation, key, consequence: permission.text }];
+}
+
+function copySignatures({ command, order }: CampaignRow): SignedOrder {
+  const signerIds = command.signers.flatMap((signer) => (signer.key_removed_at_ms === null ? [signer.principal] : []));
+  return { order, signatures: command.command.signatures.filter(([id]) => signerIds.includes(id)) };
+}
+
+const draftApproval = (row: CampaignRow): Draft => ({
+  ...copySignatures(row),
+  path: `commands/${row.order.id}/approvals`,
+});
+
+/** Drafts the approval of another person's request, which must be an order of `kind` that names `target`. */
+async function draftRequestApproval(token: string, id: string, kind: Action["kind"], target: Order): Promise<Draft> {
+  const command = await fetchJson<CommandDetail>(token, `commands/${encodeURIComponent(id)}`);
+  const order = await verifyOrder(command.order_hex, id);
+  if (order.action.kind !== kind || order.targetId !== target.id)
+    throw new Error(`The server named request ${id}, which does not ${kind} this command.`);
+  return draftApproval({ command, order });
+}
+
+function draftBatch(orders: SignedOrder[], path: string): Draft {
+  const last = orders.at(-1);
+  if (!last) throw new Error("The server named no command of this campaign.");
+  return { ...last, earlier: orders.slice(0, -1), path };
+}
+
 export function listCampaignOperations(
-  identity: Identity,
   id: string,
+  { approve, cancel }: Campaign["actions"],
   rows: CampaignRow[],
-  nowMs: number,
 ): Operation[] {
-  const unapproved = rows.filter(({ command }) => !command.is_authorized);
-  const earlier = unapproved.map(({ command, order }) => ({ order, signatures: listValidSignatures(command) }));
-  const last = earlier.pop();
-  if (
-    !last ||
-    !unapproved.every(({ command, order }) => canApprove(identity, command) && nowMs <= getStartDeadline(order))
-  )
-    return [];
+  const selectRows = (permission: Permission): CampaignRow[] => {
+    const commandIds = new Set(permission.command_ids);
+    return rows.filter(({ order }) => commandIds.has(order.id));
+  };
+  const approvedRows = selectRows(approve);
+  const cancelledRows = selectRows(cancel);
   return [
-    {
-      key: `approve:${id}`,
+    ...offerOperation(approve, {
       label: "Approve campaign",
       noun: "approval",
-      consequence: `Your signature releases ${unapproved.length} of the ${rows.length} orders above.`,
-      openRequests: [],
-      createDraft: () => Promise.resolve({ ...last, earlier, path: `campaigns/${id}/approvals` }),
-    },
+      commands: approvedRows.map(({ command }) => command),
+      createDraft: () => Promise.resolve(draftBatch(approvedRows.map(copySignatures), `campaigns/${id}/approvals`)),
+    }),
+    ...offerOperation(cancel, {
+      label: "Cancel campaign",
+      noun: "cancellation",
+      commands: cancelledRows.map(({ command }) => command),
+      createDraft: async () => {
+        const orders = await Promise.all(cancelledRows.map(({ order }) => createCancellation(order, false)));
+        return draftBatch(
+          orders.map((order) => ({ order, signatures: [] })),
+          `campaigns/${id}/cancellations`,
+        );
+      },
+    }),
   ];
 }
 
-export function listOperations(identity: Identity, command: CommandDetail, order: Order, nowMs: number): Operation[] {
-  if (command.is_terminal || nowMs > order.notAfterMs) return [];
-  const signerIds = listSignerIds(command);
-  const hasSigned = signerIds.includes(identity.principal);
-  const needsTwoSigners = command.class === "hazardous" || order.needsApprover;
-  const listOpenRequests = (requests: CommandRequest[]): CommandRequest[] =>
-    requests.filter((request) => request.stage === "awaiting-approval");
-  const operations: Operation[] = [];
-
-  if (canApprove(identity, command) && !order.campaign) {
-    const signatures = listValidSignatures(command);
-    operations.push({
-      key: `approve:${signerIds.join()}`,
-      label: "Approve",
-      noun: "approval",
-      consequence: `Your signature releases the order above to satellite ${order.satellite}.`,
-      openRequests: [],
-      createDraft: () => Promise.resolve({ order, signatures, path: `commands/${order.id}/approvals` }),
-    });
-  }
-  if (order.targetId !== null || !identity.roles.includes("operator")) return operations;
-
-  const boot = command.held_boot;
-  if (boot !== null && nowMs <= getStartDeadline(order)) {
-    operations.push({
-      key: `confirm:${boot}:${needsTwoSigners}`,
+export function listOperations({ token }: Session, command: CommandDetail, order: Order): Operation[] {
+  const { approve, cancel, confirm } = command.actions;
+  const commands = [command];
+  const noun = NOUNS[order.action.kind];
+  return [
+    ...offerOperation(approve, {
+      label: noun === "approval" ? "Approve" : `Approve ${noun}`,
+      noun,
+      commands,
+      createDraft: () => Promise.resolve(draftApproval({ command, order })),
+    }),
+    ...offerOperation(confirm, {
       label: "Confirm",
       noun: "confirmation",
-      consequence: `If the command ran before the restart, it runs again.${needsTwoSigners ? SECOND_SIGNER_NOTE : ""}`,
-      openRequests: listOpenRequests(command.confirmations),
-      createDraft: async () => ({
-        order: await createConfirmation(order, needsTwoSigners, boot),
-        signatures: [],
-        path: "commands",
-      }),
-    });
-  }
-  if (command.stage !== "withdrawn") {
-    const needsApprover = needsTwoSigners && !hasSigned && order.owner !== identity.principal;
-    const path = needsApprover ? "commands" : `commands/${order.id}/cancellations`;
-    operations.push({
-      key: `cancel:${needsApprover}`,
-      label: "Cancel command",
+      commands,
+      createDraft: async () => {
+        if (confirm.request) return draftRequestApproval(token, confirm.request, "confirm", order);
+        const needsApprover = confirm.effect === "request-confirmation";
+        return {
+          order: await createConfirmation(order, needsApprover, command.held_boot ?? ""),
+          signatures: [],
+          path: "commands",
+        };
+      },
+    }),
+    ...offerOperation(cancel, {
+      label: noun === "approval" ? "Cancel command" : `Cancel ${noun}`,
       noun: "cancellation",
-      consequence: `The cancellation holds only if it reaches the satellite before the command starts.${needsApprover ? SECOND_SIGNER_NOTE : ""}`,
-      openRequests: listOpenRequests(command.cancellations),
-      createDraft: async () => ({ order: await createCancellation(order, needsApprover), signatures: [], path }),
-    });
-  }
-  return operations;
+      commands,
+      createDraft: async () => {
+        if (cancel.request) return draftRequestApproval(token, cancel.request, "cancel", order);
+        const needsApprover = cancel.effect === "request-cancellation";
+        return {
+          order: await createCancellation(order, needsApprover),
+          signatures: [],
+          path: `commands/${order.id}/cancellations`,
+        };
+      },
+    }),
+  ];
 }

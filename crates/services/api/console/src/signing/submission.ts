@@ -12,7 +12,7 @@ const COMMAND_ENTRY_TAG = 3;
 const MAX_SUBMISSION_BYTES = 256 * 1024;
 const MAX_ATTEMPT_COUNT = 5;
 
-interface SignedOrder {
+export interface SignedOrder {
   order: Order;
   /** The signatures of other principals. */
   signatures: [number, string][];

@@ -71,7 +71,7 @@ export function Panel({ id, title, query, sourceAgeMs, controls, children }: Pan
     ? "The server's answer is overdue. Check the network and `orbital serve`."
     : "The nodes do not answer the server. Check the centers.";
   return (
-    <section id={id} class={isStale ? "stale" : ""} aria-label={title}>
+    <section id={id} class={isStale ? "stale" : ""} aria-label={title} tabIndex={-1}>
       <div class="heading">
         <h2>{title}</h2>
         {hasData && (

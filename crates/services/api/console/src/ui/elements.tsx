@@ -51,6 +51,13 @@ export function Table<Row>({ rows, getKey, columns }: TableProps<Row>): VNode {
   );
 }
 
+/** It takes the focus, so that the keyboard can scroll it. */
+export const ScrollArea = ({ label, children }: { label: string; children: ComponentChildren }): VNode => (
+  <div class="scroll" role="group" aria-label={label} tabIndex={0}>
+    {children}
+  </div>
+);
+
 interface FormProps {
   onSubmit: (fields: Record<string, string>) => void;
   children: ComponentChildren;

@@ -1,0 +1,106 @@
+"""Silent satellites and stations, and stopped validators, in the console, the metrics and the CLI."""
+
+import json
+import re
+
+from conftest import BURN, Deployment, format_plan, wait_until
+
+from .browser import Page, format_row_selector
+
+
+def read_gauges(deployment: Deployment) -> dict[str, float]:
+    samples = re.findall(r"(?m)^orbital_(\S+) (\S+)$", deployment.open_http("auditor").get("/metrics").text)
+    return {name.removesuffix("{}"): float(value) for name, value in samples}
+
+
+def approve_burn(deployment: Deployment) -> str:
+    command_id = deployment.create_client("operator-1").issue_command(1, BURN)
+    deployment.create_client("operator-2").approve_command(command_id)
+    return command_id
+
+
+def test_show_stopped_satellites_as_silent_with_effect_on_commands(private_deployment: Deployment, page: Page) -> None:
+    deployment = private_deployment
+    page.sign_in(deployment)
+    page.expect_text("#summary .good", "reachable: 4 of 4 satellites vote, 3 needed")
+    deployment.kill_nodes("satellite-[34]")
+    command_id = approve_burn(deployment)
+    page.expect_text("#summary .bad", "lost: 2 of 4 satellites vote, 3 needed")
+    page.expect_text("#summary", "No hazardous command can become root-final")
+    page.expect_text("#summary", "Silent satellites: 3, 4.")
+    for row in page.list_texts("#satellites tbody tr")[:2]:
+        assert re.match(r"(?s)[34]\s+silent.*none expected\s+unknown \(was no gap\)", row), row
+    page.expect_text("#stations .good", "responsive")
+    page.expect_text(f"{format_row_selector(command_id)} [data-label='Forecast: root-final']", "awaits a quorum")
+    page.find_element("#passes summary").click()
+    for state in ("missed", "not expected"):
+        page.expect_text("#passes td .bad", state)
+    assert set(page.list_texts("#passes tr:has(.bad) [data-label=Satellite]")) == {"3", "4"}
+
+    expected_gauges = {
+        "root_voting_satellites": 2,
+        'gateway_voting_satellites{center="1001"}': 2,
+        "root_quorum_lost": 1,
+        'satellite_silent{satellite="1"}': 0,
+        'satellite_down{satellite="3"}': 1,
+    }
+    assert expected_gauges.items() <= read_gauges(deployment).items()
+    status = deployment.run_orbital("plan", "status").stdout
+    assert "Quorum lost: 2 of 4 satellites vote" in status and "satellite 4 is down" in status
+    assert "outdated: the satellite is down" in deployment.run_orbital("command", "clocks").stdout
+
+    page.open_command(command_id)
+    page.expect_text("#missing-votes", "2 of the 3 prepare votes")
+    rows = [row.split() for row in page.list_texts("#missing-votes tbody tr")]
+    assert rows == [[satellite, "silent", "none", "expected"] for satellite in "34"]
+    page.expect_text("#expediting", "it waits for a quorum of satellites")
+    deployment.kill_nodes("gateway")
+    page.expect_text("#command", "The votes are unknown")
+    page.expect_text("#summary", "unknown: 0 of 4 satellites vote, 4 unknown")
+    assert not expected_gauges.keys() & read_gauges(deployment).keys()
+
+    deployment.run_orbital("cluster", "down")
+    deployment.run_orbital("cluster", "up")
+    page.expect_text("#summary .good", "reachable: 4 of 4")
+    assert read_gauges(deployment)['satellite_failed_passes{satellite="3"}'] >= 2
+
+
+def test_offer_no_pass_at_stopped_gateway_and_count_running_validators(slow_deployment: Deployment, page: Page) -> None:
+    deployment = slow_deployment
+    row = format_row_selector(approve_burn(deployment))
+    page.sign_in(deployment)
+    page.expect_text("#satellites [data-label='Next pass']", "at 1001")
+    deployment.kill_nodes("gateway-1001")
+    page.expect_text("#stations tr:first-child .bad", "unreachable")
+    assert page.list_texts("#satellites [data-label='Next pass']") == ["none expected"] * 4
+    page.expect_text(f"{row} [data-label='Forecast: execution']", "awaits a working station")
+
+    deployment.kill_nodes("validator-1002-[123]")
+    page.expect_text("#centers tr:nth-child(2) [data-label=Validators]", "4 of 7 answer: no quorum")
+    gauges = read_gauges(deployment)
+    assert gauges['center_answering_validators{center="1002"}'] == 4
+    assert 'center_ready_validators{center="1002"}' not in gauges
+
+    deployment.kill_nodes("validator-1002-[4-7]")
+    page.expect_text("#centers tr:first-child [data-label='Mirror lag']", "unknown: no mirror answers")
+    assert "not mirrored" not in page.get_text("#centers tr:first-child")
+
+
+def test_expedite_around_station_outage(two_center_deployment: Deployment) -> None:
+    deployment = two_center_deployment
+    wait_until(lambda: read_gauges(deployment).get("root_voting_satellites") == 4)
+    (deployment.directory / "cluster/actual.ionrc").write_text(format_plan().splitlines()[-1])
+    command_id = approve_burn(deployment)
+    wait_until(lambda: read_gauges(deployment).get('station_down{center="1001"}') == 1)
+    opportunities = re.sub(r"\+(\d+)", lambda time: f"+{int(time[1]) + 1200}", format_plan()).replace(" 1001", " 1002")
+    (deployment.directory / "past.ionrc").write_text("\n".join(opportunities.splitlines()[:4]))
+    (deployment.directory / "offered.ionrc").write_text(opportunities)
+    expedite = ("plan", "expedite", "--command", command_id, "--deadline", "+12h", "--json", "--opportunities")
+    result = deployment.run_orbital(*expedite, "past.ionrc", check=False)
+    assert result.returncode != 0 and "the opportunities are outdated" in result.stderr
+
+    result = deployment.run_orbital(*expedite, "offered.ionrc")
+    assert "station 1001 is down" in result.stderr
+    report = json.loads(result.stdout)
+    assert report["without_bookings"]["deadline_probability"] == 0
+    assert {booking["peer"] for booking in report["bookings"]} == {1002}
