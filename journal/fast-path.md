@@ -100,3 +100,17 @@ so the model counts it toward `f`; the rule is unchanged.
 The model has four satellites, no honest endorser and no readmission. A rejoin together with denials takes 3 blocks in 2 views, and
 that search exceeded 100,000 replica states, with no violation until then. Those cases rest on the tests of the rules, and on the simulator's
 seeds, which draw all quorums, a withholding gateway and equivocating gateways.
+
+## The rejoin model in two views
+
+`check_rejoin_in_three_blocks` had been cut to one view under a fast quorum, because its search exceeded 100,000 replica states. The
+suspicion was an unbounded state, such as a nonce drawn again and again. It was not: the largest tree has 110,343 states, and the limit only guards
+memory. With a limit of 150,000 the two views are back, and with them denials together with a rejoin. All 54 trees pass for each fleet,
+in 67 CPU-minutes of a release build, with 9.2 GB on six threads.
+
+| Fleet | Global states | Resumptions |
+|---|---|---|
+| Fast quorum `high` | 3,035,715 | 1,157,115 |
+| Fast quorum `low` | 2,922,608 | 1,090,375 |
+| Two phases, `unlock` | 104,548 | 59,887 |
+| Two phases, `reports` | 211,697 | 161,696 |

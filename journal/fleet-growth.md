@@ -29,3 +29,14 @@ anyone could have connected as that gateway.
 
 A satellite releases an outcome only after proofs from two centers, and one on 10e8ad4 counts retired centers. With one active center its
 chain would fill up and block commands, so the draft refuses to go below two.
+
+## On real processes
+
+`grow_from_six_to_seven_centers_under_load` adds center 1007 and a satellite that only it reaches, runs a command through both, and
+retires them. In one run of a debug build on an overloaded machine it took 48 s. Center 1001 logged 388,621 entries meanwhile, no submission
+failed, and the longest interval between receipts was 370 ms. Four satellites on 10e8ad4 followed an addition and a retirement, with fast
+certificates and no view change.
+
+That second run showed what the test had missed: every command report warned that the retired center had not answered, and would have
+done so for good, because a mirror proves no absence. A closed log has a known size, so a client now accepts the answers of a center of which
+a quorum stores all of it.

@@ -152,7 +152,8 @@ fn grow_and_shrink_fleet(center_count: u16, validator_count: u8) {
         fleet.run_once(&format!("cluster remove {node}"));
     }
     fleet.run_satellite_command(first, NodeId(1));
-    fleet.run_until(&format!("command status {command} --json"), r#""stage": "executed""#);
+    let report = fleet.run_until(&format!("command status {command} --json"), r#""unread_centers": []"#);
+    assert!(report.contains(r#""stage": "executed""#), "{report}");
     fleet.run_until(&format!("log --center {added} --epoch 0"), "hello");
 
     let submissions = load.stop_load();
@@ -172,7 +173,7 @@ fn add_use_and_retire_center_and_satellite_under_load() {
 }
 
 #[test]
-#[ignore = "runs 62 processes"]
+#[ignore = "runs over 60 processes"]
 fn grow_from_six_to_seven_centers_under_load() {
     grow_and_shrink_fleet(6, 7);
 }

@@ -1,7 +1,7 @@
 //! Reads from the mirrors of a log while its own validators cannot answer.
 //!
 //! A mirror's answers carry the same proofs. But it can lack the newest entries, so it never proves an absence: where
-//! it has nothing, the read fails with [`ClientError::MirrorEnded`].
+//! it has nothing, the read fails with [`ClientError::MirrorEnded`]. The exception is the complete mirror of a retired center.
 
 use crate::channel::Channel;
 use crate::machine::wait_until;
@@ -28,6 +28,8 @@ pub(crate) struct Outages {
     /// When each log may be probed again.
     probe_times: Mutex<BTreeMap<LogId, Duration>>,
     mirrored_logs: Mutex<BTreeSet<LogId>>,
+    /// By the last log of a retired center, a center that has all of its logs.
+    complete_mirrors: Mutex<BTreeMap<LogId, NodeId>>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +63,13 @@ impl Client {
         };
         if session.get_head().state.registry.is_center_retired(query.center) && session.get_slots(query.center).is_err()
         {
+            // A mirror holds no request, so a subscription would poll it without a pause.
+            if query.server_wait.is_zero()
+                && let Some(mirror) = Box::pin(self.find_complete_mirror(query.center)).await
+                && let Ok(answers) = Box::pin(self.query_mirror(query, log, mirror, &attempt)).await
+            {
+                return Ok(answers);
+            }
             let answers = Box::pin(self.query_mirrors(query, log, &attempt)).await?;
             return if is_useful() { Ok(answers) } else { Err(ClientError::MirrorEnded(log)) };
         }
@@ -130,13 +139,7 @@ impl Client {
         if centers.len() > 0 {
             self.wait_for_outage(log).await;
         }
-        let query_center = |center| {
-            let (voters_log, asks_all) =
-                (self.get_session().get_current_log(center).ok(), query.agreement == Agreement::One);
-            let query =
-                Query { center, log: query.log.and(voters_log), server_wait: Duration::ZERO, asks_all, ..query };
-            self.query_validators(query, |channel| attempt(channel.select_mirror(log)))
-        };
+        let query_center = |center| self.query_mirror(query, log, center, &attempt);
         let mut queries = FuturesUnordered::new();
         loop {
             queries.extend(centers.next().map(query_center));
@@ -147,6 +150,48 @@ impl Client {
                 Some(Some(Err(_))) | None => {}
             }
         }
+    }
+
+    async fn query_mirror<T, Attempt>(
+        &self,
+        query: Query,
+        log: LogId,
+        center: NodeId,
+        attempt: impl Fn(Arc<Channel>) -> Attempt,
+    ) -> Result<Vec<T>, ClientError>
+    where
+        Attempt: Future<Output = Result<T, ClientError>>,
+    {
+        let voters_log = self.get_session().get_current_log(center).ok();
+        let asks_all = query.agreement == Agreement::One;
+        let query = Query { center, log: query.log.and(voters_log), server_wait: Duration::ZERO, asks_all, ..query };
+        self.query_validators(query, |channel| attempt(channel.select_mirror(log))).await
+    }
+
+    /// Returns a center of which a quorum stores every log of `retired_center` up to its closing anchor.
+    async fn find_complete_mirror(&self, retired_center: NodeId) -> Option<NodeId> {
+        let session = self.get_session();
+        let last_log = session.get_current_log(retired_center).ok()?;
+        if let Some(&mirror) = session.0.outages.complete_mirrors.lock().get(&last_log) {
+            return Some(mirror);
+        }
+        let head = session.get_head();
+        let is_complete = |status: &ValidatorStatus| {
+            head.state.chain.logs.iter().filter(|(log, _)| log.center == retired_center).all(|(log, state)| {
+                let mut copies = status.mirrors.iter().filter(|copy| copy.log == *log && copy.is_full_copy());
+                !state.status.is_active() && copies.any(|copy| copy.size >= state.get_size())
+            })
+        };
+        for mirror in self.list_reachable_mirrors(last_log) {
+            let quorum_size = self.get_voters(session.get_current_log(mirror).ok()?).ok()?.get_quorum_size();
+            let statuses =
+                self.get_validator_statuses(mirror, self.get_timeouts().failover * 10).await.unwrap_or_default();
+            if statuses.iter().filter(|(_, status)| status.as_ref().is_ok_and(is_complete)).count() >= quorum_size {
+                session.0.outages.complete_mirrors.lock().insert(last_log, mirror);
+                return Some(mirror);
+            }
+        }
+        None
     }
 
     /// The validators of a later epoch of the log's own center also hold a copy.

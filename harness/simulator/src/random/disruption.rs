@@ -40,7 +40,7 @@ pub(super) enum Operation {
     RotateKey(NodeId),
     RetireSatellite(NodeId),
     ReplaceValidators(NodeId),
-    /// The new center never starts.
+    /// The new center runs only if the scenario has it.
     AddCenter,
     AddPrincipal,
     RevokeAuditor,
@@ -119,8 +119,9 @@ impl Operation {
                 vec![ReplaceValidators { center, validators: create_validators(center, 1) }]
             }
             Self::AddCenter => {
-                let center = NodeId(NodeId::FIRST_CENTER.0 + scenario.fleet.center_count);
-                vec![AddCenter { center, gateway: keys, validators: create_validators(center, 0) }]
+                let center =
+                    NodeId(NodeId::FIRST_CENTER.0 + simulation.get_keys().genesis.registry.centers.len() as u16);
+                vec![simulation.create_center_addition(center)]
             }
             Self::AddPrincipal => {
                 let principal = Principal { name: "operator-3".into(), key: keys.ed25519, roles: vec![Role::Operator] };

@@ -187,6 +187,16 @@ impl RandomRun {
         }
     }
 
+    /// Lets three of four added centers run. Such a center has no station, so it needs a WAN.
+    pub(super) fn start_added_center(&mut self, random: &mut ChaCha8Rng) {
+        let is_added =
+            self.disruptions.iter().any(|(_, step)| matches!(step, Disruption::Governance(_, Operation::AddCenter)));
+        if is_added && self.parameters.has_wan && random.random_ratio(3, 4) {
+            self.scenario.fleet.center_count += 1;
+            self.options.exclude_last_center();
+        }
+    }
+
     /// Adds each fleet-wide operation to one run in 8, through any center that does not fork.
     pub(super) fn add_operations(&mut self, random: &mut ChaCha8Rng) {
         let mut centers: Vec<_> = self.scenario.fleet.get_centers().collect();

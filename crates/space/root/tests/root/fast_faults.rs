@@ -19,8 +19,10 @@ fn transfer_messages(sender: &Replica, receiver: &mut Replica) {
     list_messages(sender).into_iter().for_each(|message| deliver(receiver, message));
 }
 
+/// The readmission has a certified base, so only its endorsement protects a higher block.
 fn create_readmission_message(forge: &Forge, reports: &[RecoveryReport]) -> Message {
     let readmission = plan_readmission(&forge.fleet.context, &forge.genesis.create_snapshot(), reports).unwrap();
+    let readmission = ReadmissionPlan { base: readmission.certified, ..readmission };
     let signed = forge.fleet.sign_queued_governance(0, 0, readmission.create_actions());
     Message::Item(Item::Governance(signed.into()))
 }

@@ -379,6 +379,8 @@ fn lock_readmitted_satellite_on_highest_endorsed_block() {
     fixture.add_endorsed_block(None, 0);
     let (fleet, reports) = (&fixture.forge.fleet, [fixture.replica.create_recovery_report()]);
     let readmission = plan_readmission(&fleet.context, fixture.replica.get_snapshot(), &reports).unwrap();
+    // A higher base would protect the block without the lock.
+    let readmission = ReadmissionPlan { base: readmission.certified, ..readmission };
     let signed = fleet.sign_queued_governance(0, 0, readmission.create_actions());
     deliver(&mut fixture.replica, Message::Item(Item::Governance(signed.into())));
     fixture.enter_view(create_view(1));

@@ -199,3 +199,22 @@ fn start_voting_only_after_a_summary_from_a_registered_node() {
         assert_eq!(satellite.get_standing(), expected);
     }
 }
+
+#[test]
+fn count_no_retired_gateway_toward_the_quorum_of_the_active_ones() {
+    let forge = Forge::new(&FleetSpec::new(4, 6));
+    let context = &forge.fleet.context;
+    let mut state = forge.genesis.create_snapshot().state;
+    for (sequence, center) in (0..).zip([1005, 1006].map(NodeId)) {
+        let actions = state.registry.create_retirement_actions(&*context.scheme, center).unwrap();
+        state.apply_governance(context, &forge.fleet.sign_governance(sequence, actions)).unwrap();
+    }
+    let message = Hash::default();
+    let retired_shares = state.registry.sign_for_retired_gateways(&*context.scheme, &message);
+    let verdicts = [2, 3].map(|active_count| {
+        let shares = [&forge.sign_as_gateways(message)[..active_count], &retired_shares].concat();
+        let authorization = Authorization::aggregate(context, &state.registry, &shares).unwrap();
+        authorization.verify(context, &state.registry, Proposer::Sequencer, message)
+    });
+    assert_eq!(verdicts, [Err(CertificateError::InsufficientSigners { signer_count: 2, quorum_size: 3 }), Ok(())]);
+}
