@@ -43,7 +43,12 @@ The share of the rate without faults, for 120 chunks on virtual time at 80 ms ro
 
 At 3 s per chunk, 120 chunks took 123 requests.
 
+On real processes, two sources that send one record per chunk supplied 23 of 400 records. The cost of the chunk that is requested
+ahead and wasted at the end of each turn, one in 17, was not measured.
+
 ## Mistakes
+
+A mutant that credits a short chunk in full survived the test of a destroyed center, because a turn also ends after 16 requests.
 
 Control copies first kept only 0.47. Two guesses changed nothing: that the follower waited for the proofs of short pages, and that it
 left its backlog mode too early. The cause was that one short page shifts all later ones, so that each honest list had one new

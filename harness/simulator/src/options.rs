@@ -46,8 +46,8 @@ pub struct SimulationOptions {
     pub validator_message_loss: f64,
     /// The greatest random addition to the 1 ms that a message between validators takes, and the longest job of a validator.
     pub validator_jitter_ms: u64,
-    /// Whether validators mirror another center's logs. No report depends on it, and it slows a run, so only random runs
-    /// turn it on (`journal/validator-machine.md`).
+    /// Whether validators mirror another center's logs. Anchors then wait for the mirror. It costs a third more CPU
+    /// time, so only random runs turn it on (`journal/mirrored-anchors.md`).
     pub has_mirrors: bool,
     /// With `None`, validators send heartbeats only when a read needs a lease. The processes' 100 ms would dominate a run.
     pub heartbeat_interval_ms: Option<u64>,

@@ -203,7 +203,12 @@ pub struct MirrorStatus {
     pub size: u64,
     /// An upper bound on the age of the oldest ground-final entry that the copy lacks, in wall time. `None` for a copy
     /// of the control entries only.
+    #[serde(serialize_with = "serialize_known_lag")]
     pub lag_ms: Option<u64>,
+}
+
+fn serialize_known_lag<S: serde::Serializer>(lag_ms: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+    Serialize::serialize(&lag_ms.filter(|lag_ms| *lag_ms != MirrorStatus::UNKNOWN_LAG_MS), serializer)
 }
 
 impl MirrorStatus {

@@ -28,11 +28,13 @@ struct SourceLink {
 pub(crate) struct SourceLinks {
     log: LogId,
     idle_connections: Mutex<BTreeMap<SourceId, SourceLink>>,
+    /// The source of the last request for records.
+    last_chunk_source: Mutex<Option<SourceId>>,
 }
 
 impl SourceLinks {
     pub fn new(log: LogId) -> Self {
-        Self { log, idle_connections: Mutex::default() }
+        Self { log, idle_connections: Mutex::default(), last_chunk_source: Mutex::default() }
     }
 
     /// Returns `None` after a timeout or a transport error.
@@ -62,6 +64,9 @@ impl SourceLinks {
         request: &LogRequest,
     ) -> anyhow::Result<SourceReply> {
         let keys = self.select_keys(node, source);
+        // Many turns end after one chunk, so nothing is requested ahead before the second.
+        let is_turn_continued =
+            matches!(request, LogRequest::Records(_)) && self.last_chunk_source.lock().replace(source) == Some(source);
         let max_frame_bytes = match request {
             LogRequest::MatchingHead | LogRequest::Proofs(_) => orbital_net::MAX_FRAME_BYTES,
             _ => MAX_TREE_RESPONSE_BYTES,
@@ -96,7 +101,7 @@ impl SourceLinks {
         let response = response.inspect_err(|error| tracing::warn!(%source, %error, "ignored a malformed response"))?;
         let prefetch = match (request, &response) {
             (LogRequest::Records(request), LogResponse::Records(chunk))
-                if chunk.get_end_index() < request.tree_size =>
+                if is_turn_continued && chunk.get_end_index() < request.tree_size =>
             {
                 Some(LogRequest::Records(ChunkRequest { from_index: chunk.get_end_index(), ..*request }))
             }

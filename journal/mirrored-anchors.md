@@ -1,0 +1,40 @@
+# Anchors wait for the mirror, and a start asks it
+
+**Problem.** An anchor at a gateway becomes root-final even if its center is destroyed a moment later, and anchors did not wait for
+the mirror. [The first design](mirrors.md) had rejected waiting, because it lets one center stop another's burns. Seven validators that
+restarted from snapshots also signed a second history, although the mirror held the receipt that proved them old.
+
+## Anchors
+
+Only the chosen options were built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What waits | the share | Sending the certificate: a faulty validator aggregates the shares and sends it itself |
+| How the mirror's size is known | the existing `Summary` request, when an anchor is due | An acknowledgement message: a mirror on 10e8ad4 would look dead. A fixed age of 5 s: false in a backlog. |
+| How many copies | five, or three if fewer than five grow | Always three: one honest copy cannot confirm the signatures of a revoked key |
+| Progress | per validator of the mirror | Growth of the fifth-largest size: two faulty validators that report constant sizes freeze it while all honest ones grow |
+| A long backlog | sign the latest cut that is mirrored | Hold the latest cut: validators that retry at different times hold different sizes, and may never agree |
+| A hazardous command in a backlog | anchor after 50 s | Waiting on: a hostile mirror that grows slowly cannot be told from an honest one |
+| The clock | mission time, with floors in wall time | Wall time: 50 s are 8 h at speed 600. Mission time alone: 83 ms, less than a healthy mirror's lag. |
+| The alert | from the center's own validators | From the mirror's: a hostile one tells the monitor that it is current |
+
+On real processes at speed 1, with the mirror center on 10e8ad4, a healthy mirror showed no wait. After its validators were
+killed, an approved burn was anchored between 12 and 21 s after it was due (sampled every 9 s), and the entries from before
+still counted as mirrored.
+
+## Old disks
+
+A validator drops every message of the ledger, in both directions, until its check passes. Passing catch-up messages was rejected:
+if fewer than three disks are current, the others have forgotten votes that no quorum can bound.
+
+The rule cannot deadlock a normal restart, because a commit is durable before its checkpoint is signed. Three honest signers of any
+certificate therefore pass on their own disks, and the others pass on those three. A heartbeat without an echo means that its sender
+has not passed, so no message was added.
+
+## In the simulator
+
+The simulator had delayed each request by 15 times the idle time at the requester, so a mirror could lag for hours, which anchors would
+now have inherited. Holding only unchanged answers was estimated at 1,700 inputs per commit. Instead the job of a mirror that has
+caught up is not run until the log changes, and control copies run for 5 s every 2 h. Seeds 0 to 23 took 139 s of CPU time without
+mirrors and 185 s with full and control copies (development build, one run each, on a loaded machine).
