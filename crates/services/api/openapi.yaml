@@ -665,8 +665,8 @@ components:
         name: { type: string }
         arguments:
           type: array
-          description: "`raw` is the number in the packet if a calibrator or a time scale converts it, and otherwise null."
-          items: { type: object, required: [name, value, unit, raw, text] }
+          description: "`raw` is the number in the packet if a calibrator or a time scale converts it, and otherwise absent."
+          items: { type: object, required: [name, value, unit, text] }
         warnings: { type: array, items: { type: string } }
         candidates: { type: array, items: { type: string } }
         reason: { type: string, description: Why the packet is undecodable. }

@@ -107,6 +107,7 @@ pub struct DecodedArgument {
     pub value: Value,
     pub unit: Option<String>,
     /// The number in the packet, if a calibrator or a time scale converts it to `value`.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub raw: Option<Value>,
     /// The value with its units and raw values, and with control characters escaped.
     pub text: String,

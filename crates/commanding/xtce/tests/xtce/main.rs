@@ -165,3 +165,9 @@ fn show_every_bit_flip_outside_the_sequence_count() {
     }
     assert!(decoded_count > 90);
 }
+
+#[test]
+fn omit_raw_value_of_uncalibrated_argument() {
+    let decoded = json!(Dictionary::parse(EXAMPLE).unwrap().decode_packet(&hex::decode(BURN_HEX).unwrap()));
+    assert_eq!(decoded["arguments"][0], json!({"name": "delta_v", "value": 1.5, "unit": "m/s", "text": "1.5 m/s"}));
+}
