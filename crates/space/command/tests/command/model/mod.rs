@@ -110,6 +110,12 @@ fn check_rollbacks_and_confirmations() {
 }
 
 #[test]
+fn check_replays_of_a_confirmation() {
+    let release = [RestartFromCopy, Brief(Peer::Gateway), Uplink(Order::Burn), CopyDisk, Confirm];
+    check_model(Some(0), &[ACCEPTED_BURN, &release].concat(), ROLLBACK_EVENTS, 5);
+}
+
+#[test]
 fn check_restarts_without_counter() {
     check_model(None, ACCEPTED_BURN, ROLLBACK_EVENTS, 6);
 }
