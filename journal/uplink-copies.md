@@ -16,3 +16,6 @@ capacity; otherwise a peer could stop this gateway's uplinks. A gateway on 10e8a
 reconnects, so copies are not repeated on a new session: that would loop for as long as an entry is unlogged.
 
 The driver now makes one submission per request. The outbox chooses every center and every retry.
+
+In the simulator, real requests to a center that was down then took over four minutes of `keep_waits_beside_hiding_center`, all in the
+client's retries. Such a request now fails at once, like a refused connection, and the test takes 18 s. The outbox still chooses the next center.

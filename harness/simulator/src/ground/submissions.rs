@@ -89,6 +89,16 @@ impl Ground {
         let branch = if is_possible { branch } else { Branch::First };
         let principal = item.get_client();
         let id = ClientId { center: principal.get_gateway().unwrap_or(center), branch, principal };
+        if let Origin::Gateway { gateway, request_id } = item.origin
+            && self.is_refused(context, id, center)
+        {
+            context.schedule_delivery(
+                gateway,
+                gateway,
+                SpaceEvent::LogResult { gateway, request_id, center, is_logged: false },
+            );
+            return Ok(());
+        }
         let signer = self.select_signer(context, id);
         let mut results = Vec::new();
         if let Some(process) = self.clients.get_mut(&id).filter(|process| process.key != signer.get_ed25519_key()) {
@@ -142,10 +152,7 @@ impl Ground {
         for (id, center) in waits {
             let is_accepting = self.is_accepting(context, id, center);
             let is_split = self.is_split(self.get_current_log(center));
-            // Retrying for hours would dominate a run, so a gateway's request fails once another center can take it.
-            let has_failed = !is_accepting
-                && id.principal.get_gateway().is_some()
-                && context.scenario.fleet.get_centers().any(|other| self.is_accepting(context, id, other));
+            let has_failed = self.is_refused(context, id, center);
             let process = self.clients.get_mut(&id).expect("the key is from the map");
             if has_failed {
                 process.submitters.remove(&center);
@@ -172,6 +179,13 @@ impl Ground {
             }
         }
         Ok(())
+    }
+
+    /// A gateway's request to a center that is down fails at once, unless all are: its retries would dominate a run.
+    fn is_refused(&self, context: &Context, id: ClientId, center: NodeId) -> bool {
+        id.principal.get_gateway().is_some()
+            && !self.is_accepting(context, id, center)
+            && context.scenario.fleet.get_centers().any(|other| self.is_accepting(context, id, other))
     }
 
     /// Tests whether the client can reach a quorum that takes submissions to the current log of `center`.
