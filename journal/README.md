@@ -16,6 +16,7 @@ were not measured with it.
 | | [ground-signatures](ground-signatures.md) | Ed25519 tables per key, and the cache misses that first cancelled their gain |
 | | [ground-ledger](ground-ledger.md) | Strict blocks, fair admission, catch-up and leases for reads |
 | | [ground-dissemination](ground-dissemination.md) | Proposals by digest, a send window on commit latency, and the replacement of a slow leader |
+| | [leader-progress](leader-progress.md) | One time limit for the leader, from probes that two faulty validators cannot slow |
 | | [ground-latency](ground-latency.md) | The roofline of latency and throughput, and what each change gained |
 | | [ground-peers](ground-peers.md) | Latency and throughput against etcd and a BFT peer on seven machines |
 | | [validator-machine](validator-machine.md) | One validator for the process and the simulator, and the mutants that its seeds catch |
@@ -81,5 +82,5 @@ were not measured with it.
 | | [first-use](first-use.md) | Obstacles met when using the product from its documentation alone |
 | | [orphan-reads](orphan-reads.md) | Why a quorum cannot deny an entry after a fork |
 | | [safety-review](safety-review.md) | Two changed fault tests, the root's voting rules with rejoins, and why a ground block takes two syncs |
-| | [ground-review](ground-review.md) | How one client or two validators could stall dissemination, and what a faulty leader can still delay |
+| | [ground-review](ground-review.md) | How one client or two validators could stall dissemination |
 | | [design-review](design-review.md) | Crate boundaries, duplicated logic and names: what changed and what stayed |

@@ -79,6 +79,14 @@ fn lose_nothing_when_disks_fail_or_the_leader_lies() {
     assert!((9_000..9_016).contains(&report.acknowledged_count), "{}", report.acknowledged_count);
 }
 
+#[test]
+fn replace_leader_that_delays_with_valid_messages() {
+    let faults = format_faults(&[("byzantine", "'leader', 'follower'", 1.0, 5.0)]) + "strategy = 'tiny-blocks'\n";
+    let report = run_workload(tempfile::tempdir().unwrap().path(), &format_workload(6, 4_000, &faults), " --no-root");
+    assert!((24_000..24_016).contains(&report.acknowledged_count), "{}", report.acknowledged_count);
+    assert!(report.view_change_count >= Some(1));
+}
+
 /// Without a quorum no receipt is possible, so each kind of fault must show as a stall of about its length.
 #[test]
 fn measure_the_stall_of_each_fault_that_removes_the_quorum() {
