@@ -185,6 +185,7 @@ def test_confirm_held_burn_with_two_signers(private_deployment, page):
     deployment, operator = private_deployment, private_deployment.create_client("operator-1")
     command_id = operator.issue_command(1, BURN)
     deployment.run_orbital("cluster", "down")
+    (deployment.directory / "cluster/counters/satellite-1").write_bytes(b"")
     deployment.run_orbital("cluster", "up")
     deployment.create_client("operator-2").approve_command(command_id)
     start_review(page, deployment, "operator-1", command_id, "Confirm")

@@ -126,9 +126,22 @@ pub(super) fn count_attributed_misses(
 }
 
 /// Returns for each missed pass the length of the run of misses that holds it, among the passes of its node at `side`.
+/// Once a station has heard a satellite again, only the misses of satellites that have returned still speak for its outage.
 fn compute_run_lengths(passes: &PassResults, side: Side) -> BTreeMap<GroundPass, usize> {
     let mut attempts = Vec::from_iter(list_attempts(passes));
+    let heard_passes = attempts.iter().filter(|(_, is_missed)| !is_missed);
+    let last_heard_passes = BTreeMap::from_iter(heard_passes.map(|(pass, _)| (pass.satellite, *pass)));
+    let has_returned = |pass: &GroundPass| last_heard_passes.get(&pass.satellite) > Some(pass);
     attempts.sort_by_key(|(pass, _)| side.get_node(pass));
-    let runs = attempts.chunk_by(|left, right| side.get_node(&left.0) == side.get_node(&right.0) && left.1 == right.1);
-    runs.filter(|run| run[0].1).flat_map(|run| run.iter().map(|(pass, _)| (*pass, run.len()))).collect()
+    let mut lengths = BTreeMap::new();
+    for history in attempts.chunk_by(|left, right| side.get_node(&left.0) == side.get_node(&right.0)) {
+        for run in history.split(|(_, is_missed)| !is_missed) {
+            let mut length = run.len();
+            if side == Side::Station && run.last() != history.last() {
+                length = length.min(1 + run.iter().filter(|(pass, _)| has_returned(pass)).count());
+            }
+            lengths.extend(run.iter().map(|(pass, _)| (*pass, length)));
+        }
+    }
+    lengths
 }

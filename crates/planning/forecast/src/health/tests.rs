@@ -121,3 +121,19 @@ fn report_recurring_misses_as_unreliable_but_not_ended_outage() {
     assert_eq!(list_nodes(&health, NodeState::Responsive).len(), 10);
     assert_eq!(health.unreliable_satellites, [NodeId(2)]);
 }
+
+#[test]
+fn blame_satellites_for_consecutive_misses_once_station_hears_another() {
+    let assess_passes = |satellites: &[u16], heard_indexes: &[u64]| {
+        let mut report = LinkReport::default();
+        for (index, satellite) in (0..).zip(satellites.iter().copied().map(NodeId)) {
+            let start = convert_hours(index);
+            let result = if heard_indexes.contains(&index) { PassResult::Heard } else { PassResult::Missed };
+            report.passes.push(PassObservation { satellite, start, end: start.add_ms(1000), result });
+            report.last_heard_at.extend((result == PassResult::Heard).then_some((satellite, start)));
+        }
+        list_nodes(&assess_reports(12, &[(CENTERS[0], Some(report))].into()), NodeState::Down)
+    };
+    assert_eq!(assess_passes(&[3, 1, 2, 2, 1, 3], &[0, 5]), [1, 2]);
+    assert!(assess_passes(&[3, 1, 2, 3, 2, 1, 3, 3], &[0, 7]).is_empty(), "satellite 3 shows the station's outage");
+}
