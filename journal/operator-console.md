@@ -44,3 +44,15 @@ checks the stated cause. These mutants are not in `mutants/`, because each needs
 - A wrong guess: a root-final entry seemed to be missing from a search. It was listed, as contested. The test had stopped the
   fleet right after the ruling, and restarted it without gateways; validators store a head only within about 2 s. The test
   now waits before it copies the disks. The status still regresses in that case, until a gateway returns.
+
+## Showing the server's answers
+
+The console had its own copy of the rules for approving, and took the text of the approval box from the button. So it said "releases"
+for a cancellation. It now shows the server's `actions`, and names the kind of a signature after the bytes that it signs. A request to
+cancel is part of the one component that shows a stage, so that a new view cannot omit it.
+
+A campaign was grouped into cards of equal orders, which made one card for each row of a table of burns. Now a signed field stands
+above the table if all orders agree on it, and is a column otherwise.
+
+The browser returns the focus to a dialog's opener. That fails in the usual case: after an approval, the opener's row no longer matches
+the filter. The focus then goes to the row's panel.
