@@ -100,7 +100,11 @@ impl Scenario {
             not_after: self.get_validity_end(),
             execute_at: command.execute_time,
             predecessor: None,
-            extensions: OrderExtensions { issued_at: Some(command.submit_time), ..Default::default() },
+            extensions: OrderExtensions {
+                issued_at: Some(command.submit_time),
+                owner: Some(FleetSpec::FIRST_OPERATOR),
+                ..Default::default()
+            },
             action,
         };
         (order, image)

@@ -55,6 +55,9 @@ pub struct SimulationOptions {
     pub log_damage_probability: f64,
     /// Whether validators disseminate small submissions too, as they do under load.
     pub disseminates_submissions: bool,
+    /// Whether an auditor reads reports and a history proof for the observer, and an approver tries forbidden approvals.
+    /// That logs burns which the scenario does not list, so only random runs turn it on (`journal/command-workflow.md`).
+    pub has_command_reviews: bool,
     pub configure_fleet: FleetConfigurator,
     pub tuning: Tuning,
     pub routing: Routing,
@@ -65,6 +68,7 @@ impl Default for SimulationOptions {
         Self {
             entries_per_s: 20_000,
             disseminates_submissions: false,
+            has_command_reviews: false,
             byzantine_behavior: ByzantineBehavior::Hostile,
             has_monotonic_counter: true,
             fork: ForkOptions::default(),

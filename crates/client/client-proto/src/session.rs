@@ -27,7 +27,7 @@ pub struct SessionOptions {
     pub gateways: Vec<GatewayAddress>,
     pub scheme: Arc<dyn SignatureScheme>,
     pub timeouts: Timeouts,
-    /// Tells whether it is too late for an approval. Without it, the time of the center's newest entry does.
+    /// Tells whether it is too late for an approval. Without it, the center's gateway and newest entry do.
     pub mission_clock: Option<MissionTimeSource>,
 }
 

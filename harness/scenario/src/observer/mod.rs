@@ -10,6 +10,7 @@ mod executions;
 mod final_logs;
 mod heads;
 mod passes;
+mod reports;
 
 use crate::{Promise, Report, Scenario, Violation};
 use accounting::DiskLoss;
@@ -46,6 +47,7 @@ pub struct Observer {
     /// Computed by the checks of the report, for the satellites that need it.
     usable_passes: BTreeMap<NodeId, OnceCell<Vec<UsablePass>>>,
     root: RootRecords,
+    reports: reports::ReportRecords,
     pass_bytes: Vec<f64>,
     satellite_storage_max_bytes: Option<u64>,
     workload: Option<serde_json::Value>,
@@ -69,6 +71,7 @@ impl Observer {
             clock_speed: 0.0,
             usable_passes: scenario.fleet.get_satellites().map(|satellite| (satellite, OnceCell::new())).collect(),
             root: RootRecords::default(),
+            reports: Default::default(),
             pass_bytes: Vec::new(),
             satellite_storage_max_bytes: None,
             workload: None,
@@ -139,6 +142,7 @@ impl Observer {
     /// Runs the checks that need the whole record, and returns the report.
     pub fn create_report(mut self) -> Report {
         self.check_commands();
+        self.check_denials();
         let (telemetry_root_wait_s, telemetry_never_final_count) = self.compute_sample_waits();
         Report {
             commands: (0..self.commands.len()).map(|index| self.create_command_report(index)).collect(),

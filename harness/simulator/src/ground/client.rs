@@ -1,12 +1,13 @@
 //! The driver of the shipped client on virtual time: its clock, its timers and its connections to validators.
 
+use super::reviews::ReviewResult;
 use super::submissions::Item;
 use super::subscriber::SubscriberState;
 use super::validator::{Input, InstanceId, Validator};
 use super::{Branch, ConnectionId, Ground, GroundEvent};
 use crate::context::{Context, Timer};
 use orbital_client_proto::{
-    Acknowledgement, Client, ClientError, ClientMachine, Connection, Session, SessionOptions, Submitter, Timeouts,
+    Acknowledgement, Client, ClientError, ClientMachine, Connection, Job, Session, SessionOptions, Submitter, Timeouts,
 };
 use orbital_protocol::ledger::{ClientMessage, Refusal, ServerMessage, ValidatorAddress};
 use orbital_protocol::*;
@@ -25,7 +26,7 @@ const MONITOR_INTERVAL: Duration = Duration::from_secs(900);
 const PUNCTUAL_TIMEOUT_COUNT: u64 = 100;
 const MAX_TIMER_SLACK_MS: u64 = 600_000;
 
-/// A center's operator or gateway. In a fork, each branch has an operator process, with the same key.
+/// A center's operator, auditor or gateway. In a fork, each branch has an operator process, with the same key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ClientId {
     pub center: NodeId,
@@ -49,6 +50,7 @@ pub(super) struct ClientSignals {
     pub now_ms: AtomicU64,
     is_woken: AtomicBool,
     pub results: Mutex<Vec<ItemResult>>,
+    pub review_results: Mutex<Vec<ReviewResult>>,
 }
 
 impl Wake for ClientSignals {
@@ -60,11 +62,11 @@ impl Wake for ClientSignals {
 pub(super) struct ClientProcess {
     pub key: Ed25519PublicKey,
     pub client: Client,
-    pub submitters: BTreeMap<NodeId, Submitter>,
+    pub submitters: BTreeMap<NodeId, Arc<Submitter>>,
     pub subscriber: Option<Arc<Mutex<SubscriberState>>>,
     pub signals: Arc<ClientSignals>,
     pub idle_timeout_count: u64,
-    machine: ClientMachine,
+    pub machine: ClientMachine,
     timer: Timer,
     /// Each with the process that accepted it and that one's start count.
     connections: BTreeMap<u64, (Connection, Option<(InstanceId, u32)>)>,
@@ -75,21 +77,23 @@ impl ClientProcess {
     pub fn new(context: &Context, id: ClientId, signer: Arc<dyn Signer>, has_subscriber: bool) -> Self {
         let centers = context.scenario.fleet.get_centers();
         let mut validators = Vec::new();
-        for center in centers.filter(|center| *center == id.center || id.principal.get_gateway().is_some()) {
+        let knows_all_centers = id.principal.get_gateway().is_some() || id.principal == FleetSpec::AUDITOR;
+        for center in centers.filter(|center| *center == id.center || knows_all_centers) {
             for address in [0, 1].map(|port| ([0; 4], port).into()) {
                 let numbers = (1..=VALIDATOR_COUNT).map(ValidatorId);
                 validators.extend(numbers.map(|number| ValidatorAddress { center, number, address }));
             }
         }
         let timeouts = Timeouts { monitor_interval: MONITOR_INTERVAL, ..Timeouts::default() };
+        let signals = Arc::new(ClientSignals { now_ms: context.now.0.into(), ..Default::default() });
+        let time_source = signals.clone();
         let options = SessionOptions {
             validators,
             gateways: Vec::new(),
             scheme: context.keys.context.scheme.clone(),
             timeouts,
-            mission_clock: None,
+            mission_clock: Some(Arc::new(move || MissionTime(time_source.now_ms.load(Relaxed)))),
         };
-        let signals = Arc::new(ClientSignals { now_ms: context.now.0.into(), ..Default::default() });
         let (key, clock) = (signer.get_ed25519_key(), signals.clone());
         let clock = Arc::new(move || Duration::from_millis(clock.now_ms.load(Relaxed)));
         let seed =
@@ -144,7 +148,14 @@ impl Ground {
         loop {
             process.signals.is_woken.store(false, Relaxed);
             let effects = process.machine.poll_effects(&waker);
-            assert!(effects.gateway_calls.is_empty() && effects.jobs.is_empty(), "only command reports need these");
+            assert!(effects.gateway_calls.is_empty(), "a simulated client has no gateway address");
+            for job in effects.jobs {
+                match job {
+                    Job::Read(read) => process.machine.handle_operation(read),
+                    Job::Computation(compute) => compute(),
+                }
+                waker.wake_by_ref();
+            }
             for connection in effects.connections {
                 self.client_connection_count += 1;
                 process.connections.insert(self.client_connection_count, (connection, None));
@@ -175,6 +186,9 @@ impl Ground {
             process.machine.get_deadline().map(|time| earliest.max(super::validator::convert_monotonic_time(time)));
         process.timer.set_deadline(context, deadline, GroundEvent::Client(id, ClientEvent::Timeout));
         let results = std::mem::take(&mut *process.signals.results.lock());
+        for result in std::mem::take(&mut *process.signals.review_results.lock()) {
+            result.notify_observer(context);
+        }
         self.clients.insert(id, process);
         results.into_iter().try_for_each(|(center, item, result)| self.handle_result(context, id, center, item, result))
     }

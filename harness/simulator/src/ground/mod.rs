@@ -1,5 +1,6 @@
 //! The ground tier: every center's validators, their network, and the clients that submit and read.
 
+mod calls;
 mod client;
 mod control_store;
 mod disk;
@@ -9,6 +10,7 @@ mod network;
 mod operators;
 mod probes;
 mod reader;
+mod reviews;
 mod submissions;
 mod subscriber;
 mod transfers;
@@ -46,6 +48,10 @@ pub(crate) enum ConnectionId {
 pub(crate) enum GroundEvent {
     SubmissionDue(ScheduledSubmission),
     HoldReviewDue,
+    ReviewDue {
+        center: NodeId,
+        review: reviews::Review,
+    },
     /// A gateway asks to log an entry, preferably at `center`.
     LogRequest {
         center: NodeId,
@@ -152,6 +158,7 @@ impl Ground {
         match event {
             GroundEvent::SubmissionDue(submission) => self.submit_scheduled(context, submission),
             GroundEvent::HoldReviewDue => self.answer_holds(context),
+            GroundEvent::ReviewDue { center, review } => self.start_review(context, center, review),
             GroundEvent::LogRequest { center, item } => self.submit_item(context, center, Branch::First, *item),
             GroundEvent::SubmissionReviewDue => self.review_submissions(context),
             GroundEvent::Client(id, event) => self.handle_client_event(context, id, event),

@@ -1,5 +1,6 @@
 //! Operators: they issue and cancel the scenario's commands, and answer the holds that the ledgers show.
 
+use super::calls::OperatorCall;
 use super::{Branch, Ground, GroundEvent, Item, Origin};
 use crate::context::Context;
 use orbital_protocol::*;
@@ -10,7 +11,8 @@ const OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECON
 const REVIEW_INTERVAL_MS: u64 = 300_000;
 
 fn create_control_item(context: &Context, order: CommandOrder) -> Item {
-    Item::new(Entry::Command(Box::new(context.keys.sign_command(order, &OPERATORS))), Origin::Harness(Subject::Probe))
+    let call = OperatorCall::Request { signer: FleetSpec::FIRST_OPERATOR };
+    Item::from_call(context.keys.sign_command(order, &OPERATORS), Origin::Harness(Subject::Probe), call)
 }
 
 impl Ground {
@@ -28,18 +30,27 @@ impl Ground {
         let branch = if index % 2 == 1 { Branch::Second } else { Branch::First };
         let incarnation = self.client_heads[&center].state.get_incarnation(command.satellite);
         let (order, image) = context.scenario.create_order(index, incarnation);
-        let [request, approval] =
-            [1, 2].map(|count| Entry::Command(Box::new(context.keys.sign_command(order.clone(), &OPERATORS[..count]))));
+        let [request, approval] = [1, 2].map(|count| context.keys.sign_command(order.clone(), &OPERATORS[..count]));
         if let Some((cancel_time, cancellation)) = context.scenario.create_cancellation(index, &order) {
             let item = Box::new(create_control_item(context, cancellation));
             context.schedule_at(cancel_time, GroundEvent::LogRequest { center, item });
         }
-        self.operators.record_order(index, order);
-        if command.kind == CommandKind::Routine {
-            return self.submit_item(context, center, branch, Item::new(request, Origin::Harness(subject)));
+        let origin = Origin::Harness(subject);
+        let item = if command.kind == CommandKind::Routine {
+            Item::from_call(request, origin, OperatorCall::Issue { approval: None })
+        } else {
+            // A revoked approver cannot connect, so the operator logs that signature.
+            let principals = &self.client_heads[&center].state.registry.principals;
+            let call = principals.contains_key(&FleetSpec::SECOND_OPERATOR).then_some(OperatorCall::Approve);
+            let approval = Item { entry: Entry::Command(Box::new(approval)), origin, image, call };
+            Item::from_call(request, Origin::Background, OperatorCall::Issue { approval: Some(Box::new(approval)) })
+        };
+        self.submit_item(context, center, branch, item)?;
+        if self.options.has_command_reviews {
+            self.schedule_reviews(context, branch, index, &order)?;
         }
-        self.submit_item(context, center, branch, Item::new(request, Origin::Background))?;
-        self.submit_item(context, center, branch, Item { entry: approval, origin: Origin::Harness(subject), image })
+        self.operators.record_order(index, order);
+        Ok(())
     }
 
     /// Submits each answer through the command's center, or through a reachable one that does not fork if that does.

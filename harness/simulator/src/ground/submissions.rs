@@ -1,5 +1,6 @@
 //! What operators and gateways submit through their clients, and what they do with the results.
 
+use super::calls::OperatorCall;
 use super::client::{ClientId, ClientProcess};
 use super::reader::holds_checkpoint;
 use super::{Branch, Ground, GroundEvent};
@@ -35,17 +36,49 @@ pub(crate) struct Item {
     pub origin: Origin,
     /// The image of a software load, for the gateways.
     pub image: Option<Vec<u8>>,
+    /// How operators log the command in `entry`. Without it, the entry is submitted as it is.
+    pub call: Option<OperatorCall>,
 }
 
 impl Item {
     pub fn new(entry: Entry, origin: Origin) -> Self {
-        Self { entry, origin, image: None }
+        Self { entry, origin, image: None, call: None }
+    }
+
+    pub(super) fn from_call(command: SignedCommand, origin: Origin, call: OperatorCall) -> Self {
+        Self { call: Some(call), ..Self::new(Entry::Command(Box::new(command)), origin) }
+    }
+
+    /// Returns the item that adds the second signature, if `logged_entry` lacks it.
+    fn create_second_step(&self, logged_entry: &Entry) -> Option<Self> {
+        let is_request = matches!(logged_entry, Entry::Command(command)
+            if command.order.extensions.needs_approver && command.signatures.len() == 1);
+        match self.call.as_ref()? {
+            OperatorCall::Issue { approval } => approval.as_deref().cloned(),
+            OperatorCall::Request { signer: FleetSpec::FIRST_OPERATOR } if is_request => {
+                Some(Self { call: Some(OperatorCall::Request { signer: FleetSpec::SECOND_OPERATOR }), ..self.clone() })
+            }
+            // The first request was lost with its epoch, so the second call has made another.
+            OperatorCall::Request { .. } if is_request => Some(Self { call: None, ..self.clone() }),
+            OperatorCall::Request { .. } | OperatorCall::Approve => None,
+        }
+    }
+
+    /// Returns the index of the scenario's command that cannot be logged without this item.
+    fn get_command_index(&self) -> Option<usize> {
+        match (&self.call, &self.origin) {
+            (Some(OperatorCall::Issue { approval: Some(approval) }), _) => approval.get_command_index(),
+            (_, Origin::Harness(Subject::Command(index))) => Some(*index),
+            _ => None,
+        }
     }
 
     fn get_client(&self) -> PrincipalId {
         match self.origin {
             Origin::Gateway { gateway, .. } => PrincipalId::from_gateway(gateway),
-            Origin::Harness(_) | Origin::Background => FleetSpec::FIRST_OPERATOR,
+            Origin::Harness(_) | Origin::Background => {
+                self.call.as_ref().map_or(FleetSpec::FIRST_OPERATOR, OperatorCall::get_signer)
+            }
         }
     }
 }
@@ -99,6 +132,23 @@ impl Ground {
             );
             return Ok(());
         }
+        let ClientProcess { client, submitters, signals, machine, .. } = self.wake_client(context, id);
+        let open_submitter = || Arc::new(client.open_submitter_with_limits(center, SubmitLimits::UNLIMITED));
+        let submitter = submitters.entry(center).or_insert_with(open_submitter).clone();
+        let Item { entry, call, .. } = item.clone();
+        let signals = signals.clone();
+        let now = context.now;
+        let record_result = move |result| signals.results.lock().push((center, item, result));
+        match (entry, call) {
+            (Entry::Command(command), Some(call)) => machine
+                .handle_operation(async move { record_result(call.log_command(&submitter, &command, now).await) }),
+            (entry, _) => submitter.submit_with_callback(vec![entry], record_result)?,
+        }
+        self.poll_client(context, id)
+    }
+
+    /// Returns the client for a new operation. It starts one if none is running with the current key.
+    pub(super) fn wake_client(&mut self, context: &Context, id: ClientId) -> &mut ClientProcess {
         let signer = self.select_signer(context, id);
         let mut results = Vec::new();
         if let Some(process) = self.clients.get_mut(&id).filter(|process| process.key != signer.get_ed25519_key()) {
@@ -107,18 +157,12 @@ impl Ground {
             self.clients.remove(&id);
         }
         // A subscriber would have to read the filler too.
-        let has_subscriber = self.options.entries_per_s == 0 && principal.get_gateway().is_none();
+        let has_subscriber = self.options.entries_per_s == 0 && id.principal == FleetSpec::FIRST_OPERATOR;
         let process = self.clients.entry(id).or_insert_with(|| ClientProcess::new(context, id, signer, has_subscriber));
-        let ClientProcess { client, submitters, signals, idle_timeout_count, .. } = process;
-        let open_submitter = || client.open_submitter_with_limits(center, SubmitLimits::UNLIMITED);
-        let (submitter, signals) = (submitters.entry(center).or_insert_with(open_submitter), signals.clone());
-        signals.results.lock().extend(results);
-        signals.now_ms.store(context.now.0, Relaxed);
-        *idle_timeout_count = 0;
-        submitter.submit_with_callback(vec![item.entry.clone()], move |result| {
-            signals.results.lock().push((center, item, result))
-        })?;
-        self.poll_client(context, id)
+        process.signals.results.lock().extend(results);
+        process.signals.now_ms.store(context.now.0, Relaxed);
+        process.idle_timeout_count = 0;
+        process
     }
 
     /// Commits one entry, before which the log skips ahead to the size that a busy center's would have.
@@ -243,7 +287,7 @@ impl Ground {
             context.schedule_delivery(gateway, gateway, result);
         } else if has_newer_epoch && is_repeatable {
             self.failed_items.push((center, item));
-        } else if let Origin::Harness(Subject::Command(index)) = item.origin {
+        } else if let Some(index) = item.get_command_index() {
             context.observer.observe_refusal(index);
         }
         Ok(())
@@ -257,7 +301,7 @@ impl Ground {
         acknowledgement: &Acknowledgement,
     ) -> anyhow::Result<()> {
         let Acknowledgement { log, first_index: index, ref certificate, .. } = *acknowledgement;
-        let (center, leaf) = (log.center, &acknowledgement.create_leaf(0, item.entry.clone()));
+        let center = log.center;
         let holders = self.list_validators(log).filter_map(|validator| {
             let mut copies = validator.list_branches().into_iter();
             Some((validator, copies.find(|copy| holds_checkpoint(copy, certificate.get_checkpoint()))?))
@@ -266,6 +310,12 @@ impl Ground {
         let (holder, copy) =
             holder.with_context(|| format!("no validator holds the acknowledged index {index} of {log}"))?;
         let validator = holder.id;
+        let entry = match item.call {
+            Some(OperatorCall::Request { .. }) => copy.read_leaf(index)?.entry,
+            _ => item.entry.clone(),
+        };
+        let leaf = &acknowledgement.create_leaf(0, entry);
+        let second_step = item.create_second_step(&leaf.entry);
         if let CheckpointCertificate::Receipt(receipt) = &**certificate {
             // Every Byzantine gateway gets a command that is only ground-final, for it to uplink.
             for gateway in context.list_linked_centers(center) {
@@ -277,6 +327,7 @@ impl Ground {
             self.record_fork_receipt(validator, receipt);
         }
         self.operators.record_leaf(&self.client_verifier, leaf);
+        context.observer.observe_logged_outcome(context.now, log, &leaf.entry);
         match item.origin {
             Origin::Background => {}
             Origin::Harness(subject) => {
@@ -294,7 +345,7 @@ impl Ground {
                 self.images[self.images.len() - 1].upload_image(context, gateway);
             }
         }
-        Ok(())
+        second_step.map_or(Ok(()), |item| self.submit_item(context, center, branch, item))
     }
 
     /// An image exists only where it was uploaded, so operators upload it again to a gateway that may lack it. A restart

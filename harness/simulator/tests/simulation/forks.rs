@@ -164,3 +164,13 @@ fn never_fork_with_two_faulty_validators() {
     let report = simulation.finish_without_violation();
     assert_eq!((list_statuses(&report), report.forks.len()), (vec![CommandStatus::Executed], 0));
 }
+
+#[test]
+fn refuse_forbidden_approvals_and_report_what_ran() {
+    // The forbidden burns beside these commands are overdue, orphaned, and a step of a campaign.
+    let commands = [OTHER_COMMANDS[0], (FORK_HOURS + 0.01, CENTER, 3), OTHER_COMMANDS[1]];
+    let mut options = SimulationOptions { has_command_reviews: true, ..SimulationOptions::default() };
+    options.fork.gateways[Branch::Second as usize] = Some(Vec::new());
+    let report = Simulation::new(&create_fork_scenario(3, Some(12.0), &commands), &options).finish_without_violation();
+    assert_eq!(list_statuses(&report), [CommandStatus::Executed, CommandStatus::Orphaned, CommandStatus::Executed]);
+}

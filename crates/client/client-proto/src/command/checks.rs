@@ -35,12 +35,15 @@ impl Client {
         Ok(())
     }
 
-    /// Reads [`crate::SessionOptions::mission_clock`], or else the time of the newest entry of `center`.
+    /// Reads [`crate::SessionOptions::mission_clock`], or else the later of the times of the newest entry and of the
+    /// gateway of `center`. The entry alone is stale at an idle center.
     pub(super) async fn read_mission_time(&self, center: NodeId) -> Result<MissionTime, ClientError> {
         if let Some(clock) = &self.get_session().0.mission_clock {
             return Ok(clock());
         }
         let last = self.find_last_entry(self.get_session().get_current_log(center)?, 0).await?;
-        Ok(last.map_or(MissionTime::ZERO, |proven| proven.entry.leaf.time))
+        let gateway = self.limit_optional_read(center, self.get_gateway_status(center)).await;
+        let entry_time = last.map_or(MissionTime::ZERO, |proven| proven.entry.leaf.time);
+        Ok(gateway.map_or(entry_time, |status| status.time.max(entry_time)))
     }
 }

@@ -1,0 +1,150 @@
+//! An auditor reads reports and history proofs with the shipped client, for the observer to compare with what ran. An
+//! approver tries to approve burns that the rules forbid.
+
+use super::calls::OperatorCall;
+use super::client::ClientId;
+use super::{Branch, Ground, GroundEvent, Item, Origin};
+use crate::context::Context;
+use orbital_client_proto::{Client, CommandReport, CommandStage};
+use orbital_history::{HistoryProof, HistoryQuery};
+use orbital_protocol::*;
+use orbital_scenario::Promise;
+
+/// Each further review of a command comes at `REVIEW_AGE_FACTOR` times its age.
+const FIRST_REVIEW_DELAY_MS: u64 = 1_800_000;
+const REVIEW_AGE_FACTOR: u64 = 4;
+/// At each multiple of this time, the auditor reads all reports again and proves a history. The first precedes the
+/// earliest end of a random run.
+const AUDIT_INTERVAL_MS: u64 = 29 * 3_600_000;
+
+pub(crate) enum Review {
+    Report(CommandId),
+    History(NodeId),
+    ForbiddenApproval(CommandId, ForbiddenCause),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ForbiddenCause {
+    Overdue,
+    CampaignStep,
+    /// The approver tries only once the burn has lost a fork.
+    Orphaned,
+}
+
+pub(super) enum ReviewResult {
+    Report { start_time: MissionTime, read_logs: Vec<LogId>, report: Box<CommandReport> },
+    History(Box<HistoryProof>),
+    ForbiddenApproval(CommandId, ForbiddenCause),
+}
+
+impl Review {
+    /// Returns `None` if there is nothing to check, as after a failed read.
+    async fn run_review(self, client: Client, center: NodeId, start_time: MissionTime) -> Option<ReviewResult> {
+        client.refresh_head(center).await.ok()?;
+        match self {
+            Self::Report(id) => {
+                let mut report = client.get_command_report(center, id).await.ok()?;
+                report.apply_time(start_time);
+                let head = client.get_session().get_head();
+                let logs = head.state.chain.logs.iter().filter(|(log, state)| {
+                    state.status == EpochStatus::Open && !report.unread_centers.contains(&log.center)
+                });
+                let read_logs = logs.map(|(log, _)| *log).collect();
+                Some(ReviewResult::Report { start_time, read_logs, report: Box::new(report) })
+            }
+            Self::History(satellite) => {
+                let (proof, _) = client.prove_history(HistoryQuery { satellite, from: None, to: None }).await.ok()?;
+                Some(ReviewResult::History(Box::new(proof)))
+            }
+            Self::ForbiddenApproval(id, cause) => {
+                let report = client.get_command_report(center, id).await.ok()?;
+                if cause == ForbiddenCause::Orphaned && report.stage != CommandStage::Orphaned {
+                    return None;
+                }
+                tracing::debug!(%start_time, ?cause, "an approver tries a forbidden approval");
+                client.open_submitter(center).approve_command(report.command).await.ok()?;
+                Some(ReviewResult::ForbiddenApproval(id, cause))
+            }
+        }
+    }
+}
+
+impl ReviewResult {
+    pub fn notify_observer(self, context: &mut Context) {
+        let now = context.now;
+        match self {
+            Self::Report { start_time, read_logs, report } => {
+                tracing::debug!(%now, stage = %report.stage, "an auditor has read a report");
+                context.observer.observe_command_report(start_time, &read_logs, &report)
+            }
+            Self::History(proof) => {
+                tracing::debug!(%now, is_complete = proof.summary.is_complete, "an auditor has proven a history");
+                context.observer.observe_history(now, &context.keys.genesis, &context.keys.create_verifier(), &proof)
+            }
+            Self::ForbiddenApproval(id, cause) => {
+                let description = format!("the client approved command {id:?} despite the cause {cause:?}");
+                context.observer.record_violation(now, Promise::Command, description);
+            }
+        }
+    }
+}
+
+impl Ground {
+    /// Schedules the reviews of `order`, which is that of the command with `index`, and issues a forbidden burn beside it.
+    pub(super) fn schedule_reviews(
+        &mut self,
+        context: &mut Context,
+        branch: Branch,
+        index: usize,
+        order: &CommandOrder,
+    ) -> anyhow::Result<()> {
+        let center = context.scenario.commands[index].center;
+        let cause = [ForbiddenCause::Overdue, ForbiddenCause::Orphaned, ForbiddenCause::CampaignStep][index % 3];
+        let forbidden = create_forbidden_burn(order, index, cause);
+        let audit_times =
+            (1..=context.scenario.duration.0 / AUDIT_INTERVAL_MS).map(|count| MissionTime(count * AUDIT_INTERVAL_MS));
+        let audit_times = Vec::from_iter(audit_times.filter(|time| *time > context.now));
+        let delays_ms = std::iter::successors(Some(FIRST_REVIEW_DELAY_MS), |ms| ms.checked_mul(REVIEW_AGE_FACTOR));
+        let times = delays_ms.map(|ms| context.now.add_ms(ms)).take_while(|time| *time < context.scenario.duration);
+        for time in Vec::from_iter(times.chain(audit_times.iter().copied())) {
+            for review in [Review::Report(order.compute_id()), Review::ForbiddenApproval(forbidden.compute_id(), cause)]
+            {
+                context.schedule_at(time, GroundEvent::ReviewDue { center, review });
+            }
+        }
+        if index == 0 {
+            for time in audit_times {
+                context.schedule_at(time, GroundEvent::ReviewDue { center, review: Review::History(order.satellite) });
+            }
+        }
+        let command = context.keys.sign_command(forbidden, &[FleetSpec::FIRST_OPERATOR]);
+        let item = Item::from_call(command, Origin::Background, OperatorCall::Issue { approval: None });
+        self.submit_item(context, center, branch, item)
+    }
+
+    pub(super) fn start_review(&mut self, context: &mut Context, center: NodeId, review: Review) -> anyhow::Result<()> {
+        let is_approval = matches!(review, Review::ForbiddenApproval(..));
+        let principal = if is_approval { FleetSpec::SECOND_OPERATOR } else { FleetSpec::AUDITOR };
+        let id = ClientId { center, branch: Branch::First, principal };
+        let process = self.wake_client(context, id);
+        let signals = process.signals.clone();
+        let review = review.run_review(process.client.clone(), center, context.now);
+        process.machine.handle_operation(async move {
+            let result = review.await;
+            signals.review_results.lock().extend(result);
+        });
+        self.poll_client(context, id)
+    }
+}
+
+fn create_forbidden_burn(order: &CommandOrder, index: usize, cause: ForbiddenCause) -> CommandOrder {
+    let bytes = create_telecommand_packet(BURN_APID, &(index as u64).to_le_bytes()).expect("apid has 11 bits");
+    let execute_at = (cause == ForbiddenCause::Overdue).then_some(order.not_before);
+    let mut burn =
+        CommandOrder { execute_at, predecessor: None, action: CommandAction::Packet { bytes }, ..order.clone() };
+    if cause == ForbiddenCause::CampaignStep {
+        let link = CampaignLink { name: "maneuver".into(), index: 0, command_count: 2, previous: None };
+        burn.extensions.campaign = Some(Box::new(link));
+    }
+    burn
+}
