@@ -50,6 +50,8 @@ class CommandStatus:
     actions: Json = field(default_factory=dict)
     # The cancellation that may still stop the command, also if it lacks its second signature.
     cancellation_request: Json | None = None
+    # The server's unproven account: the "awaited" event, its "expected_ms" and a "text".
+    explanation: Json = field(default_factory=dict)
 
     @property
     def order(self) -> Json:
@@ -293,6 +295,7 @@ class Client:
             report.get("image_sent_bytes"),
             report["actions"],
             report["cancellation_request"],
+            report["explanation"],
         )
 
     def _get_reader(self, center: int) -> LogReader:

@@ -4,6 +4,7 @@ mod campaigns;
 mod command_flood;
 mod commands;
 mod entries;
+mod explanations;
 mod forwarding;
 mod governance;
 mod history;
@@ -91,6 +92,26 @@ impl TestCluster {
 
     fn run_json(&self, arguments: &str) -> Value {
         serde_json::from_str(&get_stdout(self.run_client(&format!("{arguments} --json")))).unwrap()
+    }
+
+    /// Issues a command with `options`, approves it, and returns its identifier.
+    fn approve_new_command(&self, options: &str) -> String {
+        let id = self.run_json(&format!("command issue {options}"))["id"].as_str().unwrap().to_owned();
+        self.run_json(&format!("command approve {id} --as operator-2"));
+        id
+    }
+
+    #[track_caller]
+    fn wait_for_status(&self, id: &str, is_expected: impl Fn(&Value) -> bool) -> Value {
+        let start = std::time::Instant::now();
+        loop {
+            let status = self.run_json(&format!("command status {id}"));
+            if is_expected(&status) {
+                return status;
+            }
+            assert!(status["is_terminal"] == false && start.elapsed().as_secs() < 300, "{status:#}");
+            std::thread::sleep(std::time::Duration::from_millis(200));
+        }
     }
 }
 

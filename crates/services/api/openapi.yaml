@@ -636,13 +636,21 @@ components:
           description: Signed only with a key that had been replaced when they were logged. They set no stage.
           items: { type: object, required: [command, center, satellite, kind, time] }
         actions: { $ref: "#/components/schemas/Actions" }
+        explanation:
+          description: What is known about the command, what it waits for and until when.
+          type: object
+          required: [awaited, expected_ms, text]
+          properties:
+            awaited: { enum: [null, approval, root-finality, quorum, uplink, acceptance, image-upload, start, confirmation, cancellation, outcome] }
+            expected_ms: { type: [integer, "null"] }
+            text: { type: string }
         cancellation_request: { type: [object, "null"], description: The item of `cancellations` that may still stop the command. }
         author: { type: [string, "null"], description: The name of the order's owner. Null if the owner has not signed. }
         decoded: { $ref: "#/components/schemas/Decoding" }
         image_sent_bytes: { type: [integer, "null"], description: What gateways have sent of the image of a load that is under way. }
         miss_probability: { type: [number, "null"], description: The share of missed passes that the forecast assumes. }
         forecast:
-          description: For a command that is under way and waits for more than a pass; from the plan and gateways' unproven reports.
+          description: For a command that is under way and waits for more than a pass; from the plan and gateways' unproven reports. Null once it may have run.
           type: [object, "null"]
           required: [root_final, uplinked, executed, warning, awaited]
           properties:

@@ -4,7 +4,7 @@
 use crate::commands::client_session::ClientSession;
 use crate::commands::command::{CommandView, OrderFormat};
 use crate::commands::history_file::{format_signers, format_variant};
-use orbital_client::{CommandReport, CommandStage};
+use orbital_client::CommandReport;
 use orbital_history::StageCounts;
 use orbital_protocol::{CommandId, CommandOrder, NodeId, quote_text};
 use std::collections::{BTreeSet, HashMap};
@@ -68,8 +68,8 @@ pub fn print_campaign(session: &ClientSession, views: &[CommandView<'_>]) -> any
         write!(text, "\nWARNING: center {center} did not answer, and may have logged more about these commands.")?;
     }
     let id = last.report.map(|report| report.id);
-    if let Some(id) = id.filter(|_| reports.iter().any(|report| report.stage == CommandStage::AwaitingApproval)) {
-        write!(text, "\nA second operator must run: orbital campaign approve {id}")?;
+    if let Some(id) = id {
+        text.extend(format_approval_instruction(session, id, &reports)?);
     }
     let commands = Vec::from_iter(views.iter().map(CommandView::to_json));
     let stage_counts: StageCounts = reports.iter().map(|report| report.stage).collect();
@@ -77,6 +77,23 @@ pub fn print_campaign(session: &ClientSession, views: &[CommandView<'_>]) -> any
         &serde_json::json!({"id": id, "name": name, "stage_counts": stage_counts, "commands": commands}),
         text,
     )
+}
+
+fn format_approval_instruction(
+    session: &ClientSession,
+    id: CommandId,
+    reports: &[&CommandReport],
+) -> anyhow::Result<Option<String>> {
+    let head = session.client.get_session().get_head();
+    let now = session.get_time()?;
+    let mut unapproved = reports.iter().filter(|report| !report.is_authorized).peekable();
+    if unapproved.peek().is_none() {
+        return Ok(None);
+    }
+    Ok(Some(match unapproved.try_for_each(|report| report.check_approvability(&head.state, now)) {
+        Ok(()) => format!("\nA second operator must run: orbital campaign approve {id}"),
+        Err(refusal) => format!("\nThe campaign cannot be approved: {refusal}."),
+    }))
 }
 
 fn write_row(
@@ -100,7 +117,7 @@ fn write_row(
             report.stage,
             format_signers(&report.signers, report.logged_at, format.utc)
         )?;
-        text.push_str(if report.cancellations.is_empty() { "" } else { "  (cancellation requested)" });
+        text.push_str(if report.find_open_cancellation().is_none() { "" } else { "  (cancellation requested)" });
     }
     if let Some(progress) = view.format_image_progress() {
         write!(text, "  {progress}")?;
@@ -108,6 +125,8 @@ fn write_row(
     if let Some(forecast) = view.progress.forecast {
         write!(text, "  runs {}", format.format_forecast_time(forecast.executed.expected))?;
         text.extend(forecast.warning.map(|warning| format!("  WARNING: {}", format_variant(warning))));
+    } else if let Some(explanation) = view.explanation.as_ref().filter(|explanation| explanation.awaited.is_some()) {
+        write!(text, "\n           {}", explanation.text)?;
     }
     Ok(())
 }

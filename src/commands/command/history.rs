@@ -118,7 +118,7 @@ pub async fn print_history(
     }
     print_reports(
         session,
-        &CommandView::decode_reports(session, &reports).await,
+        &CommandView::decode_reports(session, &reports).await?,
         &unread_logs,
         arguments.csv.as_deref(),
     )?;

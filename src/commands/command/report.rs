@@ -4,7 +4,7 @@ use super::CommandView;
 use crate::commands::client_session::ClientSession;
 use crate::commands::entry_text::format_delivery_event;
 use crate::commands::history_file::{format_signers, format_variant};
-use orbital_client::{CommandProgress, CommandReport, CommandStage, Estimate, WindowWarning};
+use orbital_client::{AwaitedEvent, CommandProgress, CommandReport, CommandStage, Estimate, WindowWarning};
 use orbital_config::UtcScale;
 use orbital_history::CommandRequest;
 use orbital_orders::Decoding;
@@ -125,7 +125,10 @@ impl OrderFormat {
             .filter(|report| report.is_authorized)
             .map_or(CommandStage::AwaitingApproval, |report| report.stage);
         text.extend(self.format_forecast(view.progress, view.class, stage).map(|forecast| format!("\n{forecast}")));
-        view.report.map_or(Ok(()), |report| write_instructions(&mut text, report))?;
+        if let Some((report, explanation)) = view.report.zip(view.explanation.as_ref()) {
+            write!(text, "\n{}", explanation.text)?;
+            write_instructions(&mut text, report, explanation.awaited)?;
+        }
         Ok(text)
     }
 
@@ -175,26 +178,20 @@ impl OrderFormat {
     }
 }
 
-fn write_instructions(text: &mut String, report: &CommandReport) -> anyhow::Result<()> {
-    if report.stage == CommandStage::AwaitingApproval && report.command.order.extensions.campaign.is_some() {
-        write!(text, "\nA second operator must approve its campaign; `orbital campaign list` shows the identifier.")?;
-    } else if report.stage == CommandStage::AwaitingApproval {
-        write!(text, "\nA second operator must run: orbital command approve {}", report.id)?;
-    } else if report.stage == CommandStage::WindowEnded && !report.is_authorized {
-        write!(text, "\nThe validity window ended before approval; issue a new command.")?;
-    } else if report.stage == CommandStage::Reported(OutcomeKind::Held) {
-        write!(text, "\nThe satellite has restarted, and cannot tell whether it ran or cancelled the command before.")?;
-        write!(
+fn write_instructions(text: &mut String, report: &CommandReport, awaited: Option<AwaitedEvent>) -> anyhow::Result<()> {
+    let id = report.id;
+    match awaited {
+        Some(AwaitedEvent::Approval) if report.command.order.extensions.campaign.is_some() => write!(
             text,
-            "\nIf telemetry shows that it did not run, and nobody has cancelled it at any center, run: orbital command confirm {}",
-            report.id
-        )?;
-    } else if report.stage == CommandStage::Reported(OutcomeKind::Forwarded) {
-        write!(text, "\nThe satellite's command handler acknowledges nothing; check telemetry for the effect.")?;
-    } else if report.get_terminal_outcome().is_some_and(OutcomeKind::is_effect_unknown) {
-        write!(text, "\nThe effect is unknown: the command may have run, and will not run from now on.")?;
-    } else if report.stage == CommandStage::OutcomeUnknown {
-        write!(text, "\nThe satellite's outcome is overdue; the command may have run.")?;
+            "\nA second operator must approve its campaign; `orbital campaign list` shows the identifier."
+        )?,
+        Some(AwaitedEvent::Approval) => write!(text, "\nA second operator must run: orbital command approve {id}")?,
+        Some(AwaitedEvent::Confirmation) => write!(
+            text,
+            "\nIf telemetry shows that it did not run, and nobody has cancelled it at any center, run: orbital command confirm {id}"
+        )?,
+        Some(AwaitedEvent::ImageUpload) => write!(text, "\nTo resume the load, run: orbital command upload FILE")?,
+        _ => {}
     }
     for center in &report.unread_centers {
         write!(text, "\nWARNING: center {center} did not answer, and may have logged more about this command.")?;

@@ -2,7 +2,7 @@
 
 use crate::commands::client_session::ClientSession;
 use anyhow::Context;
-use orbital_client::{ClientError, CommandProgress, CommandReport};
+use orbital_client::{ClientError, CommandProgress, CommandReport, Explanation};
 use orbital_contact_plan::ContactPlan;
 use orbital_orders::Decoding;
 use orbital_protocol::{CommandAction, CommandClass, CommandOrder};
@@ -15,6 +15,8 @@ pub struct CommandView<'a> {
     pub report: Option<&'a CommandReport>,
     pub decoded: Option<Decoding>,
     pub progress: CommandProgress,
+    /// `None` in a dry run.
+    pub explanation: Option<Explanation>,
 }
 
 impl<'a> CommandView<'a> {
@@ -29,26 +31,32 @@ impl<'a> CommandView<'a> {
     }
 
     pub async fn from_reports(session: &ClientSession, reports: &'a [CommandReport]) -> anyhow::Result<Vec<Self>> {
-        let (mut views, now) = (Self::decode_reports(session, reports).await, session.get_time()?);
+        let mut views = Self::decode_reports(session, reports).await?;
+        let now = session.get_time()?;
         if reports.iter().any(CommandReport::expects_forecast) {
             let reports = Vec::from_iter(reports);
             add_forecasts(session, &mut views, async |plan| {
                 session.client.forecast_commands(&reports, plan, now).await
             })
             .await;
+            for (view, report) in views.iter_mut().zip(reports) {
+                view.explanation = Some(session.client.explain_command(report, view.progress, now));
+            }
         }
         Ok(views)
     }
 
     /// Does what [`Self::from_reports`] does, without forecasts.
-    pub async fn decode_reports(session: &ClientSession, reports: &'a [CommandReport]) -> Vec<Self> {
-        let views =
-            Self::decode_orders(session, &Vec::from_iter(reports.iter().map(|report| &report.command.order))).await;
-        views
-            .into_iter()
-            .zip(reports)
-            .map(|(view, report)| Self { class: report.class, report: Some(report), ..view })
-            .collect()
+    pub async fn decode_reports(session: &ClientSession, reports: &'a [CommandReport]) -> anyhow::Result<Vec<Self>> {
+        let orders = Vec::from_iter(reports.iter().map(|report| &report.command.order));
+        let mut views = Self::decode_orders(session, &orders).await;
+        let now = session.get_time()?;
+        for (view, report) in views.iter_mut().zip(reports) {
+            view.class = report.class;
+            view.report = Some(report);
+            view.explanation = Some(session.client.explain_command(report, view.progress, now));
+        }
+        Ok(views)
     }
 
     async fn decode_orders(session: &ClientSession, orders: &[&'a CommandOrder]) -> Vec<Self> {
@@ -59,6 +67,7 @@ impl<'a> CommandView<'a> {
             report: None,
             decoded: dictionaries.decode_order(&head.state.registry, order),
             progress: CommandProgress::default(),
+            explanation: None,
         };
         orders.iter().map(create_view).collect()
     }
@@ -66,9 +75,12 @@ impl<'a> CommandView<'a> {
     pub fn to_json(&self) -> Value {
         let create_draft = || json!({"class": self.class, "command": {"order": self.order, "signatures": []}});
         let mut value = self.report.map_or_else(create_draft, |report| json!(report));
-        let CommandProgress { forecast, miss_probability, image_sent_bytes } = self.progress;
-        (value["decoded"], value["forecast"]) = (json!(self.decoded), json!(forecast));
-        (value["miss_probability"], value["image_sent_bytes"]) = (json!(miss_probability), json!(image_sent_bytes));
+        value["decoded"] = json!(self.decoded);
+        value["forecast"] = json!(self.progress.forecast);
+        value["miss_probability"] = json!(self.progress.miss_probability);
+        value["image_sent_bytes"] = json!(self.progress.image_sent_bytes);
+        value["explanation"] = json!(self.explanation);
+        value["cancellation_request"] = json!(self.report.and_then(CommandReport::find_open_cancellation));
         value
     }
 

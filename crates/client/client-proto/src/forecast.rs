@@ -1,8 +1,12 @@
 //! Collects the inputs of forecasts from gateways and ledgers.
 
 use crate::{Client, ClientError, CommandReport, CommandStage};
+use futures::future::join_all;
 use orbital_contact_plan::ContactPlan;
-use orbital_forecast::{FleetHealth, Forecast, ForecastInput, Prerequisites, compute_forecasts};
+use orbital_forecast::{
+    FleetHealth, Forecast, ForecastInput, LinkReports, Prerequisites, WindowWarning, compute_forecasts,
+};
+use orbital_history::CommandRequest;
 use orbital_protocol::*;
 use serde::Serialize;
 use std::collections::{BTreeMap, VecDeque, btree_map};
@@ -10,16 +14,27 @@ use std::collections::{BTreeMap, VecDeque, btree_map};
 /// A gate keeps no more commands waiting, so a longer chain cannot be on board at once.
 const MAX_PREDECESSOR_COUNT: usize = 256;
 
-/// Unproven advice about a command that has not run yet.
+/// Unproven advice about a command that has no terminal outcome yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct CommandProgress {
+    /// `None` also if the command may have run, or if no time can be given for another reason.
     pub forecast: Option<Forecast>,
     /// The share of missed passes that the forecast assumes.
     pub miss_probability: Option<f64>,
     /// Of a software load, the bytes that gateways have sent to the target.
     pub image_sent_bytes: Option<u32>,
+    // [`Client::explain_command`] reports the remaining fields.
+    #[serde(skip)]
+    pub is_image_missing: bool,
+    /// When the command's cancellation is expected on board.
+    #[serde(skip)]
+    pub cancellation_arrival: Option<MissionTime>,
+    /// When the target is expected to be heard next.
+    #[serde(skip)]
+    pub next_downlink: Option<MissionTime>,
 }
 
+#[derive(Clone)]
 struct ForecastSubject {
     id: CommandId,
     order: CommandOrder,
@@ -43,9 +58,37 @@ impl ForecastSubject {
 
     fn from_report(report: &CommandReport, now: MissionTime) -> Self {
         let CommandReport { id, stage, location, logged_at, ref command, .. } = *report;
+        let cancellation_stage = report.find_open_cancellation().map(|request| request.stage);
+        let is_cancelled = cancellation_stage == Some(CommandStage::Reported(OutcomeKind::Executed));
+        let stage = if is_cancelled { CommandStage::Reported(OutcomeKind::Cancelled) } else { stage };
         match stage {
             CommandStage::AwaitingApproval => Self::from_unapproved_order(&command.order, location.log, now),
             _ => Self { id, order: command.order.clone(), stage, location, logged_at },
+        }
+    }
+
+    fn from_request(request: &CommandRequest) -> Self {
+        let CommandRequest { id, stage, location, issued_at, ref command, .. } = *request;
+        Self { id, order: command.order.clone(), stage, location, logged_at: issued_at }
+    }
+
+    /// Returns whether the command has run or missed its time, and only a downlink can tell which.
+    fn is_decided_on_board(&self, now: MissionTime) -> bool {
+        self.stage.is_under_way()
+            && self.stage != CommandStage::AwaitingApproval
+            && now > self.order.get_start_deadline()
+    }
+
+    fn needs_image(&self, images: &[BlobId]) -> bool {
+        matches!(self.order.action, CommandAction::SoftwareLoad { image } if images.contains(&image))
+    }
+
+    /// Trials start at `now`, and assume that the command has neither run nor, without an acceptance, arrived.
+    fn may_contradict_forecast(&self, forecast: &Forecast, now: MissionTime) -> bool {
+        match self.stage {
+            CommandStage::Uplinked => forecast.warning == Some(WindowWarning::ExpectedToMissWindow),
+            CommandStage::Reported(_) => forecast.executed.expected.is_some_and(|time| time <= now),
+            _ => false,
         }
     }
 
@@ -81,12 +124,16 @@ impl Client {
         plan: &ContactPlan,
         now: MissionTime,
     ) -> Result<Vec<CommandProgress>, ClientError> {
-        self.forecast_subjects(
-            reports.iter().map(|report| ForecastSubject::from_report(report, now)).collect(),
-            plan,
-            now,
-        )
-        .await
+        let cancellations = Vec::from_iter(reports.iter().enumerate().filter_map(|(index, report)| {
+            Some((index, report.find_open_cancellation().filter(|request| request.is_authorized)?))
+        }));
+        let mut subjects = Vec::from_iter(reports.iter().map(|report| ForecastSubject::from_report(report, now)));
+        subjects.extend(cancellations.iter().map(|(_, request)| ForecastSubject::from_request(request)));
+        let mut results = self.forecast_subjects(subjects, plan, now).await?;
+        for ((index, _), progress) in cancellations.into_iter().zip(results.split_off(reports.len())) {
+            results[index].cancellation_arrival = progress.forecast.and_then(|forecast| forecast.uplinked.expected);
+        }
+        Ok(results)
     }
 
     /// Does the same for orders that are not logged, as if they were issued and approved at `center` at `now`.
@@ -115,12 +162,15 @@ impl Client {
         plan: &ContactPlan,
         now: MissionTime,
     ) -> Result<Vec<CommandProgress>, ClientError> {
-        let (ids, head) = (Vec::from_iter(requested.iter().map(|subject| subject.id)), self.get_session().get_head());
+        let head = self.get_session().get_head();
         let registry = &head.state.registry;
         let (subjects, link_reports) =
-            futures::join!(self.sort_with_predecessors(requested, now), self.fetch_link_reports());
-        let (pending, finished): (Vec<_>, Vec<_>) =
-            subjects?.into_iter().partition(|subject| subject.stage.is_under_way());
+            futures::join!(self.sort_with_predecessors(requested.clone(), now), self.fetch_link_reports());
+        let subjects = subjects?;
+        let missing_images = self.fetch_missing_images(&subjects, &link_reports).await;
+        let (pending, finished): (Vec<_>, Vec<_>) = subjects.into_iter().partition(|subject| {
+            subject.stage.is_under_way() && !subject.is_decided_on_board(now) && !subject.needs_image(&missing_images)
+        });
         let health = &FleetHealth::from_reports(now, registry, plan, &link_reports);
         let mut votes = BTreeMap::new();
         for subject in &pending {
@@ -132,10 +182,11 @@ impl Client {
             }
         }
         let indexes: BTreeMap<_, _> = pending.iter().map(|subject| subject.id).zip(0..).collect();
-        let has_run = |id| {
-            finished
-                .iter()
-                .any(|other| other.id == id && matches!(other.stage, CommandStage::Reported(kind) if kind.is_success()))
+        let may_have_run = |id| {
+            finished.iter().filter(|other| other.id == id).any(|other| {
+                other.is_decided_on_board(now)
+                    || matches!(other.stage, CommandStage::Reported(kind) if kind.is_success())
+            })
         };
         let mut inputs = Vec::new();
         for subject @ &ForecastSubject { ref order, stage, location, logged_at, .. } in &pending {
@@ -144,19 +195,39 @@ impl Client {
             let input = ForecastInput { now, plan, registry, center, target, logged_at, not_after, progress, health };
             let prerequisites = Prerequisites {
                 predecessor: order.predecessor.and_then(|id| indexes.get(&id).copied()),
-                is_blocked: order.predecessor.is_some_and(|id| !indexes.contains_key(&id) && !has_run(id)),
+                is_blocked: order.predecessor.is_some_and(|id| !indexes.contains_key(&id) && !may_have_run(id)),
                 is_accepted: stage == CommandStage::Reported(OutcomeKind::Accepted),
                 ..Prerequisites::from_order(order, &link_reports)
             };
             inputs.push((input, prerequisites));
         }
         let forecasts = compute_forecasts(&inputs);
-        let create_progress = |&index: &usize| CommandProgress {
-            forecast: Some(forecasts[index]),
-            miss_probability: Some(health.miss_probability),
-            image_sent_bytes: inputs[index].1.image.map(|(image, unsent_bytes)| image.size - unsent_bytes),
+        let create_progress = |subject: &ForecastSubject| {
+            let index = indexes.get(&subject.id).copied();
+            let forecast = index.map(|index| forecasts[index]);
+            let image = index.and_then(|index| inputs[index].1.image);
+            CommandProgress {
+                forecast: forecast.filter(|forecast| !subject.may_contradict_forecast(forecast, now)),
+                miss_probability: forecast.is_some().then_some(health.miss_probability),
+                image_sent_bytes: image.map(|(image, unsent_bytes)| image.size - unsent_bytes),
+                is_image_missing: subject.needs_image(&missing_images),
+                cancellation_arrival: None,
+                next_downlink: find_next_downlink(plan, health, subject.order.satellite, now),
+            }
         };
-        Ok(ids.iter().map(|id| indexes.get(id).map(create_progress).unwrap_or_default()).collect())
+        Ok(requested.iter().map(create_progress).collect())
+    }
+
+    /// Returns the images that every gateway with a link report needs and lacks.
+    async fn fetch_missing_images(&self, subjects: &[ForecastSubject], link_reports: &LinkReports) -> Vec<BlobId> {
+        if !subjects.iter().any(|subject| matches!(subject.order.action, CommandAction::SoftwareLoad { .. })) {
+            return Vec::new();
+        }
+        let gateways = link_reports.iter().filter(|(_, report)| report.is_some());
+        let statuses = join_all(gateways.map(|(center, _)| self.get_gateway_status(*center))).await;
+        let lists = statuses.into_iter().flatten().map(|status| status.missing_blobs);
+        let intersect_lists = |left: Vec<_>, right: Vec<_>| left.into_iter().filter(|id| right.contains(id)).collect();
+        lists.reduce(intersect_lists).unwrap_or_default()
     }
 
     /// Adds the predecessors of the commands that are under way, and puts each before its successors.
@@ -185,4 +256,19 @@ impl Client {
         }
         Ok(sorted)
     }
+}
+
+/// Returns the start of the first planned downlink of `satellite` that has not ended, unless a node of it is down.
+fn find_next_downlink(
+    plan: &ContactPlan,
+    health: &FleetHealth,
+    satellite: NodeId,
+    now: MissionTime,
+) -> Option<MissionTime> {
+    if health.satellites.get(&satellite)?.state.is_down() {
+        return None;
+    }
+    let is_working = |center| health.stations.get(center).is_some_and(|station| !station.state.is_down());
+    let mut downlinks = plan.get_contacts().iter().filter(|contact| contact.sender == satellite && contact.end > now);
+    downlinks.find(|contact| is_working(&contact.receiver)).map(|contact| contact.start.max(now))
 }

@@ -43,7 +43,7 @@ mod trust;
 pub use branch::{BranchBatch, CertifiedTrees, LogBranch};
 pub use channel::Connection;
 pub use client::Client;
-pub use command::{CommandFollower, CommandReport, CommandStage, OrderOptions, UnreadLog};
+pub use command::{AwaitedEvent, CommandFollower, CommandReport, CommandStage, Explanation, OrderOptions, UnreadLog};
 pub use error::ClientError;
 pub use forecast::CommandProgress;
 pub use gateway::GatewayCall;

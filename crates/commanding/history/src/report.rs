@@ -70,6 +70,8 @@ pub struct CommandRequest {
     pub issued_at: MissionTime,
     #[serde(skip)]
     pub command: SignedCommand,
+    #[serde(skip)]
+    pub location: EntryLocation,
 }
 
 impl CommandRequest {
@@ -117,6 +119,24 @@ impl CommandReport {
             CommandStage::Reported(kind) if kind.is_terminal() => Some(kind),
             _ => None,
         }
+    }
+
+    /// Returns whether it has had all that a gate needs to admit it.
+    pub fn was_deliverable(&self) -> bool {
+        self.was_deliverable
+    }
+
+    /// Returns whether a command without a terminal outcome may have run by `now`, for all that the centers have logged.
+    pub fn may_have_run(&self, now: MissionTime) -> bool {
+        let may_be_on_board =
+            !(self.deliveries.is_empty() && self.outcomes.is_empty() && self.unread_centers.is_empty());
+        self.was_deliverable && may_be_on_board && now >= self.command.order.get_start_time()
+    }
+
+    /// Returns whether the target refuses the order because it has lost its disk since. A recovery command is exempt.
+    pub fn is_for_earlier_incarnation(&self, state: &RootState) -> bool {
+        let order = &self.command.order;
+        order.incarnation < state.get_incarnation(order.satellite) && !state.registry.is_recovery_order(order)
     }
 
     /// Returns whether the command is under way and waits for more than the next pass.
@@ -251,11 +271,11 @@ impl CommandReport {
 
     /// Adds a cancellation or confirmation of this command. One that nobody has validly signed is ignored.
     pub(crate) fn add_request(&mut self, keys: FleetKeys<'_>, report: Self) {
-        let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, status, .. } = report;
+        let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, location, status, .. } = report;
         if signers.is_empty() {
             return;
         }
-        let mut request = CommandRequest { id, stage, is_authorized, signers, issued_at, command };
+        let mut request = CommandRequest { id, stage, is_authorized, signers, issued_at, command, location };
         if request.command.order.compute_cancelled_id().is_none() {
             return self.confirmations.push(request);
         }

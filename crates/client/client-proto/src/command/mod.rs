@@ -1,11 +1,13 @@
 //! Issues commands, and reports what became of them.
 
 mod checks;
+mod explanation;
 mod follower;
 mod history;
 mod issue;
 mod report;
 
+pub use explanation::{AwaitedEvent, Explanation};
 pub use follower::{CommandFollower, UnreadLog};
 pub use issue::OrderOptions;
 pub use orbital_history::{CommandReport, CommandStage};

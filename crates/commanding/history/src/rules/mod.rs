@@ -55,7 +55,7 @@ impl SignerContext {
         let has_authority = !order.needs_two_signers(&self.state.registry)
             || order.extensions.owner == Some(self.principal)
             || self.is_signer(&report.signers);
-        if has_authority && self.has_role(self.principal, Role::Operator) {
+        if has_authority && self.has_role(Role::Operator) {
             return Ok(Permission { effect: SignatureEffect::Cancel, report, request: None });
         }
         if let Some(request) = self.find_approvable_request(&report.cancellations, order.create_cancellation([0; 16])) {
@@ -128,31 +128,9 @@ impl SignerContext {
     }
 
     fn check_second_signature(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
-        let CommandReport { id: command, stage, .. } = *report;
-        let order = &report.command.order;
-        let registry = &self.state.registry;
-        if matches!(stage, CommandStage::Orphaned | CommandStage::Contested) {
-            return Err(CommandRefusal::Orphaned { command, stage });
-        }
-        if report.is_authorized {
-            return Err(CommandRefusal::AlreadyApproved { command, stage });
-        }
-        check_not_cancelled(report)?;
-        check_not_finished(report)?;
-        if self.now > order.get_start_deadline() {
-            return Err(CommandRefusal::Expired(command));
-        }
-        report.command.check_limits(registry).map_err(|cause| CommandRefusal::Invalid { command, cause })?;
-        // A recovery command runs in any incarnation, and so does its cancellation.
-        let is_bound_to_incarnation = !registry.is_recovery_order(order) && order.compute_cancelled_id().is_none();
-        if is_bound_to_incarnation && order.incarnation < self.state.get_incarnation(order.satellite) {
-            return Err(CommandRefusal::WrongIncarnation { command, satellite: order.satellite });
-        }
-        if !self.has_operator(&report.signers) {
-            return Err(CommandRefusal::AuthorRevoked(command));
-        }
+        report.check_approvability(&self.state, self.now)?;
         if self.is_signer(&report.signers) {
-            return Err(CommandRefusal::AlreadySigned(command));
+            return Err(CommandRefusal::AlreadySigned(report.id));
         }
         self.require_role(Role::Approver)
     }
@@ -191,38 +169,69 @@ impl SignerContext {
             expected.extensions.issued_at = request.command.order.extensions.issued_at;
             request.stage == CommandStage::AwaitingApproval
                 && request.command.order == expected
-                && self.has_operator(&request.signers)
+                && has_operator(&self.state.registry, &request.signers)
                 && !self.is_signer(&request.signers)
-                && self.has_role(self.principal, Role::Approver)
+                && self.has_role(Role::Approver)
         })
     }
 
-    fn list_current_signers(&self, signers: &[CommandSigner]) -> impl Iterator<Item = PrincipalId> {
-        let principals = &self.state.registry.principals;
-        let is_current = |signer: &&CommandSigner| {
-            principals.get(&signer.principal).is_some_and(|principal| principal.key == signer.key)
-        };
-        signers.iter().filter(is_current).map(|signer| signer.principal)
-    }
-
     fn is_signer(&self, signers: &[CommandSigner]) -> bool {
-        self.list_current_signers(signers).any(|signer| signer == self.principal)
+        list_current_signers(&self.state.registry, signers).any(|(id, _)| id == self.principal)
     }
 
-    fn has_operator(&self, signers: &[CommandSigner]) -> bool {
-        self.list_current_signers(signers).any(|signer| self.has_role(signer, Role::Operator))
-    }
-
-    fn has_role(&self, id: PrincipalId, role: Role) -> bool {
-        self.state.registry.principals.get(&id).is_some_and(|principal| principal.roles.contains(&role))
+    fn has_role(&self, role: Role) -> bool {
+        self.state.registry.principals.get(&self.principal).is_some_and(|principal| principal.roles.contains(&role))
     }
 
     fn require_role(&self, role: Role) -> Result<(), CommandRefusal> {
-        if !self.has_role(self.principal, role) {
+        if !self.has_role(role) {
             return Err(CommandRefusal::MissingRole { principal: self.principal, role });
         }
         Ok(())
     }
+}
+
+impl CommandReport {
+    /// Checks what an approval needs whoever signs it.
+    pub fn check_approvability(&self, state: &RootState, now: MissionTime) -> Result<(), CommandRefusal> {
+        let Self { id: command, stage, .. } = *self;
+        let order = &self.command.order;
+        if matches!(stage, CommandStage::Orphaned | CommandStage::Contested) {
+            return Err(CommandRefusal::Orphaned { command, stage });
+        }
+        if self.is_authorized {
+            return Err(CommandRefusal::AlreadyApproved { command, stage });
+        }
+        check_not_cancelled(self)?;
+        check_not_finished(self)?;
+        if now > order.get_start_deadline() {
+            return Err(CommandRefusal::Expired(command));
+        }
+        self.command.check_limits(&state.registry).map_err(|cause| CommandRefusal::Invalid { command, cause })?;
+        // A recovery command runs in any incarnation, and so does its cancellation.
+        if self.is_for_earlier_incarnation(state) && order.compute_cancelled_id().is_none() {
+            return Err(CommandRefusal::WrongIncarnation { command, satellite: order.satellite });
+        }
+        if !has_operator(&state.registry, &self.signers) {
+            return Err(CommandRefusal::AuthorRevoked(command));
+        }
+        Ok(())
+    }
+}
+
+/// Lists those of `signers` who still have the key with which they signed.
+fn list_current_signers<'a>(
+    registry: &'a Registry,
+    signers: &'a [CommandSigner],
+) -> impl Iterator<Item = (PrincipalId, &'a Principal)> {
+    signers.iter().filter_map(|signer| {
+        let principal = registry.principals.get(&signer.principal)?;
+        (principal.key == signer.key).then_some((signer.principal, principal))
+    })
+}
+
+fn has_operator(registry: &Registry, signers: &[CommandSigner]) -> bool {
+    list_current_signers(registry, signers).any(|(_, principal)| principal.roles.contains(&Role::Operator))
 }
 
 fn check_not_cancelled(report: &CommandReport) -> Result<(), CommandRefusal> {

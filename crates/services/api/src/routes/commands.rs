@@ -13,7 +13,7 @@ use crate::{
 };
 use axum::{Extension, Json, extract::State};
 use futures::{FutureExt, StreamExt, stream};
-use orbital_client::{CommandProgress, CommandReport, CommandStage};
+use orbital_client::{CommandProgress, CommandReport, CommandStage, Explanation};
 use orbital_history::CommandRequest;
 use orbital_orders::Decoding;
 use orbital_protocol::*;
@@ -31,6 +31,7 @@ pub(super) struct CommandBody {
     author: Option<String>,
     decoded: Option<Decoding>,
     actions: CommandActions,
+    explanation: Explanation,
     cancellation_request: Option<CommandRequest>,
     /// Empty unless the command is under way, and its center's gateway answers.
     #[serde(flatten)]
@@ -60,12 +61,14 @@ pub(super) async fn describe_commands(
         read_targets(state, &reports)
     );
     let signer = caller.create_signer_context(state);
+    let get_progress = |id| results.get(&id).copied().unwrap_or_default();
     let create_body = |report: CommandReport| CommandBody {
         author: report.find_author().map(|author| author.name.clone()),
         decoded: dictionaries.decode_order(&registry, &report.command.order),
         actions: CommandActions::new(&signer, &report, targets.get(&report.id)),
         cancellation_request: report.find_open_cancellation().cloned(),
-        progress: results.get(&report.id).copied().unwrap_or_default(),
+        explanation: state.client.explain_command(&report, get_progress(report.id), signer.now),
+        progress: get_progress(report.id),
         report,
     };
     reports.into_iter().map(create_body).collect()

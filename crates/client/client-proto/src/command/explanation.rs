@@ -1,0 +1,269 @@
+//! What is known about a command, what it waits for and until when. Every interface shows this one account.
+//!
+//! The ground learns of a run only from a later downlink. Until then, no text here says or suggests that a command which
+//! may be on board has not run, since an operator would issue it again.
+
+use crate::{Awaited, Client, CommandProgress, CommandRefusal, CommandReport, CommandStage};
+use orbital_contact_plan::UtcScale;
+use orbital_history::CommandRequest;
+use orbital_protocol::*;
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum AwaitedEvent {
+    Approval,
+    RootFinality,
+    /// Too few satellites can vote.
+    Quorum,
+    Uplink,
+    /// The target's word that it has the command.
+    Acceptance,
+    /// No gateway that answers has the image.
+    ImageUpload,
+    /// Its time, its image or its predecessor.
+    Start,
+    Confirmation,
+    /// The target's answer to a cancellation.
+    Cancellation,
+    /// The downlink of the target's last word.
+    Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Explanation {
+    /// `None` if nothing further is expected.
+    pub awaited: Option<AwaitedEvent>,
+    /// When `awaited` is expected, if that can be forecast.
+    #[serde(rename = "expected_ms")]
+    pub expected_at: Option<MissionTime>,
+    pub text: String,
+}
+
+impl Explanation {
+    fn from_result(text: impl Into<String>) -> Self {
+        Self { awaited: None, expected_at: None, text: text.into() }
+    }
+
+    fn from_event(awaited: AwaitedEvent, text: impl Into<String>) -> Self {
+        Self { awaited: Some(awaited), ..Self::from_result(text) }
+    }
+}
+
+impl Client {
+    /// Explains `report` at `now`. Without the `progress` from [`Self::forecast_commands`], the result has no times.
+    pub fn explain_command(&self, report: &CommandReport, progress: CommandProgress, now: MissionTime) -> Explanation {
+        let session = self.get_session();
+        let utc = UtcScale::from_genesis(session.get_genesis());
+        let state = &session.get_head().state;
+        Explainer { report, progress, now, state, context: session.get_context(), utc }.explain_command()
+    }
+}
+
+struct Explainer<'a> {
+    report: &'a CommandReport,
+    progress: CommandProgress,
+    now: MissionTime,
+    state: &'a RootState,
+    context: &'a CryptoContext,
+    utc: UtcScale,
+}
+
+impl Explainer<'_> {
+    fn explain_command(&self) -> Explanation {
+        let report = self.report;
+        if let Some(kind) = report.get_terminal_outcome() {
+            return Explanation::from_result(describe_outcome(kind, &report.command.order.action));
+        }
+        let (stage, is_terminal) = report.get_stage_at(self.now);
+        if stage == CommandStage::OutcomeUnknown {
+            return Explanation::from_result("The satellite's outcome is overdue; the command may have run.");
+        }
+        if !report.was_deliverable() {
+            return self.explain_undeliverable_command(stage);
+        }
+        if is_terminal {
+            return Explanation::from_result("It lost a fork and is never replayed, but may have run on its receipt.");
+        }
+        if let Some(obstacle) = self.describe_obstacle(stage) {
+            return self.await_outcome(obstacle);
+        }
+        self.explain_cancellation().unwrap_or_else(|| self.explain_delivery(stage))
+    }
+
+    /// No center that answered has shown the signatures and the finality that a gate needs.
+    fn explain_undeliverable_command(&self, stage: CommandStage) -> Explanation {
+        let report = self.report;
+        match (stage, report.check_approvability(self.state, self.now)) {
+            (CommandStage::Contested, _) => Explanation::from_event(
+                AwaitedEvent::RootFinality,
+                "Its center has forked, and its branch may still win. Do not issue it again before the root has ruled.",
+            ),
+            (CommandStage::Orphaned, _) => Explanation::from_result("It lost a fork and is never replayed."),
+            (_, Ok(())) => {
+                let deadline = self.format_time(report.command.order.get_start_deadline());
+                self.add_request(Explanation::from_event(
+                    AwaitedEvent::Approval,
+                    format!("It needs an approval, and cannot start after {deadline}."),
+                ))
+            }
+            (_, Err(CommandRefusal::AlreadyApproved { .. })) => match self.describe_obstacle(stage) {
+                Some(obstacle) => self.await_outcome(obstacle),
+                None => self.explain_cancellation().unwrap_or_else(|| self.explain_delivery(stage)),
+            },
+            (_, Err(refusal)) if !report.unread_centers.is_empty() => Explanation::from_result(format!(
+                "A center that did not answer may have logged its approval. Otherwise it never runs: {refusal}."
+            )),
+            (CommandStage::WindowEnded, _) => {
+                Explanation::from_result("The validity window ended before approval; issue a new command.")
+            }
+            (_, Err(refusal)) => Explanation::from_result(format!("It has no approval and gets none: {refusal}.")),
+        }
+    }
+
+    /// Returns why an approved command does not start from now on, whether or not it has run.
+    fn describe_obstacle(&self, stage: CommandStage) -> Option<&'static str> {
+        let command = &self.report.command;
+        if matches!(stage, CommandStage::Contested | CommandStage::Orphaned) {
+            Some("Its center has forked, but it may be on board.")
+        } else if self.now > command.order.get_start_deadline() {
+            Some("Its last start time has passed.")
+        } else if self.report.is_for_earlier_incarnation(self.state) {
+            Some("The satellite has lost its disk, and refuses the orders that were issued before.")
+        } else if command.authorize(self.context, &self.state.registry).is_err() {
+            Some("A governance operation has voided it, which the satellite may not know yet.")
+        } else {
+            None
+        }
+    }
+
+    fn explain_cancellation(&self) -> Option<Explanation> {
+        let request = self.report.find_open_cancellation().filter(|request| request.is_authorized)?;
+        if request.stage == CommandStage::Reported(OutcomeKind::Executed) {
+            return Some(Explanation::from_result("The satellite has signed its cancellation, so it does not run."));
+        }
+        let arrival = self.progress.cancellation_arrival;
+        let start = self.progress.forecast.and_then(|forecast| forecast.executed.expected);
+        let delivery = match request.stage {
+            CommandStage::AwaitingUplink => "Its cancellation is logged, but is not on board yet.",
+            _ => "Its cancellation was sent, but the satellite has not signed it yet.",
+        };
+        let prospect = match (arrival, start) {
+            _ if self.report.may_have_run(self.now) => "The command may have run already.",
+            _ if request.stage != CommandStage::AwaitingUplink => "Until then, the command may still run.",
+            (Some(arrival), Some(start)) if arrival <= start => "It is expected to arrive in time.",
+            (Some(_), Some(_)) => "It is expected to arrive TOO LATE, after the command has run.",
+            _ => "Until it is, the command may still run.",
+        };
+        let explanation = Explanation::from_event(AwaitedEvent::Cancellation, format!("{delivery} {prospect}"));
+        Some(self.add_time(explanation, "The next uplink", arrival))
+    }
+
+    /// The command is approved, and can still start.
+    fn explain_delivery(&self, stage: CommandStage) -> Explanation {
+        let forecast = self.progress.forecast;
+        let blocker = forecast.and_then(|forecast| forecast.awaited);
+        let mut explanation = match stage {
+            CommandStage::Reported(OutcomeKind::Held) => self.explain_hold(),
+            _ if self.progress.is_image_missing => Explanation::from_event(
+                AwaitedEvent::ImageUpload,
+                "Its image is missing at every gateway that answers. Unless the satellite has all of it, upload it again.",
+            ),
+            CommandStage::AwaitingRoot => {
+                let has_no_quorum = matches!(blocker, Some(Awaited::Quorum { .. }));
+                let event = if has_no_quorum { AwaitedEvent::Quorum } else { AwaitedEvent::RootFinality };
+                let explanation = Explanation::from_event(event, "It is approved, and is sent once it is root-final.");
+                self.add_time(explanation, "That", forecast.and_then(|forecast| forecast.root_final.expected))
+            }
+            CommandStage::AwaitingUplink => {
+                let explanation =
+                    Explanation::from_event(AwaitedEvent::Uplink, "It is ready, and no uplink is logged yet.");
+                self.add_time(explanation, "Its arrival", forecast.and_then(|forecast| forecast.uplinked.expected))
+            }
+            CommandStage::Uplinked if self.report.may_have_run(self.now) => {
+                self.await_outcome("A gateway has sent it.")
+            }
+            CommandStage::Uplinked => {
+                let text = "A gateway has sent it, so it may be on board. The satellite has not answered yet.";
+                let explanation = Explanation::from_event(AwaitedEvent::Acceptance, text);
+                self.add_time(explanation, "The next downlink", self.progress.next_downlink)
+            }
+            _ if forecast.is_none() && self.report.may_have_run(self.now) => {
+                self.await_outcome("The satellite has accepted it, and its first start time has passed.")
+            }
+            _ => {
+                let explanation = Explanation::from_event(AwaitedEvent::Start, "It waits on board.");
+                self.add_time(explanation, "Its start", forecast.and_then(|forecast| forecast.executed.expected))
+            }
+        };
+        explanation.text.extend(blocker.map(|blocker| format!(" It waits for {blocker}.")));
+        self.add_request(explanation)
+    }
+
+    fn explain_hold(&self) -> Explanation {
+        let deadline = self.format_time(self.report.command.order.get_start_deadline());
+        let is_for_this_boot = |request: &&CommandRequest| matches!(request.command.order.action, CommandAction::Confirm { boot, .. } if Some(boot) == self.report.held_boot);
+        let confirmations = self.report.confirmations.iter().filter(is_for_this_boot);
+        let confirmation = match confirmations.map(|request| request.is_authorized).max() {
+            None => "It runs only if a confirmation arrives",
+            Some(false) => "Its confirmation needs a second signature, and must arrive",
+            Some(true) => "It is confirmed, and runs if the confirmation arrives",
+        };
+        let text = format!(
+            "The satellite has restarted, and cannot tell whether it ran or cancelled the command before. \
+             {confirmation} by {deadline}."
+        );
+        Explanation::from_event(AwaitedEvent::Confirmation, text)
+    }
+
+    fn await_outcome(&self, fact: &str) -> Explanation {
+        let advice = match self.report.command.order.action.is_control() {
+            true => "Its outcome has not arrived.",
+            false => "It may have run, so do not issue it again before its outcome arrives.",
+        };
+        let explanation = Explanation::from_event(AwaitedEvent::Outcome, format!("{fact} {advice}"));
+        self.add_time(explanation, "The next downlink", self.progress.next_downlink)
+    }
+
+    fn add_time(&self, mut explanation: Explanation, subject: &str, time: Option<MissionTime>) -> Explanation {
+        explanation.expected_at = time;
+        explanation.text.extend(time.map(|time| format!(" {subject} is expected at {}.", self.format_time(time))));
+        explanation
+    }
+
+    /// Mentions a cancellation that lacks its second signature.
+    fn add_request(&self, mut explanation: Explanation) -> Explanation {
+        if let Some(request) = self.report.find_open_cancellation() {
+            let names = request.format_signer_names();
+            explanation.text += &format!(" {names} has requested its cancellation, which needs a second signature.");
+        }
+        explanation
+    }
+
+    fn format_time(&self, time: MissionTime) -> String {
+        self.utc.format_time_from(self.utc.round_to_second(time), self.now)
+    }
+}
+
+fn describe_outcome(kind: OutcomeKind, action: &CommandAction) -> &'static str {
+    match kind {
+        OutcomeKind::Executed if matches!(action, CommandAction::Cancel { .. }) => {
+            "The command that it names has ended without a run."
+        }
+        OutcomeKind::Executed => "The satellite has executed it.",
+        OutcomeKind::Forwarded => {
+            "The satellite's command handler acknowledges nothing; check telemetry for the effect."
+        }
+        OutcomeKind::Failed | OutcomeKind::WrongIncarnation | OutcomeKind::EffectUnknown => {
+            "The effect is unknown: the command may have run, and will not run from now on."
+        }
+        OutcomeKind::CancelledTooLate => "The command that it names had already started.",
+        OutcomeKind::WrongBoot => "The satellite had restarted again, so its command needs a new confirmation.",
+        OutcomeKind::Expired
+        | OutcomeKind::Missed
+        | OutcomeKind::Cancelled
+        | OutcomeKind::PredecessorFailed
+        | OutcomeKind::Unauthorized => "The satellite has signed that it did not run and never will.",
+        OutcomeKind::Accepted | OutcomeKind::Held => unreachable!("outcome {kind:?} is not terminal"),
+    }
+}

@@ -1,0 +1,52 @@
+//! What `orbital command status` says while the ground lacks the satellite's last word.
+
+use crate::{ALL_NODES, TestCluster, get_stdout};
+use serde_json::Value;
+
+#[track_caller]
+fn assert_explanation(status: &Value, expected_event: impl Into<Value>, expected_text: &str) {
+    assert_eq!(status["explanation"]["awaited"], expected_event.into(), "{status:#}");
+    assert!(status["explanation"]["text"].as_str().unwrap().contains(expected_text), "{status:#}");
+}
+
+#[test]
+fn report_no_miss_between_start_time_and_downlink() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --execute-at +25min");
+    let successor = cluster.approve_new_command(&format!("--satellite 3 --apid 16 --data 02 --after {burn}"));
+    for id in [&burn, &successor] {
+        cluster.wait_for_status(id, |status| status["stage"] == "accepted");
+    }
+    get_stdout(cluster.run_orbital("cluster down"));
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    cluster.wait_for_status(&burn, |status| status["explanation"].to_string().contains("last start time has passed"));
+    for id in [&burn, &successor] {
+        let status = cluster.run_json(&format!("command status {id}"));
+        assert_explanation(&status, "outcome", "It may have run, so do not issue it again");
+        assert!(status["forecast"].is_null(), "{status:#}");
+    }
+}
+
+#[test]
+fn name_image_that_every_gateway_has_lost() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    cluster.write_file("image.bin", vec![7; 10_000]);
+    let load = cluster.run_json("command issue --satellite 3 --image image.bin")["id"].as_str().unwrap().to_owned();
+    get_stdout(cluster.run_orbital("cluster down"));
+    std::fs::remove_dir_all(cluster.directory.path().join("cluster/gateway-1001/data/blobs")).unwrap();
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    cluster.run_json(&format!("command approve {load} --as operator-2"));
+    let status = cluster.wait_for_status(&load, |status| status["stage"] == "accepted");
+    assert_explanation(&status, "image-upload", "upload it again");
+    assert!(status["forecast"].is_null(), "{status:#}");
+}
+
+#[test]
+fn say_that_cancellation_is_not_on_board_and_that_late_burn_gets_no_approval() {
+    let cluster = TestCluster::start_cluster("validator");
+    let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --execute-at +40h");
+    cluster.run_json(&format!("command cancel {burn}"));
+    assert_explanation(&cluster.run_json(&format!("command status {burn}")), "cancellation", "is not on board yet");
+    let late = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01 --execute-at +0s --tolerance 0s");
+    assert_explanation(&late, Value::Null, "It has no approval and gets none");
+}
