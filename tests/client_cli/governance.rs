@@ -1,6 +1,6 @@
 //! `orbital governance`.
 
-use crate::{TestCluster, get_error, get_stdout};
+use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
 
 #[test]
 fn keep_the_operation_usable_after_signing_with_a_wrong_key() {
@@ -17,4 +17,70 @@ fn keep_the_operation_usable_after_signing_with_a_wrong_key() {
     assert!(get_stdout(sign_operation("cluster/governance/governor-1.key")).contains("1 of 2 required signatures"));
     get_stdout(sign_operation("cluster/governance/governor-2.key"));
     assert!(get_stdout(cluster.run_client("governance submit change.json")).starts_with("Logged"));
+}
+
+const DRAFT_ROTATION: &str =
+    "governance draft rotate.json set-principal 2 new.key.pub --name operator-2 --roles operator,approver";
+
+/// Returns a cluster with a burn that operator-2 has approved and satellite 3 has accepted.
+fn start_with_accepted_burn(execute_at: &str) -> (TestCluster, String) {
+    let cluster = TestCluster::create_with_passes(1);
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    let burn = cluster.approve_new_command(&format!(
+        "--satellite 3 --apid 0x100 --data 01 --valid-for 600h --execute-at {execute_at} --tolerance 2h"
+    ));
+    cluster.wait_for_status(&burn, |status| status["stage"] == "accepted");
+    (cluster, burn)
+}
+
+fn sign_rotation(cluster: &TestCluster, number: u8, options: &str) -> std::process::Output {
+    let key = format!("cluster/governance/governor-{number}.key");
+    cluster.run_orbital(&format!("governance sign rotate.json --key {key} --genesis cluster/genesis.json{options}"))
+}
+
+#[test]
+fn void_accepted_burn_only_with_consent_at_each_step() {
+    let (cluster, burn) = start_with_accepted_burn("+500h");
+    let assert_refusal = |output| {
+        let error = get_error(output);
+        assert!(error.contains(&burn) && error.contains("--void-commands"), "{error}");
+    };
+    assert_refusal(cluster.run_client(DRAFT_ROTATION));
+    get_stdout(cluster.run_client(&format!("{DRAFT_ROTATION} --void-commands")));
+    for number in 1..=2 {
+        assert_refusal(sign_rotation(&cluster, number, ""));
+        get_stdout(sign_rotation(&cluster, number, " --void-commands"));
+    }
+    assert_refusal(cluster.run_client("governance submit rotate.json"));
+    get_stdout(cluster.run_client("governance submit rotate.json --void-commands"));
+    cluster.wait_for_status(&burn, |status| status["stage"] == "unauthorized");
+}
+
+#[test]
+fn keep_accepted_burn_through_routine_rotation() {
+    let (cluster, burn) = start_with_accepted_burn("+8h");
+    get_stdout(cluster.run_client(&format!("{DRAFT_ROTATION} --keep-commands")));
+    for number in 1..=2 {
+        get_stdout(sign_rotation(&cluster, number, ""));
+    }
+    get_stdout(cluster.run_client("governance submit rotate.json --wait"));
+    let status = cluster.run_json(&format!("command status {burn}"));
+    assert_eq!(status["stage"], "executed");
+    assert!(status["signers"][1]["key_removed_at_ms"].is_u64(), "{status}");
+}
+
+#[test]
+fn warn_of_pending_operation_that_voids_a_later_burn() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    get_stdout(cluster.run_client(DRAFT_ROTATION));
+    for number in 1..=2 {
+        get_stdout(sign_rotation(&cluster, number, ""));
+    }
+    get_stdout(cluster.run_client("governance submit rotate.json"));
+    let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01");
+    cluster.wait_for_status(&burn, |status| {
+        status["explanation"].to_string().contains("pending governance operation voids it")
+    });
 }

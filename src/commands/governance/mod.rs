@@ -2,11 +2,13 @@
 
 mod actions;
 mod hazard_file;
+mod open_commands;
 mod readmission;
 mod submit;
 
 use super::client_session::{ClientArguments, ClientSession};
 use anyhow::{Context, ensure};
+use open_commands::{CommandScanner, ConsentArguments, OpenCommands};
 use orbital_protocol::{codec::Statement, *};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -37,6 +39,8 @@ enum Step {
         #[command(subcommand)]
         action: actions::ActionArguments,
         #[command(flatten)]
+        consent: ConsentArguments,
+        #[command(flatten)]
         client: ClientArguments,
     },
     /// Print an operation and add a governance key's signature to it. Needs no network.
@@ -47,6 +51,9 @@ enum Step {
         key: PathBuf,
         #[arg(long)]
         genesis: PathBuf,
+        /// Sign although the operation voids the open commands that the file lists.
+        #[arg(long)]
+        void_commands: bool,
     },
     /// Log a signed operation. It takes effect once the root has finalized it. Any number may be pending.
     Submit {
@@ -54,6 +61,8 @@ enum Step {
         /// Wait until it has taken effect, which takes hours of mission time.
         #[arg(long)]
         wait: bool,
+        #[command(flatten)]
+        consent: ConsentArguments,
         #[command(flatten)]
         client: ClientArguments,
     },
@@ -66,6 +75,8 @@ struct OperationFile {
     genesis_hash: Hash,
     /// The registry's keys at drafting time, with which `sign` rejects a wrong key offline. The root does not read them.
     governance_keys: GovernanceKeys,
+    #[serde(default, skip_serializing_if = "OpenCommands::is_default")]
+    open_commands: OpenCommands,
     governance: SignedGovernance,
 }
 
@@ -75,21 +86,28 @@ pub fn run_command(Arguments { step }: Arguments) -> anyhow::Result<()> {
             let registry = &session.client.get_session().get_head().state.registry;
             session.print_result(registry, serde_json::to_string_pretty(registry)?)
         }),
-        Step::Draft { file, action, client } => {
-            client.run_session(async |session| draft_action(session, &file, &action).await)
+        Step::Draft { file, action, consent, client } => {
+            client.run_session(async |session| draft_action(session, &file, &action, consent).await)
         }
-        Step::Sign { file, key, genesis } => sign_operation(&file, &key, &genesis),
-        Step::Submit { file, wait, client } => {
-            client.run_session(async |session| submit::submit_operation(session, &file, wait).await)
+        Step::Sign { file, key, genesis, void_commands } => sign_operation(&file, &key, &genesis, void_commands),
+        Step::Submit { file, wait, consent, client } => {
+            client.run_session(async |session| submit::submit_operation(session, &file, wait, consent).await)
         }
     }
 }
 
-async fn draft_action(session: &ClientSession, path: &Path, action: &actions::ActionArguments) -> anyhow::Result<()> {
+async fn draft_action(
+    session: &ClientSession,
+    path: &Path,
+    action: &actions::ActionArguments,
+    consent: ConsentArguments,
+) -> anyhow::Result<()> {
     let (context, head) = (session.client.get_session().get_context(), session.client.get_session().get_head());
     let mut earlier_actions = Vec::new();
+    let mut keeps_commands = consent.keep_commands;
     if path.exists() {
-        let governance = read_operation(path, context)?.governance;
+        let OperationFile { governance, open_commands, .. } = read_operation(path, context)?;
+        keeps_commands = consent.keeps_commands(&open_commands);
         ensure!(governance.signatures.is_empty(), "{} is already signed; draft into a new file", path.display());
         earlier_actions = governance.operation.actions;
     }
@@ -110,7 +128,14 @@ async fn draft_action(session: &ClientSession, path: &Path, action: &actions::Ac
         result => result?,
     };
     let operation = cover_key_replacement(operation, &head.state.registry, &pending_state.registry);
+    let (before, after) = match operation.compute_next_state(&*context.scheme, &pending_state) {
+        Ok(after) => (&pending_state, after),
+        Err(_) => (&head.state, operation.compute_next_state(&*context.scheme, &head.state)?),
+    };
+    let open_commands = CommandScanner::new(session, before, &after).list_open_commands(keeps_commands).await?;
+    open_commands.require_consent(consent.void_commands)?;
     let file = OperationFile {
+        open_commands,
         format_version: FILE_FORMAT_VERSION,
         genesis_hash: context.genesis_hash,
         governance_keys: head.state.registry.governance_keys.clone(),
@@ -177,7 +202,7 @@ fn cover_key_replacement(
     GovernanceOperation { sequence: operation.sequence, actions: implied_actions.into_iter().chain(actions).collect() }
 }
 
-fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path) -> anyhow::Result<()> {
+fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path, may_void_commands: bool) -> anyhow::Result<()> {
     let context = orbital_config::read_genesis(genesis_path)?.create_context(Arc::new(StandardScheme::default()));
     let (mut file, keys) = (read_operation(path, &context)?, orbital_config::read_secret_keys(key_path)?);
     let key_sets = file.governance.operation.get_required_signers(&file.governance_keys).to_vec();
@@ -189,6 +214,7 @@ fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path) -> anyhow::
         signer_keys.len(),
         path.display()
     );
+    file.open_commands.require_consent(may_void_commands)?;
     file.governance.add_signature(&context, &keys);
     write_operation(path, &file)?;
     let governance = &file.governance;

@@ -1,6 +1,7 @@
 //! `orbital governance submit`.
 
-use super::{predict_state, read_operation};
+use super::open_commands::{CommandScanner, ConsentArguments};
+use super::{OperationFile, predict_state, read_operation};
 use crate::commands::{client_session::ClientSession, progress::start_spinner, relog::relog_orphaned_entries};
 use anyhow::{Context, bail, ensure};
 use orbital_protocol::*;
@@ -8,10 +9,15 @@ use std::{path::Path, time::Duration};
 
 const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-pub async fn submit_operation(session: &ClientSession, path: &Path, should_wait: bool) -> anyhow::Result<()> {
+pub async fn submit_operation(
+    session: &ClientSession,
+    path: &Path,
+    should_wait: bool,
+    consent: ConsentArguments,
+) -> anyhow::Result<()> {
     let client = &session.client;
     let (context, head) = (client.get_session().get_context(), client.get_session().get_head());
-    let governance = read_operation(path, context)?.governance;
+    let OperationFile { governance, open_commands: drafted_commands, .. } = read_operation(path, context)?;
     let mut expected_state = head.state.clone();
     expected_state.apply_governance(context, &governance).context("the root would refuse this operation")?;
     let operation = &governance.operation;
@@ -28,6 +34,16 @@ pub async fn submit_operation(session: &ClientSession, path: &Path, should_wait:
         !should_wait || expected_state.registry.get_client(client.get_principal()?).is_some(),
         "this operation revokes the profile's own key, so it cannot wait; omit --wait, or use --as or --profile"
     );
+    let mut next_state = pending_state.clone();
+    let scanner = match next_state.apply_governance(context, &governance) {
+        Ok(_) => CommandScanner::new(session, &pending_state, &next_state),
+        Err(_) => CommandScanner::new(session, &head.state, &expected_state),
+    };
+    let open_commands = scanner.list_open_commands(consent.keeps_commands(&drafted_commands)).await?;
+    open_commands.require_consent(consent.void_commands)?;
+    if open_commands.are_kept {
+        scanner.wait_for_commands().await?;
+    }
     let submitter = client.open_submitter(session.center);
     let entry = Entry::Governance(Box::new(governance.clone()));
     let location = session.await_receipt(&submitter, submitter.submit_entries(vec![entry])).await?.get_location(0);

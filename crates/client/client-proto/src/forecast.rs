@@ -6,11 +6,13 @@ use orbital_contact_plan::ContactPlan;
 use orbital_forecast::{
     FleetHealth, Forecast, ForecastInput, LinkReports, Prerequisites, WindowWarning, compute_forecasts,
 };
-use orbital_history::CommandRequest;
+use orbital_history::{CommandRequest, StateChange};
 use orbital_protocol::*;
 use serde::Serialize;
 use std::collections::{BTreeMap, VecDeque, btree_map};
 
+/// A silent gateway delays a forecast by no more than this.
+const PENDING_STATE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 /// A gate keeps no more commands waiting, so a longer chain cannot be on board at once.
 const MAX_PREDECESSOR_COUNT: usize = 256;
 
@@ -26,6 +28,9 @@ pub struct CommandProgress {
     // [`Client::explain_command`] reports the remaining fields.
     #[serde(skip)]
     pub is_image_missing: bool,
+    /// Whether a governance operation that is not root-final yet voids the command.
+    #[serde(skip)]
+    pub is_voiding_pending: bool,
     /// When the command's cancellation is expected on board.
     #[serde(skip)]
     pub cancellation_arrival: Option<MissionTime>,
@@ -129,7 +134,12 @@ impl Client {
         }));
         let mut subjects = Vec::from_iter(reports.iter().map(|report| ForecastSubject::from_report(report, now)));
         subjects.extend(cancellations.iter().map(|(_, request)| ForecastSubject::from_request(request)));
-        let mut results = self.forecast_subjects(subjects, plan, now).await?;
+        let (results, voided_ids) =
+            futures::join!(self.forecast_subjects(subjects, plan, now), self.list_pending_voidings(reports, now));
+        let mut results = results?;
+        for (report, progress) in reports.iter().zip(&mut results) {
+            progress.is_voiding_pending = voided_ids.contains(&report.id);
+        }
         for ((index, _), progress) in cancellations.into_iter().zip(results.split_off(reports.len())) {
             results[index].cancellation_arrival = progress.forecast.and_then(|forecast| forecast.uplinked.expected);
         }
@@ -211,11 +221,25 @@ impl Client {
                 miss_probability: forecast.is_some().then_some(health.miss_probability),
                 image_sent_bytes: image.map(|(image, unsent_bytes)| image.size - unsent_bytes),
                 is_image_missing: subject.needs_image(&missing_images),
+                is_voiding_pending: false,
                 cancellation_arrival: None,
                 next_downlink: find_next_downlink(plan, health, subject.order.satellite, now),
             }
         };
         Ok(requested.iter().map(create_progress).collect())
+    }
+
+    /// Lists those of `reports` that the operations which are pending at the gateways void.
+    async fn list_pending_voidings(&self, reports: &[&CommandReport], now: MissionTime) -> Vec<CommandId> {
+        let session = self.get_session();
+        let before = &session.get_head().state;
+        match self.limit_time(PENDING_STATE_TIMEOUT, self.get_pending_state(None)).await {
+            Some(after) if after.registry != before.registry => {
+                let change = StateChange { context: session.get_context(), before, after: &after };
+                change.list_voided_commands(reports.iter().copied(), now).iter().map(|(report, _)| report.id).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Returns the images that every gateway with a link report needs and lacks.

@@ -13,6 +13,7 @@ mod rules;
 mod shares;
 mod stage;
 mod statement;
+mod voiding;
 
 pub use authorization::CommandSigner;
 pub use campaigns::{CampaignSummary, StageCounts};
@@ -21,6 +22,7 @@ pub use proof::*;
 pub use report::{CommandReport, CommandRequest};
 pub use rules::{CommandRefusal, Permission, SignatureEffect, SignerContext};
 pub use stage::CommandStage;
+pub use voiding::{StateChange, VoidingCause};
 
 use orbital_protocol::{EntryLocation, EntryStatus, Leaf, RegistryHistory, RootVerifier, VerifiedEntry};
 

@@ -56,7 +56,13 @@ impl Client {
         let session = self.get_session();
         let utc = UtcScale::from_genesis(session.get_genesis());
         let state = &session.get_head().state;
-        Explainer { report, progress, now, state, context: session.get_context(), utc }.explain_command()
+        let mut explanation =
+            Explainer { report, progress, now, state, context: session.get_context(), utc }.explain_command();
+        if progress.is_voiding_pending {
+            explanation.text +=
+                " WARNING: a pending governance operation voids it, unless it runs before that takes effect.";
+        }
+        explanation
     }
 }
 

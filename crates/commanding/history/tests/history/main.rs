@@ -6,3 +6,4 @@ mod proofs;
 mod reports;
 mod rules;
 mod shares;
+mod voiding;

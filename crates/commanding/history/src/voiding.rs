@@ -1,0 +1,91 @@
+//! Which open commands a governance operation takes out of their operators' hands.
+
+use crate::{CommandReport, CommandStage};
+use orbital_protocol::*;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VoidingCause {
+    #[error("its approval becomes invalid, or it comes to need one")]
+    ApprovalLost,
+    #[error("its operator's signature becomes invalid")]
+    OperatorLost,
+    #[error("it becomes invalid: {0}")]
+    Invalid(CommandError),
+    #[error("it becomes hazardous, and is sent without a root proof")]
+    BecomesHazardous,
+    #[error("it becomes routine, and can then run WITHOUT its approval")]
+    BecomesRoutine,
+    #[error("it ceases to be a recovery command, and is for an earlier incarnation")]
+    WrongIncarnation,
+    #[error("{0} closes, and the command is not root-final")]
+    EpochClosed(LogId),
+    #[error("its predecessor {0} is voided")]
+    PredecessorVoided(CommandId),
+}
+
+/// The root state without and with a governance operation.
+#[derive(Clone, Copy)]
+pub struct StateChange<'a> {
+    pub context: &'a CryptoContext,
+    pub before: &'a RootState,
+    pub after: &'a RootState,
+}
+
+impl StateChange<'_> {
+    /// Lists those of `reports` that can still start at `now` and that the change voids. It repeats the gate's checks
+    /// under both states instead of interpreting actions, so it covers every kind of action.
+    pub fn list_voided_commands<'a>(
+        &self,
+        reports: impl IntoIterator<Item = &'a CommandReport>,
+        now: MissionTime,
+    ) -> Vec<(&'a CommandReport, VoidingCause)> {
+        let mut voided = Vec::new();
+        let mut successors = BTreeMap::<_, Vec<_>>::new();
+        for report in reports.into_iter().filter(|report| is_open(report, now)) {
+            match self.find_cause(report) {
+                Some(cause) => voided.push((report, cause)),
+                None => successors.entry(report.command.order.predecessor).or_default().push(report),
+            }
+        }
+        let mut index = 0;
+        while let Some((report, cause)) = voided.get(index) {
+            let id = report.id;
+            if *cause != VoidingCause::BecomesRoutine {
+                let blocked = successors.remove(&Some(id)).into_iter().flatten();
+                voided.extend(blocked.map(|successor| (successor, VoidingCause::PredecessorVoided(id))));
+            }
+            index += 1;
+        }
+        voided
+    }
+
+    fn find_cause(&self, report: &CommandReport) -> Option<VoidingCause> {
+        let [before, after] =
+            [self.before, self.after].map(|state| report.command.authorize(self.context, &state.registry));
+        match (before, after) {
+            (Err(error), _) if error != CommandError::MissingApprover => None,
+            (Ok(CommandClass::Routine), Ok(CommandClass::Hazardous)) => Some(VoidingCause::BecomesHazardous),
+            (Ok(_), Err(CommandError::MissingApprover)) => Some(VoidingCause::ApprovalLost),
+            (Err(_), Ok(_)) => Some(VoidingCause::BecomesRoutine),
+            (_, Ok(_) | Err(CommandError::MissingApprover)) => self.find_cause_outside_signatures(report),
+            (_, Err(CommandError::MissingOperator)) => Some(VoidingCause::OperatorLost),
+            (_, Err(error)) => Some(VoidingCause::Invalid(error)),
+        }
+    }
+
+    fn find_cause_outside_signatures(&self, report: &CommandReport) -> Option<VoidingCause> {
+        if report.is_for_earlier_incarnation(self.after) && !report.is_for_earlier_incarnation(self.before) {
+            return Some(VoidingCause::WrongIncarnation);
+        }
+        let log = report.location.log;
+        let is_closed =
+            self.before.get_active_validators(log).is_some() && self.after.get_active_validators(log).is_none();
+        (is_closed && report.status != EntryStatus::RootFinal).then_some(VoidingCause::EpochClosed(log))
+    }
+}
+
+fn is_open(report: &CommandReport, now: MissionTime) -> bool {
+    let is_waiting = report.stage.is_under_way() || report.stage == CommandStage::Reported(OutcomeKind::Held);
+    is_waiting && now <= report.command.order.get_start_deadline()
+}

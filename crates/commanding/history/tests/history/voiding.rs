@@ -1,0 +1,77 @@
+//! The open commands that each kind of governance action voids.
+
+use crate::ledger::*;
+use orbital_history::{StateChange, VoidingCause, VoidingCause::*};
+use orbital_protocol::*;
+
+/// Returns the cause for an approved burn, an unapproved one, a routine command, and a routine successor of the first.
+fn list_causes(create_action: impl FnOnce(&Ledger) -> GovernanceAction) -> [Option<VoidingCause>; 4] {
+    let mut ledger = Ledger::new();
+    let finished = ledger.log_burn(HOME);
+    ledger.log_outcome(&finished, OutcomeKind::Executed);
+    let approved = ledger.log_burn(HOME);
+    ledger.finalize_logs();
+    let unapproved = ledger.create_order(BURN_APID);
+    let routine = ledger.create_order(HOUSEKEEPING_APID);
+    let successor = CommandOrder { predecessor: Some(approved.compute_id()), ..routine.clone() };
+    for order in [&unapproved, &routine, &successor] {
+        ledger.log_order(HOME, order, &[OPERATOR]);
+    }
+    let reports = [&approved, &unapproved, &routine, &successor, &finished].map(|order| ledger.create_report(order));
+    let before = ledger.head.state.clone();
+    ledger.apply_governance(create_action(&ledger));
+    let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
+    assert!(change.list_voided_commands(&reports, approved.not_after.add_ms(1)).is_empty());
+    let voided = change.list_voided_commands(&reports, ledger.now);
+    assert!(voided.iter().all(|(report, _)| report.id != finished.compute_id()));
+    std::array::from_fn(|index| Some(voided.iter().find(|(report, _)| report.id == reports[index].id)?.1.clone()))
+}
+
+fn change_approver(ledger: &Ledger, change: impl FnOnce(&mut Principal)) -> GovernanceAction {
+    let mut principal = ledger.head.state.registry.principals[&APPROVER].clone();
+    change(&mut principal);
+    GovernanceAction::SetPrincipal { id: APPROVER, principal }
+}
+
+#[test]
+fn void_burn_and_its_successor_with_key_or_role_of_approver() {
+    let key = Ledger::new().fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
+    for causes in [
+        list_causes(|_| GovernanceAction::RevokePrincipal { id: APPROVER }),
+        list_causes(|ledger| change_approver(ledger, |principal| principal.key = key)),
+        list_causes(|ledger| change_approver(ledger, |principal| principal.roles = vec![Role::Auditor])),
+    ] {
+        assert!(matches!(causes, [Some(ApprovalLost), None, None, Some(PredecessorVoided(_))]), "{causes:?}");
+    }
+    let causes = list_causes(|ledger| change_approver(ledger, |principal| principal.name = "renamed".into()));
+    assert_eq!(causes, [const { None }; 4]);
+}
+
+#[test]
+fn void_commands_with_their_operator_satellite_epoch_or_validity() {
+    assert_eq!(
+        list_causes(|_| GovernanceAction::RevokePrincipal { id: OPERATOR })[1..],
+        [const { Some(OperatorLost) }; 3]
+    );
+    let closed = Some(EpochClosed(HOME));
+    assert_eq!(
+        list_causes(|_| GovernanceAction::CloseEpoch { log: HOME }),
+        [None, closed.clone(), closed.clone(), closed]
+    );
+    let shorten_validity = |ledger: &Ledger| {
+        let mut registry = Registry::clone(&ledger.head.state.registry);
+        registry.parameters.max_command_validity_ms = 43_200_000;
+        GovernanceAction::SetParameters { parameters: registry.parameters }
+    };
+    for causes in [list_causes(|_| GovernanceAction::RetireSatellite { id: SATELLITE }), list_causes(shorten_validity)]
+    {
+        assert!(causes.iter().all(|cause| matches!(cause, Some(Invalid(_)))), "{causes:?}");
+    }
+}
+
+#[test]
+fn list_commands_whose_class_changes_either_way() {
+    let routine = vec![RoutineRule { apid: BURN_APID, offset: 0, pattern: Vec::new() }];
+    let causes = list_causes(|_| GovernanceAction::SetHazardTable { table: HazardTable { routine } });
+    assert_eq!(causes, [None, Some(BecomesRoutine), Some(ApprovalLost), Some(ApprovalLost)]);
+}

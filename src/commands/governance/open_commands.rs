@@ -1,0 +1,150 @@
+//! Lists the open commands that an operation voids, and obtains consent or waits for their end.
+
+use crate::commands::{
+    client_session::ClientSession, command::CommandView, history_file::format_signers, progress::start_spinner,
+};
+use anyhow::ensure;
+use orbital_client::{CommandFollower, UnreadLog};
+use orbital_history::StateChange;
+use orbital_protocol::{CommandId, RootState, escape_text};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A log that yields nothing for this long counts as unread, so that a dead center barely delays a revocation.
+const READ_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct ConsentArguments {
+    /// Proceed although the operation voids open commands. They are listed in any case.
+    #[arg(long, global = true)]
+    pub void_commands: bool,
+    /// Keep the open commands: `submit` logs the operation only once they have ended. Not for a key that has leaked.
+    #[arg(long, global = true, conflicts_with = "void_commands")]
+    pub keep_commands: bool,
+}
+
+impl ConsentArguments {
+    /// The choice in the `drafted` file holds unless an option overrides it.
+    pub fn keeps_commands(self, drafted: &OpenCommands) -> bool {
+        self.keep_commands || (drafted.are_kept && !self.void_commands)
+    }
+}
+
+/// What `draft` has found, for `sign` to show offline. It is not signed, and `submit` looks again.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OpenCommands {
+    /// Whether the drafter has passed `--keep-commands`.
+    pub are_kept: bool,
+    pub items: Vec<VoidedCommand>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VoidedCommand {
+    id: CommandId,
+    description: String,
+    cause: String,
+}
+
+impl OpenCommands {
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Prints the commands, and fails if there are any that are neither kept nor given up.
+    pub fn require_consent(&self, may_void: bool) -> anyhow::Result<()> {
+        if self.items.is_empty() {
+            return Ok(());
+        }
+        let effect = if self.are_kept { "waits for the end of" } else { "voids" };
+        eprintln!("The operation {effect} these open commands:");
+        for VoidedCommand { id, description, cause } in &self.items {
+            eprintln!("  {id}\n    {}\n    {}", escape_text(description), escape_text(cause));
+        }
+        ensure!(
+            self.are_kept || may_void,
+            "the operation voids {} open commands, so nothing was changed; pass --void-commands to consent, or draft or \
+             submit with --keep-commands to let them end first",
+            self.items.len()
+        );
+        Ok(())
+    }
+}
+
+pub struct CommandScanner<'a> {
+    session: &'a ClientSession,
+    follower: CommandFollower,
+    change: StateChange<'a>,
+}
+
+impl<'a> CommandScanner<'a> {
+    /// `before` and `after` are the states without and with the operation.
+    pub fn new(session: &'a ClientSession, before: &'a RootState, after: &'a RootState) -> Self {
+        let change = StateChange { context: session.client.get_session().get_context(), before, after };
+        Self { session, follower: session.client.follow_commands(), change }
+    }
+
+    /// Also warns of each log that could not be read.
+    pub async fn list_open_commands(&self, are_kept: bool) -> anyhow::Result<OpenCommands> {
+        for UnreadLog { log, reason, .. } in self.read_logs().await {
+            eprintln!("warning: the operation may also void commands of {log}, which was not read: {reason}");
+        }
+        Ok(OpenCommands { are_kept, items: self.list_voided_commands().await? })
+    }
+
+    /// Waits until every log is read and the operation voids nothing, also of the commands that are issued meanwhile.
+    pub async fn wait_for_commands(&self) -> anyhow::Result<()> {
+        let spinner = start_spinner("waiting for the open commands to end".into());
+        loop {
+            let unread_log_count = self.read_logs().await.len();
+            let command_count = self.list_voided_commands().await?.len();
+            if unread_log_count == 0 && command_count == 0 {
+                return Ok(());
+            }
+            spinner
+                .set_message(format!("waiting for {command_count} open commands and {unread_log_count} unread logs"));
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the logs of which entries may be missing.
+    async fn read_logs(&self) -> Vec<UnreadLog> {
+        let logs = Vec::from_iter(self.session.client.get_session().get_head().state.chain.logs.keys().copied());
+        let list_indexes = || Vec::from_iter(logs.iter().map(|log| self.follower.get_next_index(*log)));
+        let mut previous_indexes = list_indexes();
+        loop {
+            let mut unread_logs = self.follower.read_logs(READ_PROGRESS_TIMEOUT).await;
+            unread_logs.retain(|unread| !unread.is_remainder_read);
+            let indexes = list_indexes();
+            let has_progress = |unread: &UnreadLog| {
+                logs.binary_search(&unread.log).is_ok_and(|position| indexes[position] > previous_indexes[position])
+            };
+            if !unread_logs.iter().any(has_progress) {
+                return unread_logs;
+            }
+            previous_indexes = indexes;
+        }
+    }
+
+    async fn list_voided_commands(&self) -> anyhow::Result<Vec<VoidedCommand>> {
+        let all_reports = self.follower.list_reports(None, &[]).await;
+        let voided = self.change.list_voided_commands(&all_reports, self.session.get_time()?);
+        let reports = Vec::from_iter(voided.iter().map(|(report, _)| (*report).clone()));
+        let views = CommandView::decode_reports(self.session, &reports).await?;
+        let utc = self.session.utc;
+        let commands = views.iter().zip(voided).map(|(view, (report, cause))| {
+            let description = format!(
+                "{}, satellite {}, from {}: {}, signed by {}",
+                report.stage,
+                view.order.satellite,
+                utc.format_time(view.order.get_start_time()),
+                view.format_action(),
+                format_signers(&report.signers, report.logged_at, utc)
+            );
+            VoidedCommand { id: report.id, description, cause: cause.to_string() }
+        });
+        Ok(commands.collect())
+    }
+}
