@@ -4,7 +4,8 @@ use crate::{Client, ClientError, CommandReport, CommandStage};
 use futures::future::join_all;
 use orbital_contact_plan::ContactPlan;
 use orbital_forecast::{
-    FleetHealth, Forecast, ForecastInput, LinkReports, Prerequisites, WindowWarning, compute_forecasts,
+    FleetHealth, Forecast, ForecastInput, LinkReports, Prerequisites, QuorumHealth, QuorumState, WindowWarning,
+    compute_forecasts,
 };
 use orbital_history::{CommandRequest, StateChange};
 use orbital_protocol::*;
@@ -37,6 +38,9 @@ pub struct CommandProgress {
     /// When the target is expected to be heard next.
     #[serde(skip)]
     pub next_downlink: Option<MissionTime>,
+    /// Set if the command awaits the root, and a quorum needs satellites that are silent or do not vote.
+    #[serde(skip)]
+    pub missing_quorum: Option<QuorumHealth>,
 }
 
 #[derive(Clone)]
@@ -212,18 +216,27 @@ impl Client {
             inputs.push((input, prerequisites));
         }
         let forecasts = compute_forecasts(&inputs);
+        let downlinks = health.find_next_downlinks(now, plan);
         let create_progress = |subject: &ForecastSubject| {
             let index = indexes.get(&subject.id).copied();
             let forecast = index.map(|index| forecasts[index]);
+            let lacks_quorum = subject.stage == CommandStage::AwaitingRoot
+                && matches!(health.quorum.state, QuorumState::AtRisk | QuorumState::Lost);
+            let is_credible = |forecast: &Forecast| {
+                let assumes_quorum = forecast.root_final.expected.is_some();
+                !(subject.may_contradict_forecast(forecast, now)
+                    || (lacks_quorum && health.quorum.state == QuorumState::Lost && assumes_quorum))
+            };
             let image = index.and_then(|index| inputs[index].1.image);
             CommandProgress {
-                forecast: forecast.filter(|forecast| !subject.may_contradict_forecast(forecast, now)),
+                forecast: forecast.filter(is_credible),
                 miss_probability: forecast.is_some().then_some(health.miss_probability),
                 image_sent_bytes: image.map(|(image, unsent_bytes)| image.size - unsent_bytes),
                 is_image_missing: subject.needs_image(&missing_images),
                 is_voiding_pending: false,
                 cancellation_arrival: None,
-                next_downlink: find_next_downlink(plan, health, subject.order.satellite, now),
+                next_downlink: downlinks.get(&subject.order.satellite).map(|contact| contact.start.max(now)),
+                missing_quorum: lacks_quorum.then_some(health.quorum),
             }
         };
         Ok(requested.iter().map(create_progress).collect())
@@ -280,19 +293,4 @@ impl Client {
         }
         Ok(sorted)
     }
-}
-
-/// Returns the start of the first planned downlink of `satellite` that has not ended, unless a node of it is down.
-fn find_next_downlink(
-    plan: &ContactPlan,
-    health: &FleetHealth,
-    satellite: NodeId,
-    now: MissionTime,
-) -> Option<MissionTime> {
-    if health.satellites.get(&satellite)?.state.is_down() {
-        return None;
-    }
-    let is_working = |center| health.stations.get(center).is_some_and(|station| !station.state.is_down());
-    let mut downlinks = plan.get_contacts().iter().filter(|contact| contact.sender == satellite && contact.end > now);
-    downlinks.find(|contact| is_working(&contact.receiver)).map(|contact| contact.start.max(now))
 }

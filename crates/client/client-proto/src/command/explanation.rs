@@ -3,7 +3,7 @@
 //! The ground learns of a run only from a later downlink. Until then, no text here says or suggests that a command which
 //! may be on board has not run, since an operator would issue it again.
 
-use crate::{Awaited, Client, CommandProgress, CommandRefusal, CommandReport, CommandStage};
+use crate::{Client, CommandProgress, CommandRefusal, CommandReport, CommandStage};
 use orbital_contact_plan::UtcScale;
 use orbital_history::CommandRequest;
 use orbital_protocol::*;
@@ -175,12 +175,7 @@ impl Explainer<'_> {
                 AwaitedEvent::ImageUpload,
                 "Its image is missing at every gateway that answers. Unless the satellite has all of it, upload it again.",
             ),
-            CommandStage::AwaitingRoot => {
-                let has_no_quorum = matches!(blocker, Some(Awaited::Quorum { .. }));
-                let event = if has_no_quorum { AwaitedEvent::Quorum } else { AwaitedEvent::RootFinality };
-                let explanation = Explanation::from_event(event, "It is approved, and is sent once it is root-final.");
-                self.add_time(explanation, "That", forecast.and_then(|forecast| forecast.root_final.expected))
-            }
+            CommandStage::AwaitingRoot => self.explain_root_wait(),
             CommandStage::AwaitingUplink => {
                 let explanation =
                     Explanation::from_event(AwaitedEvent::Uplink, "It is ready, and no uplink is logged yet.");
@@ -202,8 +197,23 @@ impl Explainer<'_> {
                 self.add_time(explanation, "Its start", forecast.and_then(|forecast| forecast.executed.expected))
             }
         };
-        explanation.text.extend(blocker.map(|blocker| format!(" It waits for {blocker}.")));
+        if explanation.awaited != Some(AwaitedEvent::Quorum) {
+            explanation.text.extend(blocker.map(|blocker| format!(" It waits for {blocker}.")));
+        }
         self.add_request(explanation)
+    }
+
+    fn explain_root_wait(&self) -> Explanation {
+        if let Some(quorum) = self.progress.missing_quorum {
+            let text = format!(
+                "It is approved, but the root needs the votes of {} satellites, and only {} are known to respond and vote.",
+                quorum.size, quorum.voting_count
+            );
+            return Explanation::from_event(AwaitedEvent::Quorum, text);
+        }
+        let text = "It is approved, and is sent once it is root-final.";
+        let time = self.progress.forecast.and_then(|forecast| forecast.root_final.expected);
+        self.add_time(Explanation::from_event(AwaitedEvent::RootFinality, text), "That", time)
     }
 
     fn explain_hold(&self) -> Explanation {
