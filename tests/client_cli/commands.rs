@@ -120,3 +120,15 @@ fn issue_command_to_named_satellite() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn refuse_predecessor_that_the_gate_cannot_know() {
+    let cluster = TestCluster::start_cluster("validator");
+    let first = cluster.run_json("command issue --satellite 3 --apid 16 --data 01");
+    let arguments = format!("command issue --apid 16 --data 02 --after {}", first["id"].as_str().unwrap());
+    for options in ["--satellite 2", "--satellite 3 --not-before +61d"] {
+        let error = get_error(cluster.run_client(&format!("{arguments} {options}")));
+        assert!(error.contains("cannot know predecessor"), "{error}");
+    }
+    cluster.run_json(&format!("{arguments} --satellite 3 --not-before +20d"));
+}

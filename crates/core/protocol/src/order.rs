@@ -6,6 +6,10 @@ use borsh::io;
 /// How long after `execute_at` a command may still start, unless its order names another tolerance.
 pub const DEFAULT_TOLERANCE_MS: u64 = 60_000;
 
+/// How long after `not_after` a gate remembers that a command has run, for its successors. It is twice the default of the
+/// longest validity window.
+pub const SUCCESS_RETENTION_MS: u64 = 60 * 86_400_000;
+
 pub const MAX_REASON_BYTES: usize = 256;
 
 /// Identifies a [`CommandOrder`]; see [`CommandOrder::compute_id`].

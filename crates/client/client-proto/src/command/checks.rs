@@ -35,6 +35,17 @@ impl Client {
         Ok(())
     }
 
+    /// Applies [`crate::CommandReport::check_successor`], if the predecessor of `order` is found in time. That of a
+    /// campaign's command is issued with it.
+    pub async fn check_predecessor(&self, center: NodeId, order: &CommandOrder) -> Result<(), ClientError> {
+        if let (Some(id), None) = (order.predecessor, &order.extensions.campaign)
+            && let Ok(predecessor) = self.limit_optional_read(center, self.get_command_report(center, id)).await
+        {
+            predecessor.check_successor(order)?;
+        }
+        Ok(())
+    }
+
     /// Reads [`crate::SessionOptions::mission_clock`], or else the later of the times of the newest entry and of the
     /// gateway of `center`. The entry alone is stale at an idle center.
     pub(super) async fn read_mission_time(&self, center: NodeId) -> Result<MissionTime, ClientError> {

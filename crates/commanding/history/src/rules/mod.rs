@@ -192,6 +192,17 @@ impl SignerContext {
 }
 
 impl CommandReport {
+    /// Checks that the gate can know this command when `successor` arrives.
+    pub fn check_successor(&self, successor: &CommandOrder) -> Result<(), CommandRefusal> {
+        let order = &self.command.order;
+        if order.satellite != successor.satellite
+            || successor.get_start_deadline() > order.not_after.add_ms(SUCCESS_RETENTION_MS)
+        {
+            return Err(CommandRefusal::UnknownPredecessor(self.id));
+        }
+        Ok(())
+    }
+
     /// Checks what an approval needs whoever signs it.
     pub fn check_approvability(&self, state: &RootState, now: MissionTime) -> Result<(), CommandRefusal> {
         let Self { id: command, stage, .. } = *self;

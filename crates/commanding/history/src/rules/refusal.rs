@@ -41,6 +41,10 @@ pub enum CommandRefusal {
     UnknownTarget(CommandId),
     #[error("every command of campaign {0} has ended or has a cancellation")]
     NothingToCancel(CommandId),
+    #[error(
+        "the satellite cannot know predecessor {0}: it is for another satellite, or its window ended over 60 days earlier"
+    )]
+    UnknownPredecessor(CommandId),
     #[error(transparent)]
     InvalidCampaign(#[from] CampaignError),
 }
@@ -57,7 +61,7 @@ impl CommandRefusal {
             Self::Orphaned { .. } => "orphaned",
             Self::Expired(_) => "expired",
             Self::WrongIncarnation { .. } => "wrong-incarnation",
-            Self::Invalid { .. } | Self::InvalidCampaign(_) => "invalid",
+            Self::Invalid { .. } | Self::InvalidCampaign(_) | Self::UnknownPredecessor(_) => "invalid",
             Self::CancellationRequested { .. } => "cancellation-requested",
             Self::Finished { .. } => "too-late",
             Self::NotHeld { .. } => "not-held",

@@ -1,6 +1,6 @@
 //! What the gate keeps on disk.
 
-use crate::{EXPIRY_GRACE_MS, HOUR_MS};
+use crate::EXPIRY_GRACE_MS;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,8 +9,6 @@ use std::sync::Arc;
 /// Per [`Category`], so that routine commands cannot displace hazardous ones or cancellations. One operator gets half.
 const MAX_PENDING_COUNT: usize = 256;
 const MAX_RECORD_COUNT: usize = 4096;
-/// Twice the default of the longest validity window.
-const SUCCESS_RETENTION_MS: u64 = 60 * 24 * HOUR_MS;
 
 /// What the gate must find again after a restart. Cloning copies no records.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
