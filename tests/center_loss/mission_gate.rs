@@ -38,6 +38,7 @@ struct LoadedGate {
 impl LoadedGate {
     fn start_gate(fleet: &TestFleet) -> Self {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 8 << 20).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         let ports = format!(r#"input.udp = "127.0.0.1:0", output.udp = "{}""#, socket.local_addr().unwrap());
         std::fs::write(fleet.get_path("gate.toml"), format!("version = 1\ntelemetry = [{{satellite = 1, {ports}}}]"))
