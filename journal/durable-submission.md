@@ -36,7 +36,7 @@ A full outbox first deletes digests that have a receipt. Refusing new ones inste
 
 ## Latency
 
-`tools/benchmark_mission_gate.py`, four alternating runs each on an idle 32-core machine; median (range) in ms.
+`tools/benchmark_mission_gate.py`, four alternating runs of 20 s each on an idle 32-core machine; median (range) in ms.
 
 | | 10e8ad4 | Outbox |
 |---|---|---|
@@ -51,6 +51,12 @@ A full outbox first deletes digests that have a receipt. Refusing new ones inste
 
 The medians fell, probably because one thread now writes both copies without a trip through the runtime; that was not measured alone. Two p99
 medians rose by 6% and 8%, inside the old range. The first version synced each telecommand a second time to record its center; it now does so only after a change.
+
+Three runs of 50 s each, at a later commit, gave these medians for p50 and p99: forwarded 1.45 to 1.12 and 6.7 to 7.1; digest logged 19.3 to 17.8 and 33.0 to 30.5;
+telecommand 7.9 to 8.2 and 18.7 to 19.4. The 6% in the p99 of forwarding thus recurred, and misses the goal of 5%. The suspect is the two syncs of each flush to a segment.
+Peak memory was 28 MiB with a million retained digests.
+
+A port held 4,096 packets for up to 250 ms, so a stalled disk capped it at 16,000 packets/s and the kernel dropped the rest. It now holds 8,192.
 
 ## Other centers
 

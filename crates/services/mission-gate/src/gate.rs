@@ -22,8 +22,9 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-/// Telemetry packets per port that wait for the sync of their digests.
-const FORWARD_QUEUE_LENGTH: usize = 4096;
+/// Telemetry packets per port that wait for the sync of their digests. While the disk stalls, a port passes on this many
+/// per `MAX_FORWARD_DELAY`, which must exceed a center's load.
+const FORWARD_QUEUE_LENGTH: usize = 8192;
 /// A slow or full disk delays telemetry by no more than this.
 const MAX_FORWARD_DELAY: Duration = Duration::from_millis(250);
 /// How long the gate waits for the receipts of its queued packets when it is told to stop.
