@@ -21,6 +21,8 @@ A day without the root is 1.7 billion digests under some ten million receipts. N
 The proofs run in the background at about one per receipt. A span ends at 8 million entries, so a day leaves a few hundred to a few thousand spans of 80 bytes.
 If the epoch closes or forks inside a span, only that span is read back, so that no root-final digest is logged twice.
 Anything unproven in a closed epoch is logged again. That rule does not ask why, so it also covers a tail that the root leaves undecided, and an anchor whose data is lost.
+The first version waited for the root to close the epoch. That fails if governance replaces dead validators without `close-epoch`: the epoch stays active for good, and 435 digests
+stayed ground-final. An epoch now also counts as ended if its successor answers and it has no closing entry.
 Logging again as soon as a center is down was rejected: each reboot would duplicate a root gap of digests.
 
 ## Disk

@@ -4,16 +4,17 @@
 //! can be expected. A wrong guess of that kind logs an entry twice, and loses nothing.
 
 use super::outbox::{ReceiptSpan, Stage, StoredBatch};
+use super::route::fetch_sequence_bound;
 use super::{DurableEvent, SharedSubmitter};
 use crate::{ClientError, EntryLocation};
 use futures::future::join_all;
 use orbital_protocol::ledger::MAX_BATCH_ENTRY_COUNT;
-use orbital_protocol::{Checkpoint, LogId};
+use orbital_protocol::{Checkpoint, LogId, PrincipalId};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// This many spans of one level become one of the next level, so that their count grows slowly with the root gap.
@@ -25,9 +26,25 @@ const PROOF_TIMEOUT_FACTOR: u32 = 6;
 
 type NumberedSpan = (Range<u64>, ReceiptSpan);
 
+/// What the submitter has observed of one log since its start.
+struct LogObservation {
+    /// The size of the largest receipt, and when it was first seen.
+    receipt_size: u64,
+    receipt_time: Instant,
+    has_closing_entry: bool,
+    /// Since when proofs have been failing.
+    failure_time: Option<Instant>,
+}
+
+impl LogObservation {
+    fn new() -> Self {
+        Self { receipt_size: 0, receipt_time: Instant::now(), has_closing_entry: false, failure_time: None }
+    }
+}
+
 impl SharedSubmitter {
     pub(super) async fn follow_finality(&self) -> Infallible {
-        let mut failure_times = BTreeMap::new();
+        let mut observations = BTreeMap::new();
         loop {
             sleep(POLL_INTERVAL).await;
             let mut spans_by_log = BTreeMap::<_, Vec<_>>::new();
@@ -35,7 +52,7 @@ impl SharedSubmitter {
                 spans_by_log.entry(span.tree.log).or_default().push((numbers, span));
             }
             for (log, spans) in spans_by_log {
-                self.settle_spans(log, spans, &mut failure_times).await;
+                self.settle_spans(log, spans, observations.entry(log).or_insert_with(LogObservation::new)).await;
             }
             self.merge_spans().await;
             if let entry_count @ 1.. = self.outbox.take_discarded_count() {
@@ -44,13 +61,37 @@ impl SharedSubmitter {
         }
     }
 
-    /// Applies the root's ruling to the `spans` of `log`. `failure_times` has, for each closed log, since when its
-    /// proofs have been failing.
-    async fn settle_spans(&self, log: LogId, spans: Vec<NumberedSpan>, failure_times: &mut BTreeMap<LogId, Instant>) {
+    /// Returns whether new validators have taken over from those of `log`, which give no receipts and have not closed it.
+    /// The root leaves such an epoch active until governance closes it.
+    async fn is_log_abandoned(&self, log: LogId, observation: &mut LogObservation) -> bool {
+        let is_replaced = self.client.get_session().get_current_log(log.center).is_ok_and(|current| current != log);
+        if !is_replaced || observation.has_closing_entry || observation.receipt_time.elapsed() < self.failover_timeout {
+            return false;
+        }
+        let probe_timeout = self.failover_timeout / 4;
+        if !matches!(timeout(probe_timeout, fetch_sequence_bound(&self.client, log.center)).await, Ok(Ok(_))) {
+            return false;
+        }
+        let wait_for_closing_entry = async {
+            while !matches!(self.client.find_submission(log, PrincipalId::LEDGER, Some(0)).await, Ok(Some(_))) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        observation.has_closing_entry = timeout(probe_timeout, wait_for_closing_entry).await.is_ok();
+        !observation.has_closing_entry
+    }
+
+    /// Applies the root's ruling to the `spans` of `log`.
+    async fn settle_spans(&self, log: LogId, spans: Vec<NumberedSpan>, observation: &mut LogObservation) {
+        let receipt_size = spans.iter().map(|(_, span)| span.tree.size).max().unwrap_or_default();
+        if receipt_size > observation.receipt_size {
+            observation.receipt_size = receipt_size;
+            observation.receipt_time = Instant::now();
+        }
         let head = self.client.get_session().get_head();
         let Some(state) = head.state.chain.logs.get(&log) else { return };
         let anchor = state.get_checkpoint(log);
-        let is_active = state.status.is_active();
+        let is_active = state.status.is_active() && !self.is_log_abandoned(log, observation).await;
         let mut entry_count = 0;
         let mut rulings = Vec::new();
         for (numbers, span) in spans {
@@ -59,11 +100,11 @@ impl SharedSubmitter {
             }
             let mut unproven_numbers = numbers.clone();
             match self.skip_root_final(&mut unproven_numbers, span, anchor).await {
-                Ok(()) => drop(failure_times.remove(&log)),
+                Ok(()) => observation.failure_time = None,
                 Err(_) if is_active => break,
                 Err(error) => {
                     tracing::debug!(%log, %error, "cannot compare a receipt with the anchor");
-                    let failure_time = failure_times.entry(log).or_insert_with(Instant::now);
+                    let failure_time = observation.failure_time.get_or_insert_with(Instant::now);
                     if failure_time.elapsed() < self.failover_timeout.saturating_mul(PROOF_TIMEOUT_FACTOR) {
                         break;
                     }

@@ -133,6 +133,30 @@ async fn log_anchored_entries_again_if_nobody_proves_them() {
 }
 
 #[tokio::test]
+async fn log_tail_of_replaced_validators_again_unless_they_close_their_epoch() {
+    for is_planned in [false, true] {
+        let fixture = Fixture::start_fleet();
+        let submitter = fixture.open_submitter(TIMEOUT);
+        log_entries(&submitter, 0..3).await;
+        submitter.close_submitter().await;
+        if is_planned {
+            let closing = SignedSubmission::create_closing(LOG).submission;
+            fixture.fleet.lock_world().logs.get_mut(&(LOG, 0)).unwrap().append_submission(MissionTime(3), &closing);
+        }
+        fixture.fleet.update_validators(CENTER, 1..=7, |validator| validator.epoch = 1);
+        let head = finalize_governance(&FLEET.genesis.create_snapshot(), vec![create_replacement()]);
+        fixture.client.get_session().accept_head(head).unwrap();
+        let failover_timeout = Duration::from_secs(4);
+        let submitter = fixture.open_submitter(failover_timeout);
+        if is_planned {
+            assert!(tokio::time::timeout(failover_timeout * 2, submitter.receive_event()).await.is_err());
+        } else {
+            wait_until(|| fixture.list_digests(NEXT_LOG) == create_entries(0..3)).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn use_other_center_during_outage() {
     let fixture = Fixture::start_fleet();
     fixture.fleet.set_behavior(1..=7, refuse_submissions(Refusal::NotReady));
