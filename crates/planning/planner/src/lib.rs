@@ -2,14 +2,16 @@
 //!
 //! - [`optimize_plan`] reschedules a whole plan within the budget of a baseline.
 //! - [`expedite_command`] adds a few passes for one urgent command.
+//! - [`Planner`] keeps the plan of a running fleet fast, through missed passes and outages.
 //!
-//! Both give advice. No rule of the protocol depends on their results.
+//! All give advice. No rule of the protocol depends on their results.
 
 mod baseline;
 mod constraints;
 mod expedite;
 mod fleet;
 mod flood;
+mod machine;
 mod optimize;
 mod pass;
 mod waits;
@@ -21,6 +23,9 @@ pub use expedite::{
 };
 pub use fleet::{Fleet, Quorums};
 pub use flood::CastVotes;
+pub use machine::{
+    BookingAction, BookingChange, BookingReason, Decision, OpenCommand, Outage, Planner, PlannerInput, PlannerOptions,
+};
 pub use optimize::{OptimizeError, OptimizeOptions, OptimizeReport, optimize_plan};
 pub use orbital_forecast::DEFAULT_MISS_PROBABILITY;
 pub use pass::{Pass, Radio, list_passes};

@@ -39,6 +39,15 @@ impl Pass {
         self.peer.is_satellite()
     }
 
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.satellite == node || self.peer == node
+    }
+
+    /// Returns whether the passes need one radio less than `slew_ms` apart. A pass conflicts with itself.
+    pub fn has_radio_conflict(&self, other: &Self, slew_ms: u64) -> bool {
+        self.is_within_slew(other, slew_ms) && self.get_radios().iter().any(|radio| other.get_radios().contains(radio))
+    }
+
     pub(crate) fn get_radios(&self) -> [Radio; 2] {
         [self.satellite, self.peer].map(|node| Radio { node, is_crosslink: self.is_crosslink() })
     }

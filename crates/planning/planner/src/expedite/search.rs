@@ -93,9 +93,7 @@ impl<'a> Search<'a> {
 
     /// Returns whether two candidates need one radio at the same time. A candidate conflicts with itself.
     pub fn has_conflict(&self, first: usize, second: usize) -> bool {
-        let (first, second) = (&self.candidates[first].0, &self.candidates[second].0);
-        first.is_within_slew(second, self.options.slew_ms)
-            && first.get_radios().iter().any(|radio| second.get_radios().contains(radio))
+        self.candidates[first].0.has_radio_conflict(&self.candidates[second].0, self.options.slew_ms)
     }
 
     pub fn count_candidates_until(&self, time: MissionTime) -> usize {

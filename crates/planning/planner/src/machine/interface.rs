@@ -1,0 +1,138 @@
+//! The inputs and outputs of [`Planner`](super::Planner).
+
+use crate::BookingRules;
+use crate::pass::{Pass, select_contacts};
+use orbital_contact_plan::ContactPlan;
+use orbital_forecast::LinkReports;
+use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PlannerOptions {
+    /// The least and the greatest interval apply only to renewals.
+    pub rules: BookingRules,
+    /// No pass is booked or cancelled later than this before its start.
+    pub lead_ms: u64,
+    /// Renewals keep the plan this far ahead, if the opportunities reach that far.
+    pub horizon_ms: u64,
+    /// The passes per day, beside the budget, for commands that risk their deadline.
+    pub urgent_passes_per_day: usize,
+    /// Books a crosslink only if the plan change reaches both satellites first. `false` leaves crosslinks to renewals.
+    pub rebooks_crosslinks: bool,
+    /// The effort of one search, in moves per pass that it may change.
+    pub moves_per_pass: u32,
+}
+
+impl Default for PlannerOptions {
+    fn default() -> Self {
+        Self {
+            rules: BookingRules::default(),
+            lead_ms: 15 * 60_000,
+            horizon_ms: 72 * 3_600_000,
+            urgent_passes_per_day: 48,
+            rebooks_crosslinks: true,
+            moves_per_pass: 1000,
+        }
+    }
+}
+
+/// An operator's declaration that a station or satellite is unavailable from `start` until `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Outage {
+    pub node: NodeId,
+    #[serde(rename = "start_ms")]
+    pub start: MissionTime,
+    #[serde(rename = "end_ms")]
+    pub end: MissionTime,
+}
+
+impl Outage {
+    pub fn affects_pass(&self, pass: &Pass) -> bool {
+        pass.has_node(self.node) && self.start < pass.end && pass.start < self.end
+    }
+}
+
+/// A logged hazardous command or cancellation that its target has not accepted yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OpenCommand {
+    pub center: NodeId,
+    pub target: NodeId,
+    pub logged_at: MissionTime,
+    /// When it must be on board. For a cancellation, that is when the cancelled command would run.
+    pub deadline: MissionTime,
+    /// The gateway's account of its votes. Set `is_final` if it needs none.
+    pub progress: VoteProgress,
+}
+
+/// All that the planner knows at `now`.
+#[derive(Clone, Copy, Debug)]
+pub struct PlannerInput<'a> {
+    pub now: MissionTime,
+    pub registry: &'a Registry,
+    /// The plan in force. It must hold every accepted change of earlier decisions.
+    pub plan: &'a ContactPlan,
+    /// The schedule whose pass counts are the budget, usually the base plan. After its end, its mean rates continue.
+    pub budget: &'a ContactPlan,
+    /// The bookable passes, from the newest elements.
+    pub opportunities: &'a ContactPlan,
+    pub reports: &'a LinkReports,
+    pub outages: &'a [Outage],
+    pub commands: &'a [OpenCommand],
+    /// Never cancelled: passes that an operator has booked, or whose cancellation a station has refused.
+    pub pinned: &'a [Pass],
+    /// Never booked: passes that an operator has cancelled, or that a station has refused.
+    pub excluded: &'a [Pass],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum BookingAction {
+    Cancel,
+    Book,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum BookingReason {
+    /// The plan is extended to the horizon.
+    Renewal,
+    /// New elements have shifted or removed the pass.
+    Prediction,
+    /// One of its nodes is declared unavailable or found to be down.
+    Outage,
+    /// It tests whether a node that is down has returned.
+    Probe,
+    /// The change shortens the wait, within the budget.
+    Rebooking,
+    /// A command risks its deadline.
+    Deadline,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct BookingChange {
+    pub action: BookingAction,
+    #[serde(flatten)]
+    pub pass: Pass,
+    pub reason: BookingReason,
+}
+
+/// The driver asks the stations for `changes`, removes those that they refuse, and logs [`Self::apply_changes`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[must_use]
+pub struct Decision {
+    /// Cancellations come first, because a booking may need the radio that one frees.
+    pub changes: Vec<BookingChange>,
+}
+
+impl Decision {
+    pub fn list_passes(&self, action: BookingAction) -> impl Iterator<Item = Pass> {
+        self.changes.iter().filter(move |change| change.action == action).map(|change| change.pass)
+    }
+
+    /// Returns `plan` after the changes.
+    pub fn apply_changes(&self, plan: &ContactPlan, opportunities: &ContactPlan) -> ContactPlan {
+        let cancelled = select_contacts(plan, self.list_passes(BookingAction::Cancel));
+        let booked = select_contacts(opportunities, self.list_passes(BookingAction::Book));
+        plan.subtract_plan(&cancelled).merge_plan(&booked)
+    }
+}
