@@ -83,7 +83,9 @@ fn lose_nothing_when_disks_fail_or_the_leader_lies() {
 fn replace_leader_that_delays_with_valid_messages() {
     let faults = format_faults(&[("byzantine", "'leader', 'follower'", 1.0, 5.0)]) + "strategy = 'tiny-blocks'\n";
     let report = run_workload(tempfile::tempdir().unwrap().path(), &format_workload(6, 4_000, &faults), " --no-root");
-    assert!((24_000..24_016).contains(&report.acknowledged_count), "{}", report.acknowledged_count);
+    // Until the leader is replaced, a client's queue can be late, and the client then refuses new entries.
+    assert!((24_000..24_016).contains(&(report.acknowledged_count + report.rejected_count)), "{report:?}");
+    assert!(report.rejected_count < 4_000, "rejected_count is {}", report.rejected_count);
     assert!(report.view_change_count >= Some(1));
 }
 
