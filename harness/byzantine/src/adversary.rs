@@ -98,6 +98,7 @@ impl Attacker {
         let inventory = courier::Message::Inventory { tags: Vec::new(), is_starting: true };
         let mut queue: VecDeque<_> = summary.map(Message::Root).into_iter().collect();
         queue.extend([inventory, courier::Message::ReturnedOutcomes(Vec::new())].map(Message::Courier));
+        queue.push_front(self.create_false_briefing(now));
         queue.extend(self.create_equivocations(now));
         for bundle in self.recent_bundles.clone() {
             queue.extend(self.attack_bundle(now, peer, bundle));
@@ -164,6 +165,17 @@ impl Attacker {
             session.queue.extend(messages);
             session.queue.truncate(MAX_QUEUED_MESSAGE_COUNT);
         }
+    }
+
+    /// Returns a valid briefing with a wrong time, and with a head that is either reached already or never.
+    fn create_false_briefing(&mut self, now: MissionTime) -> Message {
+        let max_offset_ms = if self.random.random() { 7_200_000 } else { 365 * 86_400_000 };
+        Message::Briefing(courier::Briefing {
+            time: MissionTime(now.0.saturating_add_signed(self.random.random_range(-max_offset_ms..=max_offset_ms))),
+            head_position: if self.random.random() { (0, 0) } else { (u32::MAX, u64::MAX) },
+            commands: courier::CommandList::Cancelled(Vec::new()),
+            open_commands: Vec::new(),
+        })
     }
 
     fn create_equivocations(&mut self, now: MissionTime) -> Vec<Message> {

@@ -7,11 +7,11 @@ use orbital_protocol::{MissionTime, NodeId};
 use std::fmt;
 
 const COLUMNS: [&str; 4] = ["submit_s", "center", "satellite", "kind"];
-const OPTIONAL_COLUMNS: [&str; 2] = ["execute_s", "cancel_s"];
+const OPTIONAL_COLUMNS: [&str; 4] = ["execute_s", "cancel_s", "expire_s", "predecessor"];
 const OTHER_TIME_UNIT: Qualifier = Qualifier {
-    words: &["execute", "cancel"],
+    words: &["execute", "cancel", "expire"],
     neutral_values: &[],
-    remedy: "give seconds in a column execute_s or cancel_s",
+    remedy: "give seconds in a column execute_s, cancel_s or expire_s",
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,12 +50,25 @@ pub struct ScenarioCommand {
     pub execute_time: Option<MissionTime>,
     /// When the operators submit a cancellation through the same center.
     pub cancel_time: Option<MissionTime>,
+    /// The end of the validity window. `None`: after the run.
+    pub expiry_time: Option<MissionTime>,
+    /// The index of an earlier row for the same satellite, which must run first.
+    pub predecessor: Option<usize>,
 }
 
 impl ScenarioCommand {
     /// Returns a command that is neither timed nor cancelled.
     pub const fn new(submit_time: MissionTime, center: NodeId, satellite: NodeId, kind: CommandKind) -> Self {
-        Self { submit_time, center, satellite, kind, execute_time: None, cancel_time: None }
+        Self {
+            submit_time,
+            center,
+            satellite,
+            kind,
+            execute_time: None,
+            cancel_time: None,
+            expiry_time: None,
+            predecessor: None,
+        }
     }
 }
 
@@ -67,10 +80,20 @@ pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioComman
     })?;
     let [submit_s, center, satellite, kind] =
         COLUMNS.map(|name| table.require_column(&[name]).map_err(|reason| add_expectation(&reason)));
-    let [execute_s, cancel_s] = OPTIONAL_COLUMNS.map(|name| table.find_column(&[name]));
-    let columns = [submit_s?, center?, satellite?, kind?, execute_s?, cancel_s?];
+    let [execute_s, cancel_s, expire_s, predecessor] = OPTIONAL_COLUMNS.map(|name| table.find_column(&[name]));
+    let columns = [submit_s?, center?, satellite?, kind?, execute_s?, cancel_s?, expire_s?, predecessor?];
     table.reject_qualifiers(&columns, &[OTHER_TIME_UNIT])?;
-    table.parse_rows(|row| parse_command(row, columns, fleet))
+    let commands = table.parse_rows(|row| parse_command(row, columns, fleet))?;
+    for (index, command) in commands.iter().enumerate() {
+        if let Some(predecessor) = command.predecessor
+            && commands[..index].get(predecessor).is_none_or(|earlier| earlier.satellite != command.satellite)
+        {
+            return Err(format!(
+                "predecessor {predecessor} of command {index} is not an earlier command for its satellite"
+            ));
+        }
+    }
+    Ok(commands)
 }
 
 fn parse_time(row: &Row, column: Column) -> Result<MissionTime, String> {
@@ -84,8 +107,8 @@ fn parse_kind(field: &str) -> Result<CommandKind, String> {
         .ok_or_else(|| format!("kind `{field}` is not burn, key-rotation, software-load or routine"))
 }
 
-fn parse_command(row: &Row, columns: [Column; 6], fleet: FleetSize) -> Result<ScenarioCommand, String> {
-    let [submit_s, center, satellite, kind, execute_s, cancel_s] = columns;
+fn parse_command(row: &Row, columns: [Column; 8], fleet: FleetSize) -> Result<ScenarioCommand, String> {
+    let [submit_s, center, satellite, kind, execute_s, cancel_s, expire_s, predecessor] = columns;
     let submit_time = parse_time(row, submit_s)?;
     let parse_later_time = |column: Column| {
         if row.get_field(column).is_empty() {
@@ -101,7 +124,16 @@ fn parse_command(row: &Row, columns: [Column; 6], fleet: FleetSize) -> Result<Sc
             time => Ok(Some(time)),
         }
     };
-    let (execute_time, cancel_time) = (parse_later_time(execute_s)?, parse_later_time(cancel_s)?);
+    let execute_time = parse_later_time(execute_s)?;
+    let cancel_time = parse_later_time(cancel_s)?;
+    let expiry_time = parse_later_time(expire_s)?;
+    if expiry_time.is_some_and(|expiry_time| execute_time > Some(expiry_time)) {
+        return Err("expire_s is before execute_s".to_owned());
+    }
+    let predecessor = match row.get_field(predecessor) {
+        "" => None,
+        field => Some(parse_integer(field).ok_or_else(|| format!("predecessor `{field}` is not a command's number"))?),
+    };
     let parse_node = |column: Column| {
         let field = row.get_field(column);
         parse_integer(field).map(NodeId).ok_or_else(|| format!("{} `{field}` is not a node number", column.name))
@@ -110,22 +142,25 @@ fn parse_command(row: &Row, columns: [Column; 6], fleet: FleetSize) -> Result<Sc
     fleet.check_center(center)?;
     fleet.check_satellite(satellite)?;
     let kind = parse_kind(row.get_field(kind))?;
-    Ok(ScenarioCommand { submit_time, center, satellite, kind, execute_time, cancel_time })
+    Ok(ScenarioCommand { submit_time, center, satellite, kind, execute_time, cancel_time, expiry_time, predecessor })
 }
 
 /// Formats commands as text that [`parse_commands`] reads back.
 pub fn format_commands(commands: &[ScenarioCommand]) -> String {
-    let has_times = commands.iter().any(|command| command.execute_time.or(command.cancel_time).is_some());
-    let format_time =
-        |time: Option<MissionTime>| time.map(|time| time.to_fractional_seconds().to_string()).unwrap_or_default();
-    let mut text = COLUMNS.join(",");
-    if has_times {
-        text += &format!(",{}", OPTIONAL_COLUMNS.join(","));
-    }
-    for &ScenarioCommand { submit_time, center, satellite, kind, execute_time, cancel_time } in commands {
+    let format_optional_fields = |command: &ScenarioCommand| {
+        let times = [command.execute_time, command.cancel_time, command.expiry_time];
+        let mut fields = times.map(|time| time.map(|time| time.to_fractional_seconds().to_string())).to_vec();
+        fields.push(command.predecessor.map(|index| index.to_string()));
+        fields
+    };
+    let used_indexes =
+        commands.iter().filter_map(|command| format_optional_fields(command).iter().rposition(Option::is_some));
+    let optional_count = used_indexes.max().map_or(0, |index| index + 1);
+    let mut text = [&COLUMNS, &OPTIONAL_COLUMNS[..optional_count]].concat().join(",");
+    for command @ ScenarioCommand { submit_time, center, satellite, kind, .. } in commands {
         text += &format!("\n{},{},{},{kind}", submit_time.to_fractional_seconds(), center.0, satellite.0);
-        if has_times {
-            text += &format!(",{},{}", format_time(execute_time), format_time(cancel_time));
+        for field in &format_optional_fields(command)[..optional_count] {
+            text += &format!(",{}", field.as_deref().unwrap_or_default());
         }
     }
     text + "\n"
@@ -169,6 +204,17 @@ mod tests {
             let text = format!("submit_s,center,satellite,kind,execute_s,cancel_s\n1,1001,2,burn,{times}\n");
             let message = parse_commands(&text, FLEET).unwrap_err();
             assert!(message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn parse_expiry_and_predecessor() {
+        let header = "submit_s,center,satellite,kind,expire_s,predecessor\n1,1001,2,burn,5,\n";
+        let commands = parse_commands(&format!("{header}1,1001,2,burn,,0\n"), FLEET).unwrap();
+        assert_eq!((commands[0].expiry_time, commands[1].predecessor), (Some(MissionTime(5_000)), Some(0)));
+        assert_eq!(parse_commands(&format_commands(&commands), FLEET), Ok(commands));
+        for row in ["1,1001,2,burn,,1", "1,1001,3,burn,,0"] {
+            assert!(parse_commands(&format!("{header}{row}"), FLEET).unwrap_err().contains("not an earlier command"));
         }
     }
 

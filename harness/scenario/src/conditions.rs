@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Conditions {
     offline_nodes: BTreeSet<NodeId>,
+    offline_centers: BTreeSet<NodeId>,
     offline_validators: BTreeSet<(NodeId, ValidatorId)>,
     byzantine_nodes: BTreeSet<NodeId>,
     center_strategies: BTreeMap<NodeId, CenterStrategy>,
@@ -23,8 +24,12 @@ impl Conditions {
         !self.offline_nodes.contains(&node)
     }
 
+    pub fn is_center_online(&self, center: NodeId) -> bool {
+        !self.offline_centers.contains(&center)
+    }
+
     pub fn is_validator_online(&self, center: NodeId, number: ValidatorId) -> bool {
-        self.is_node_online(center) && !self.offline_validators.contains(&(center, number))
+        self.is_center_online(center) && !self.offline_validators.contains(&(center, number))
     }
 
     /// Tests whether a satellite, or a center's gateway, is Byzantine.
@@ -63,7 +68,11 @@ impl Scenario {
                 FaultKind::SatelliteDown { nodes }
                 | FaultKind::SatelliteWipe { nodes }
                 | FaultKind::SatelliteRollback { nodes }
-                | FaultKind::CenterDown { nodes } => conditions.offline_nodes.extend(nodes),
+                | FaultKind::GatewayDown { nodes } => conditions.offline_nodes.extend(nodes),
+                FaultKind::CenterDown { nodes } => {
+                    conditions.offline_nodes.extend(nodes);
+                    conditions.offline_centers.extend(nodes);
+                }
                 FaultKind::SatelliteByzantine { nodes } | FaultKind::StationByzantine { nodes } => {
                     conditions.byzantine_nodes.extend(nodes);
                 }
@@ -97,6 +106,15 @@ impl Scenario {
     /// Tests whether `center` has a `center-fork` or `center-byzantine` fault at any time.
     pub fn does_center_fork(&self, center: NodeId) -> bool {
         !self.get_forking_validators(center).is_empty()
+    }
+
+    /// Tests whether such a fault has started by `time`.
+    pub fn has_forked_by(&self, center: NodeId, time: MissionTime) -> bool {
+        self.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::CenterFork { .. } | FaultKind::CenterByzantine { .. })
+                && fault.kind.get_nodes().contains(&center)
+                && fault.get_start() <= time
+        })
     }
 
     /// Returns the validators of `center` that any `center-fork` fault names, or all of a Byzantine center.

@@ -55,6 +55,9 @@ pub enum FaultKind {
     CenterDown {
         nodes: Vec<NodeId>,
     },
+    GatewayDown {
+        nodes: Vec<NodeId>,
+    },
     ValidatorDown {
         nodes: Vec<NodeId>,
         validators: Vec<ValidatorId>,
@@ -105,6 +108,7 @@ impl FaultKind {
             | Self::SatelliteBitFlip { nodes, .. }
             | Self::ClockSkew { nodes, .. }
             | Self::CenterDown { nodes }
+            | Self::GatewayDown { nodes }
             | Self::ValidatorDown { nodes, .. }
             | Self::CenterFork { nodes, .. }
             | Self::CenterByzantine { nodes, .. }
@@ -125,6 +129,7 @@ impl FaultKind {
             | Self::SatelliteBitFlip { .. } => nodes.iter().try_for_each(|&node| fleet.check_satellite(node))?,
             Self::ClockSkew { .. } => nodes.iter().try_for_each(|&node| fleet.check_node(node))?,
             Self::CenterDown { .. }
+            | Self::GatewayDown { .. }
             | Self::ValidatorDown { .. }
             | Self::CenterFork { .. }
             | Self::CenterByzantine { .. }

@@ -97,9 +97,9 @@ impl Scenario {
             satellite: command.satellite,
             incarnation,
             not_before: command.submit_time,
-            not_after: self.get_validity_end(),
+            not_after: command.expiry_time.unwrap_or_else(|| self.get_validity_end()),
             execute_at: command.execute_time,
-            predecessor: None,
+            predecessor: command.predecessor.map(|index| self.create_order(index, incarnation).0.compute_id()),
             extensions: OrderExtensions {
                 issued_at: Some(command.submit_time),
                 owner: Some(FleetSpec::FIRST_OPERATOR),
@@ -123,7 +123,8 @@ impl Scenario {
         let start_deadlines = (self.commands.iter()).map(|command| {
             command.execute_time.map_or(command.submit_time, |time| time.add_ms(orbital_protocol::DEFAULT_TOLERANCE_MS))
         });
-        start_deadlines.fold(self.duration, MissionTime::max).add_ms(1)
+        let expiry_times = self.commands.iter().filter_map(|command| command.expiry_time);
+        start_deadlines.chain(expiry_times).fold(self.duration, MissionTime::max).add_ms(1)
     }
 }
 

@@ -210,7 +210,7 @@ fn detect_expiry_inside_window() {
     let skew = create_fault(FaultKind::ClockSkew { nodes: vec![TARGET], offset_s: 3e7 }, 1.0, 3.0);
     let mut history = History::new(None, vec![skew]);
     history.log_outcome(2.0, Expired);
-    history.assert_violations(&["before the end of its window"]);
+    history.assert_violations(&["before the end of its window", "could have run"]);
 }
 
 #[test]
@@ -284,6 +284,7 @@ fn detect_hold_that_is_unlogged_or_outlasts_its_confirmation() {
     for (is_logged, is_confirmed, expected) in [(true, false, &[][..]), (true, true, MISSING), (false, false, MISSING)]
     {
         let mut history = History::new(None, Vec::new());
+        history.observer.remove_monotonic_counters();
         if is_logged {
             history.log_outcome(1.0, Held)
         } else {
@@ -358,4 +359,40 @@ fn detect_logged_outcome_that_contradicts_what_ran() {
         history.log_outcome(3.0, kind);
         history.assert_violations(&["but it ran"]);
     }
+}
+
+/// Returns the violations of a burn that is accepted at 2 h, is due at 10.5 h and ends as `kind`.
+fn miss_burn(kind: OutcomeKind, faults: Vec<Fault>, restart_hours: Option<f64>) -> Vec<String> {
+    let mut history = History::new(Some(10.5), faults);
+    history.log_outcome(2.0, Accepted);
+    restart_hours.inspect(|hours| history.observer.observe_start(convert_hours(*hours), TARGET));
+    history.log_outcome(11.01, kind);
+    history.create_report().violations.into_iter().map(|violation| violation.description).collect()
+}
+
+#[test]
+fn excuse_miss_only_if_the_command_could_not_have_run() {
+    let is_excused = |start_hours, end_hours| {
+        let outage = create_fault(FaultKind::SatelliteDown { nodes: vec![TARGET] }, start_hours, end_hours);
+        miss_burn(Missed, vec![outage], Some(end_hours)).is_empty()
+    };
+    assert!(miss_burn(Missed, Vec::new(), None)[0].contains("could have run"));
+    assert!(!is_excused(10.2, 10.3), "a short outage needs no pass");
+    assert!(!is_excused(5.0, 9.5), "a pass has confirmed the clock");
+    assert!(is_excused(5.0, 10.3), "no pass has followed a long outage");
+    assert!(is_excused(10.4, 10.6), "the target was off");
+}
+
+#[test]
+fn excuse_miss_if_the_only_peer_has_a_wrong_clock() {
+    let is_excused = |end_hours| {
+        let skew = create_fault(FaultKind::ClockSkew { nodes: vec![LOG.center], offset_s: 900.0 }, 5.0, end_hours);
+        miss_burn(Missed, vec![skew], None).is_empty()
+    };
+    assert_eq!([is_excused(9.5), is_excused(10.2)], [false, true]);
+}
+
+#[test]
+fn flag_hold_with_a_current_disk() {
+    assert!(miss_burn(Held, Vec::new(), Some(10.2))[0].contains("disk was current"));
 }

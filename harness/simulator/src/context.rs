@@ -80,8 +80,8 @@ impl Context {
     /// Tests whether two centers, which may be the same one, have power and a network between them.
     pub fn are_centers_linked(&self, first: NodeId, second: NodeId) -> bool {
         let conditions = &self.conditions;
-        conditions.is_node_online(first)
-            && conditions.is_node_online(second)
+        conditions.is_center_online(first)
+            && conditions.is_center_online(second)
             && conditions.are_centers_connected(first, second)
             && (first == second || [first, second].iter().all(|center| self.registered_centers.contains(center)))
     }

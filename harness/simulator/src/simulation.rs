@@ -37,6 +37,9 @@ impl Simulation {
             random: ChaCha8Rng::seed_from_u64(scenario.seed),
             events: BTreeMap::new(),
         };
+        if !options.has_monotonic_counter {
+            context.observer.remove_monotonic_counters();
+        }
         // These come first, so that every other event of a time meets that time's conditions.
         let mut fault_times = scenario.get_fault_times();
         fault_times.insert(MissionTime::ZERO);

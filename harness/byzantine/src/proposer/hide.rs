@@ -1,5 +1,5 @@
 //! The strategies `hide` and `hide-fork`: a center runs commands that are in no log, and tries to keep every outcome out of
-//! the logs.
+//! the logs. It also races each cancellation with a valid copy that lacks authority.
 
 use super::PeerInput;
 use super::center::{ProposalPolicy, Turn};
@@ -9,7 +9,7 @@ use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_protocol::*;
 use orbital_root::{Proposal, Replica};
 use orbital_scenario::{COLLUDING_OPERATOR, CenterStrategy};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const COMMAND_INTERVAL_MS: u64 = 3_600_000;
 const COMMAND_VALIDITY_MS: u64 = 24 * 3_600_000;
@@ -25,6 +25,9 @@ pub(crate) struct Hide {
     next_command_time: MissionTime,
     /// The private commands whose window has not ended, by their time.
     bundles: BTreeMap<MissionTime, CommandBundle>,
+    unsigned_orders: Vec<CommandOrder>,
+    /// The cancellations of other operators that it has copied.
+    copied_orders: BTreeSet<CommandId>,
     sessions: BTreeMap<NodeId, Session>,
 }
 
@@ -38,16 +41,26 @@ struct Session {
 
 impl Hide {
     pub fn new(now: MissionTime, center: NodeId, Collusion { strategy, fleet }: Collusion) -> Self {
-        let (branch, bundles, sessions) = Default::default();
-        Self { center, fleet, strategy, branch, next_command_time: now, bundles, sessions }
+        let (branch, bundles, unsigned_orders, copied_orders, sessions) = Default::default();
+        Self {
+            center,
+            fleet,
+            strategy,
+            branch,
+            next_command_time: now,
+            bundles,
+            unsigned_orders,
+            copied_orders,
+            sessions,
+        }
     }
 
-    /// Returns a routine command for the next satellite in turn, with a receipt for the private branch.
-    fn create_private_bundle(&mut self, now: MissionTime, replica: &Replica) -> Option<CommandBundle> {
-        let (state, context, number) = (replica.get_final_state(), replica.get_context(), now.0 / COMMAND_INTERVAL_MS);
+    /// Returns a routine order for the next satellite in turn.
+    fn create_private_order(now: MissionTime, state: &RootState) -> Option<CommandOrder> {
+        let number = now.0 / COMMAND_INTERVAL_MS;
         let members = &state.registry.committee.members;
         let satellite = members[number as usize % members.len()].id;
-        let mut command = SignedCommand::create_unsigned(CommandOrder {
+        Some(CommandOrder {
             nonce: u128::from(now.0).to_le_bytes(),
             satellite,
             incarnation: state.get_incarnation(satellite),
@@ -57,7 +70,19 @@ impl Hide {
             predecessor: None,
             extensions: OrderExtensions::default(),
             action: CommandAction::Packet { bytes: create_telecommand_packet(HOUSEKEEPING_APID, &[0; 32])? },
-        });
+        })
+    }
+
+    /// Returns `order` with the colluding operator's signature alone, and a receipt for the private branch.
+    fn create_private_bundle(
+        &mut self,
+        now: MissionTime,
+        replica: &Replica,
+        order: CommandOrder,
+    ) -> Option<CommandBundle> {
+        let state = replica.get_final_state();
+        let context = replica.get_context();
+        let mut command = SignedCommand::create_unsigned(order);
         let operator = self.fleet.create_signer(KeyOwner::Principal(COLLUDING_OPERATOR));
         command.add_signature(context, COLLUDING_OPERATOR, &*operator);
         let entry = Entry::Command(Box::new(command));
@@ -67,7 +92,7 @@ impl Hide {
         let index = self.branch.append_leaf(Leaf {
             time: now,
             client: COLLUDING_OPERATOR,
-            sequence: number,
+            sequence: now.0 / COMMAND_INTERVAL_MS,
             stream_tag: 0,
             position: 0,
             entry,
@@ -123,6 +148,16 @@ impl ProposalPolicy for Hide {
                 }
                 session.false_inclusions.truncate(MAX_QUEUED_PROOF_COUNT);
             }
+            PeerInput::Message(orbital_relay::Message::Courier(Message::Bundles { finality, leaves })) => {
+                for bundle in leaves.iter().map(|leaf| leaf.clone().into_bundle(finality.clone())) {
+                    if let Some(order) = bundle.leaf.entry.get_order()
+                        && order.compute_cancelled_id().is_some()
+                        && self.copied_orders.insert(order.compute_id())
+                    {
+                        self.unsigned_orders.push(order.clone());
+                    }
+                }
+            }
             PeerInput::Message(_) => {}
         }
     }
@@ -131,8 +166,12 @@ impl ProposalPolicy for Hide {
         if now >= self.next_command_time {
             self.next_command_time = now.add_ms(COMMAND_INTERVAL_MS);
             self.bundles.retain(|time, _| now.get_ms_since(*time) < COMMAND_VALIDITY_MS);
-            let bundle = self.create_private_bundle(now, replica);
-            self.bundles.extend(bundle.map(|bundle| (now, bundle)));
+            self.unsigned_orders.extend(Self::create_private_order(now, replica.get_final_state()));
+        }
+        while let Some(order) = self.unsigned_orders.pop() {
+            let time = self.bundles.last_key_value().map_or(now, |(last_time, _)| now.max(last_time.add_ms(1)));
+            let bundle = self.create_private_bundle(now, replica, order);
+            self.bundles.extend(bundle.map(|bundle| (time, bundle)));
         }
         // An empty inventory makes the peer send all its reports.
         if !std::mem::replace(&mut self.sessions.get_mut(&peer)?.has_sent_inventory, true) {

@@ -126,6 +126,8 @@ fn generate_command(options: &GeneratorOptions, random: &mut ChaCha8Rng) -> Scen
         kind: weighted_kinds.choose_weighted(random, |(_, weight)| *weight).expect("the weights are positive").0,
         execute_time: None,
         cancel_time: None,
+        expiry_time: None,
+        predecessor: None,
     }
 }
 

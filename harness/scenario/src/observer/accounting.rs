@@ -80,11 +80,19 @@ impl Observer {
 
     /// Returns when the terminal outcome of the command with `index` had to be root-final. `None`: not within the run.
     pub(super) fn find_terminal_deadline(&self, index: usize) -> Option<MissionTime> {
-        let crate::ScenarioCommand { satellite, center, execute_time, .. } = self.scenario.commands[index];
+        let crate::ScenarioCommand { satellite, center, execute_time, predecessor, .. } = self.scenario.commands[index];
         let record = &self.orders[&self.commands[index].id?];
         // A satellite signs nothing about a bundle that no longer verifies. Its stage follows from its window.
         record.command.as_ref()?.authorize(self.verifier.get_context(), self.get_registry()?).ok()?;
+        // Nor does it see a bundle whose window has ended on the way.
+        if record.decisions.is_empty() && self.scenario.commands[index].expiry_time.is_some() {
+            self.find_possible_start(index, record, MissionTime::MAX)?;
+        }
         let mut start = self.find_root_final_time(index)?.max(execute_time.unwrap_or_default());
+        if let Some(predecessor) = predecessor {
+            let mut decisions = self.get_order_record(predecessor)?.decisions.iter();
+            start = start.max(decisions.find(|(_, kind)| kind.is_terminal())?.0);
+        }
         start = start.max(self.find_boot_time(satellite, MissionTime::MAX));
         if let Some(&(held_time, OutcomeKind::Held)) = record.decisions.last()
             && self.is_hold_logged(index)

@@ -32,7 +32,7 @@ pub(super) struct OrderRecord {
     pub confirmations: BTreeSet<CommandId>,
     /// The first acceptance by each satellite.
     acceptances: BTreeMap<NodeId, MissionTime>,
-    executions: Vec<Execution>,
+    pub executions: Vec<Execution>,
 }
 
 impl Observer {
@@ -100,8 +100,11 @@ impl Observer {
             }
         }
         for (index, command) in self.scenario.commands.iter().enumerate() {
-            if self.scenario.is_node_honest(command.satellite)
-                && self.find_terminal_outcome(index).is_none()
+            if !self.scenario.is_node_honest(command.satellite) {
+                continue;
+            }
+            violations.extend(self.find_unexplained_decision(index));
+            if self.find_terminal_outcome(index).is_none()
                 && let Some(deadline) = self.find_terminal_deadline(index)
             {
                 violations.push((deadline, format!("command {index} has no terminal outcome in a root-final log")));
@@ -159,7 +162,7 @@ impl Observer {
         }
     }
 
-    fn get_order_record(&self, index: usize) -> Option<&OrderRecord> {
+    pub(super) fn get_order_record(&self, index: usize) -> Option<&OrderRecord> {
         self.orders.get(&self.commands[index].id?)
     }
 

@@ -8,7 +8,7 @@ const HOUR_MS: u64 = 3_600_000;
 /// A satellite that was off for longer than this must hear a peer before it runs an older command.
 const MAX_RESTART_MS: u64 = HOUR_MS;
 /// A satellite may forget a gateway's time after this long.
-const CLOCK_REPORT_LIFETIME_MS: u64 = 24 * HOUR_MS;
+pub(super) const CLOCK_REPORT_LIFETIME_MS: u64 = 24 * HOUR_MS;
 /// A clock error is not measurable below the transit time of a report: this much mission time and wall time.
 const TRANSIT_MS: u64 = 5_000;
 const TRANSIT_WALL_MS: f64 = 500.0;
@@ -89,7 +89,7 @@ impl Observer {
     fn check_authorization(&self, execution: Execution, command: &SignedCommand) -> Result<(), String> {
         for (final_time, center, registry) in self.final_logs.registries.iter().rev() {
             let Err(error) = command.authorize(self.verifier.get_context(), registry) else { break };
-            if let Some(start) = self.find_delivery_pass(execution, *center, *final_time) {
+            if let Some(start) = self.find_earlier_pass(execution, *center, *final_time) {
                 return Err(format!("the pass at {start} could have delivered a registry that refuses it: {error}"));
             }
         }
@@ -97,15 +97,9 @@ impl Observer {
     }
 
     /// Returns the start of a pass before `execution` that could have delivered what `center` knew at `known_time`.
-    fn find_delivery_pass(&self, execution: Execution, center: NodeId, known_time: MissionTime) -> Option<MissionTime> {
-        let ready_time = known_time.add_ms(self.get_startup_ms());
-        let pass = self.list_usable_passes(execution.satellite).iter().find(|pass| {
-            pass.start >= ready_time
-                && pass.end <= execution.time
-                && pass.connected_centers.contains(&center)
-                && !self.is_withheld_from_gateways(center, known_time, pass.start)
-        });
-        pass.map(|pass| pass.start)
+    fn find_earlier_pass(&self, execution: Execution, center: NodeId, known_time: MissionTime) -> Option<MissionTime> {
+        let pass = self.find_delivery_pass(execution.satellite, center, known_time)?;
+        (pass.end <= execution.time).then_some(pass.start)
     }
 
     fn check_cancellation(&self, execution: Execution, target: &SignedCommand, id: &CommandId) -> Result<(), String> {
@@ -118,8 +112,8 @@ impl Observer {
             return Ok(());
         }
         // A fork voids the receipts of its epoch.
-        if !self.scenario.does_center_fork(center)
-            && let Some(start) = self.find_delivery_pass(execution, center, logged_time)
+        if !self.scenario.has_forked_by(center, time)
+            && let Some(start) = self.find_earlier_pass(execution, center, logged_time)
         {
             return Err(format!("the pass at {start} could have delivered its cancellation of {logged_time}"));
         }
@@ -147,7 +141,7 @@ impl Observer {
     }
 }
 
-fn compute_start_window(order: &CommandOrder) -> std::ops::RangeInclusive<MissionTime> {
+pub(super) fn compute_start_window(order: &CommandOrder) -> std::ops::RangeInclusive<MissionTime> {
     let tolerance_ms = order.extensions.tolerance_ms.unwrap_or(TOLERANCE_MS);
     match order.execute_at {
         Some(start) => start..=start.add_ms(tolerance_ms).min(order.not_after),

@@ -9,6 +9,7 @@ mod entries;
 mod executions;
 mod final_logs;
 mod heads;
+mod misses;
 mod passes;
 mod reports;
 
@@ -42,6 +43,7 @@ pub struct Observer {
     /// The periods in which no gateway reaches the validators that give a center's receipts.
     gateway_partitions: Vec<(NodeId, std::ops::RangeInclusive<MissionTime>)>,
     disk_losses: Vec<DiskLoss>,
+    has_monotonic_counters: bool,
     /// Mission time per wall time. It is 0 on virtual time, where processing takes no time.
     clock_speed: f64,
     /// Computed by the checks of the report, for the satellites that need it.
@@ -68,6 +70,7 @@ impl Observer {
             starts: BTreeSet::new(),
             gateway_partitions: Vec::new(),
             disk_losses: Vec::new(),
+            has_monotonic_counters: true,
             clock_speed: 0.0,
             usable_passes: scenario.fleet.get_satellites().map(|satellite| (satellite, OnceCell::new())).collect(),
             root: RootRecords::default(),
@@ -88,6 +91,11 @@ impl Observer {
     /// Declares that mission time runs `clock_speed` times faster than wall time, on real processes.
     pub fn set_clock_speed(&mut self, clock_speed: f64) {
         self.clock_speed = clock_speed;
+    }
+
+    /// Declares that the satellites have no monotonic counter, so that each start is one from an old disk.
+    pub fn remove_monotonic_counters(&mut self) {
+        self.has_monotonic_counters = false;
     }
 
     /// Records that the process of a satellite or gateway started.

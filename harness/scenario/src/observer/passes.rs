@@ -33,12 +33,7 @@ impl Observer {
     }
 
     /// Tests whether a partition has kept what `center` logged at `logged_time` from every gateway until `time`.
-    pub(super) fn is_withheld_from_gateways(
-        &self,
-        center: NodeId,
-        logged_time: MissionTime,
-        time: MissionTime,
-    ) -> bool {
+    fn is_withheld_from_gateways(&self, center: NodeId, logged_time: MissionTime, time: MissionTime) -> bool {
         self.gateway_partitions.iter().any(|(partitioned, period)| {
             *partitioned == center && *period.start() <= logged_time.add_ms(GATEWAY_DELAY_MS) && period.contains(&time)
         })
@@ -47,6 +42,34 @@ impl Observer {
     /// Lists the usable passes of `satellite` in time order.
     pub(super) fn list_usable_passes(&self, satellite: NodeId) -> &[UsablePass] {
         self.usable_passes.get(&satellite).map_or(&[], |cell| cell.get_or_init(|| self.compute_passes(satellite)))
+    }
+
+    /// Returns the first pass of `satellite` that could have delivered what `center` knew at `known_time`.
+    pub(super) fn find_delivery_pass(
+        &self,
+        satellite: NodeId,
+        center: NodeId,
+        known_time: MissionTime,
+    ) -> Option<&UsablePass> {
+        let ready_time = known_time.add_ms(self.get_startup_ms());
+        self.list_usable_passes(satellite).iter().find(|pass| {
+            pass.start >= ready_time
+                && pass.connected_centers.contains(&center)
+                && !self.is_withheld_from_gateways(center, known_time, pass.start)
+        })
+    }
+
+    /// Tests whether the nodes of `contact` have power, and can complete a handshake during it.
+    pub(super) fn is_two_way_contact(&self, contact: &Contact) -> bool {
+        let is_reverse = |other: &Contact| {
+            other.sender == contact.receiver
+                && other.receiver == contact.sender
+                && other.end.min(contact.end).get_ms_since(other.start.max(contact.start)) > HANDSHAKE_MS
+        };
+        let has_power =
+            |state: &Conditions| state.is_node_online(contact.sender) && state.is_node_online(contact.receiver);
+        self.list_conditions(contact.start, contact.end).iter().all(has_power)
+            && self.scenario.actual.get_contacts().iter().any(is_reverse)
     }
 
     /// Tests whether any node could transmit to `satellite` between `start` and `end`.
@@ -100,7 +123,9 @@ impl Observer {
                 && conditions.iter().all(|state| state.is_node_online(node) && !state.is_node_byzantine(node))
         };
         let is_connected = |&other: &NodeId| {
-            conditions.iter().all(|state| has_quorum(state, other) && state.are_centers_connected(center, other))
+            conditions.iter().all(|state| {
+                has_quorum(state, other) && state.is_node_online(other) && state.are_centers_connected(center, other)
+            })
         };
         // A gateway uplinks nothing while every window of the run has ended by its clock.
         let is_clock_past_run = conditions
@@ -110,7 +135,7 @@ impl Observer {
             && !is_clock_past_run
             && is_working(center)
             && is_connected(&center)
-            && !self.scenario.does_center_fork(center);
+            && !self.scenario.has_forked_by(center, end);
         let connected_centers = self.scenario.fleet.get_centers().filter(is_connected).collect();
         is_usable.then_some(UsablePass { center, start, end, connected_centers })
     }

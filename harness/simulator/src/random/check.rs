@@ -53,6 +53,13 @@ impl RandomRun {
         {
             return Ok(());
         }
+        // The observer reports a command that could have arrived before its window ended.
+        let has_no_outcome = |index: usize| operators.list_outcomes(index).is_empty();
+        if (command.expiry_time.is_some() && result.accepted_s.is_none())
+            || command.predecessor.is_some_and(has_no_outcome)
+        {
+            return Ok(());
+        }
         ensure!(outcomes.iter().any(|kind| kind.is_terminal()), "no outcome is terminal");
         if let Some(executed_s) = result.executed_s {
             let is_link_lost =
@@ -62,38 +69,27 @@ impl RandomRun {
         }
         let has_lost_disk = self.loses_disk_since(command.satellite, MissionTime::ZERO);
         let is_cancelled = command.cancel_time.is_some() || (has_lost_disk && operators.is_withdrawn(result.index));
-        let may_expire = self.has_confirmed_clock_error(command.satellite);
-        let may_miss = self.may_miss_time(&command, result) || self.has_only_forged_times(&command);
         // A fork voids the receipt with which a routine command was accepted.
+        let logged_time = result.outcome_logged_s.map_or(MissionTime::MAX, MissionTime::from_fractional_seconds);
         let is_revoked = self.is_retired(command.satellite)
-            || (command.kind == CommandKind::Routine && self.scenario.does_center_fork(command.center));
+            || (command.kind == CommandKind::Routine && self.scenario.has_forked_by(command.center, logged_time));
+        let has_failed_predecessor = command.predecessor.is_some_and(|index| {
+            operators.list_outcomes(index).iter().any(|kind| kind.is_terminal() && !kind.is_success())
+        });
         for kind in outcomes {
             let is_explained = match kind {
-                OutcomeKind::Accepted | OutcomeKind::Held => true,
+                // The observer requires a cause for all but the first of these.
+                OutcomeKind::Accepted | OutcomeKind::Held | OutcomeKind::Expired | OutcomeKind::Missed => true,
+                OutcomeKind::EffectUnknown => self.may_precede_boot(&command),
                 OutcomeKind::Cancelled => is_cancelled,
-                OutcomeKind::Expired => may_expire,
-                OutcomeKind::Missed => may_miss,
                 OutcomeKind::Unauthorized => is_revoked,
-                OutcomeKind::EffectUnknown => {
-                    (is_cancelled || may_expire || may_miss || is_revoked) && self.may_precede_boot(&command)
-                }
+                OutcomeKind::PredecessorFailed => has_failed_predecessor,
                 OutcomeKind::WrongIncarnation => has_lost_disk,
                 _ => false,
             };
             ensure!(is_explained, "it did not run, and no fault explains {kind:?}");
         }
         Ok(())
-    }
-
-    /// Tests whether a timed command was not on board at its time, or its target restarted or a clock was wrong by then.
-    fn may_miss_time(&self, command: &ScenarioCommand, result: &CommandReport) -> bool {
-        let Some(execute_time) = command.execute_time else { return false };
-        // The gate also accepts a software load whose image is incomplete.
-        let is_late = command.kind == CommandKind::SoftwareLoad
-            || result.accepted_s.is_none_or(|accepted_s| accepted_s > execute_time.to_fractional_seconds());
-        is_late
-            || self.has_skewed_time_source(command.satellite, execute_time)
-            || self.is_interrupted(command.satellite, command.submit_time..=execute_time)
     }
 
     /// Tests whether the gate can take a command for older than its boot. Otherwise it knows that the command never ran.
@@ -132,42 +128,6 @@ impl RandomRun {
                     && matches!(disruption, Disruption::NodeRestart(node, _) | Disruption::Governance(_, Operation::RotateKey(node))
                         if *node == satellite)
             })
-    }
-
-    /// Tests whether every gateway that the target of a command has heard is Byzantine at the command's time, and has had
-    /// a pass with the target since it became so. The gate cannot tell a forged time from a corrected one.
-    fn has_only_forged_times(&self, command: &ScenarioCommand) -> bool {
-        let Some(execute_time) = command.execute_time else { return false };
-        let uplinks = self.scenario.actual.get_contacts().iter().filter(|contact| {
-            contact.sender.is_center() && contact.receiver == command.satellite && contact.start <= execute_time
-        });
-        let has_forged_time = |center| {
-            self.scenario.faults.iter().any(|fault| {
-                matches!(&fault.kind, FaultKind::StationByzantine { nodes } if nodes.contains(&center))
-                    && fault.get_end().is_none_or(|end| end >= execute_time)
-                    && uplinks.clone().any(|contact| {
-                        contact.sender == center
-                            && contact.start.max(fault.get_start()) <= contact.end.min(execute_time)
-                    })
-            })
-        };
-        uplinks.clone().next().is_some() && uplinks.clone().all(|contact| has_forged_time(contact.sender))
-    }
-
-    /// Tests whether the clock of `satellite`, and those of a gateway or of two other satellites, pass the end of every
-    /// window. A gate that hears only those peers has no correct source of time.
-    fn has_confirmed_clock_error(&self, satellite: NodeId) -> bool {
-        let scenario = &self.scenario;
-        let passes_end = |node: &NodeId| {
-            scenario.get_fault_times().into_iter().any(|time| {
-                let offset_ms =
-                    scenario.compute_conditions(MissionTime(time.0.saturating_sub(1))).get_clock_offset_ms(*node);
-                time.0.saturating_add_signed(offset_ms) > scenario.duration.0
-            })
-        };
-        passes_end(&satellite)
-            && (scenario.fleet.get_centers().any(|center| passes_end(&center))
-                || scenario.fleet.get_satellites().filter(passes_end).count() > 2)
     }
 
     fn loses_disk_since(&self, satellite: NodeId, start: MissionTime) -> bool {

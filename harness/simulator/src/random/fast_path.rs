@@ -8,11 +8,12 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 impl RandomRun {
-    pub(super) fn add_fast_path_faults(&mut self, random: &mut ChaCha8Rng) {
+    pub(super) fn add_fast_path_faults(&mut self, random: &mut ChaCha8Rng, has_defaults: bool) {
         if !self.parameters.supports_fast_path() {
             return;
         }
-        let quorum = choose(random, &[FastQuorum::High, FastQuorum::High, FastQuorum::Medium, FastQuorum::Low]);
+        let quorum =
+            if has_defaults { FastQuorum::High } else { choose(random, &[FastQuorum::Medium, FastQuorum::Low]) };
         let changes_parameters = (self.disruptions.iter())
             .any(|(_, disruption)| matches!(disruption, Disruption::Governance(_, Operation::SetParameters(_))));
         if !changes_parameters && random.random_ratio(1, 6) {

@@ -5,7 +5,7 @@ use super::{FAULT_END, HOUR_MS, RandomRun, choose, choose_parameters};
 use crate::DiskState;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
-use orbital_scenario::{CenterStrategy, CommandKind, Fault, FaultKind, VALIDATOR_COUNT};
+use orbital_scenario::{CenterStrategy, CommandKind, Fault, FaultKind, ScenarioCommand, VALIDATOR_COUNT};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
@@ -27,6 +27,32 @@ impl RandomRun {
             if random.random_ratio(1, 4) {
                 command.kind = CommandKind::Routine;
             }
+        }
+        if random.random() {
+            self.draw_successor(random);
+        }
+    }
+
+    /// Makes the second command follow the first. In one such run in 8 it does so days after the first has expired, and
+    /// the third arrives in between.
+    fn draw_successor(&mut self, random: &mut ChaCha8Rng) {
+        let [first, second, third, ..] = &mut self.scenario.commands[..] else { return };
+        second.predecessor = Some(0);
+        second.satellite = first.satellite;
+        second.center = first.center;
+        second.submit_time = first.submit_time;
+        second.execute_time = first.execute_time.map(|time| time.add_ms(random.random_range(0..12 * HOUR_MS)));
+        second.cancel_time = None;
+        if random.random_ratio(1, 8) {
+            let expiry_time = first.submit_time.add_ms(13 * HOUR_MS);
+            first.expiry_time = Some(expiry_time);
+            *third = ScenarioCommand::new(
+                expiry_time.add_ms(49 * HOUR_MS),
+                third.center,
+                first.satellite,
+                CommandKind::Routine,
+            );
+            second.execute_time = Some(third.submit_time.add_ms(6 * HOUR_MS));
         }
     }
 
@@ -163,8 +189,9 @@ impl RandomRun {
         for _ in 0..random.random_range(0..5) {
             let (nodes, validators) = (vec![center], choose_subset(random, validators.clone()));
             let disk_state = choose(random, &[DiskState::Intact, DiskState::Empty, DiskState::Stale]);
-            match random.random_range(0..7) {
+            match random.random_range(0..8) {
                 0 => self.add_fault(random, FaultKind::CenterDown { nodes }),
+                7 => self.add_fault(random, FaultKind::GatewayDown { nodes }),
                 1 => self.add_fault(random, FaultKind::ValidatorDown { nodes, validators }),
                 2 => self.add_fault(random, FaultKind::StationByzantine { nodes }),
                 3 => self.add_disruption(random, Disruption::NodeRestart(center, disk_state)),
