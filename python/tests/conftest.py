@@ -66,11 +66,13 @@ class Deployment:
 
     def apply_operation(self, *action):
         path = f"operation-{secrets.token_hex(4)}.json"
-        self.run_orbital("governance", "draft", path, *action)
+        self.run_orbital("governance", "draft", path, "--void-commands", *action)
         for number in (1, 2):
             key = f"cluster/governance/governor-{number}.key"
-            self.run_orbital("governance", "sign", path, "--key", key, "--genesis", "cluster/genesis.json")
-        self.run_orbital("governance", "submit", path, "--wait")
+            self.run_orbital(
+                "governance", "sign", path, "--void-commands", "--key", key, "--genesis", "cluster/genesis.json"
+            )
+        self.run_orbital("governance", "submit", path, "--void-commands", "--wait")
 
     def replace_validators(self, center=CENTER):
         """Start a new epoch with the same keys."""

@@ -139,13 +139,15 @@ impl TestFleet {
 
     pub fn apply_operation(&self, file: &str, actions: &[&str]) {
         for action in actions {
-            self.run_orbital(&format!("governance draft {file} --center 1002 {action}"));
+            self.run_orbital(&format!("governance draft {file} --void-commands --center 1002 {action}"));
         }
         for number in 1..=2 {
             let key = format!("cluster/governance/governor-{number}.key");
-            self.run_orbital(&format!("governance sign {file} --key {key} --genesis cluster/genesis.json"));
+            self.run_orbital(&format!(
+                "governance sign {file} --void-commands --key {key} --genesis cluster/genesis.json"
+            ));
         }
-        self.run_orbital(&format!("governance submit {file} --center 1002 --wait"));
+        self.run_orbital(&format!("governance submit {file} --void-commands --center 1002 --wait"));
     }
 
     pub fn start_center(&mut self, center: NodeId) {
