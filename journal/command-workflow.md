@@ -52,3 +52,7 @@ and both modes of a scenario log the same orders.
 
 Wrong guesses: the first history audit was due near the end of the run, but most seeds finish after a quarter of it, so none ran. Counting the audits in
 the log showed that. The first history check then failed on executed cancellations, which never reach the flight software.
+
+In about 150 seeds, 6,348 orders went through the client's calls and 217 were plain entries. The auditor read 7,603 reports and 157 history proofs, 66 of
+them complete. Only 13 attempts met an orphaned burn. A scripted fork did not catch the mutant that replays one: its log is closed until the validators are
+replaced, and the lookup then no longer finds the burn. A seed did.

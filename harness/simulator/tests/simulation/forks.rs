@@ -167,10 +167,15 @@ fn never_fork_with_two_faulty_validators() {
 
 #[test]
 fn refuse_forbidden_approvals_and_report_what_ran() {
-    // The forbidden burns beside these commands are overdue, orphaned, and a step of a campaign.
-    let commands = [OTHER_COMMANDS[0], (FORK_HOURS + 0.01, CENTER, 3), OTHER_COMMANDS[1]];
+    // The forbidden burn beside command 0 is overdue, that beside 2 is a campaign's step, and that beside 4 is orphaned.
+    let commands = [OTHER_COMMANDS.repeat(2), vec![(FORK_HOURS + 0.01, CENTER, 3)]].concat();
+    let mut scenario = create_fork_scenario(3, Some(12.0), &commands);
+    scenario.commands[0].execute_time = Some(convert_hours(10.0));
+    // An approved burn would be anchored at once, and the forbidden one with it.
+    scenario.commands[4].kind = CommandKind::Routine;
     let mut options = SimulationOptions { has_command_reviews: true, ..SimulationOptions::default() };
-    options.fork.gateways[Branch::Second as usize] = Some(Vec::new());
-    let report = Simulation::new(&create_fork_scenario(3, Some(12.0), &commands), &options).finish_without_violation();
-    assert_eq!(list_statuses(&report), [CommandStatus::Executed, CommandStatus::Orphaned, CommandStatus::Executed]);
+    options.fork.partition_ms = Some(120_000);
+    let report = Simulation::new(&scenario, &options).finish_without_violation();
+    assert_eq!(list_statuses(&report)[..4], [CommandStatus::Executed; 4]);
+    assert_eq!(report.commands[4].root_final_s, None);
 }
