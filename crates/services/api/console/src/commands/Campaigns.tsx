@@ -15,7 +15,7 @@ import { Panel, useLastError } from "../ui/Panel";
 import { Status } from "../ui/Status";
 import { Time } from "../ui/Time";
 import { CampaignTable } from "./CampaignTable";
-import { CommandLink, formatSigners, STAGES, UnreadCentersAlert } from "./labels";
+import { CommandLink, formatSigners, STAGE_SEVERITIES, UnreadCentersAlert } from "./labels";
 
 const PAGE_SIZE = 5;
 
@@ -49,7 +49,7 @@ export function CampaignList(): VNode | null {
 const StageCounts = ({ campaign }: { campaign: Campaign | CampaignSummary }): VNode => (
   <span class="controls">
     {Object.entries(campaign.stage_counts).map(([stage, count]) => (
-      <Status key={stage} severity={STAGES[stage]?.[0] ?? "bad"} text={`${count} ${stage}`} />
+      <Status key={stage} severity={STAGE_SEVERITIES[stage] ?? "bad"} text={`${count} ${stage}`} />
     ))}
     {campaign.cancellation_request_count > 0 && (
       <strong class="bad">cancellation requested for {campaign.cancellation_request_count}</strong>

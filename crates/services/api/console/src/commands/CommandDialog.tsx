@@ -22,7 +22,6 @@ import {
   formatImageProgress,
   formatSigners,
   Stage,
-  STAGES,
   UnreadCentersAlert,
 } from "./labels";
 import { OrderView, useVerifiedOrder } from "./OrderView";
@@ -82,7 +81,7 @@ function CommandPanel({ id }: { id: string }): VNode {
       {command && (
         <>
           <p id="stage">
-            <Stage command={command} /> <span class="hint">{STAGES[command.stage]?.[1]}</span>
+            <Stage command={command} /> <span class="hint">{command.explanation.text}</span>
           </p>
           <CancellationAlert command={command} />
           <UnreadCentersAlert centers={command.unread_centers} />

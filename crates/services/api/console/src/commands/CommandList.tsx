@@ -11,7 +11,15 @@ import { formatCount } from "../ui/format";
 import { PageButtons } from "../ui/PageButtons";
 import { Panel, useDataAge } from "../ui/Panel";
 import { Time } from "../ui/Time";
-import { CommandLink, DecodedPacket, Forecast, formatSigners, Stage, STAGES, UnreadCentersAlert } from "./labels";
+import {
+  CommandLink,
+  DecodedPacket,
+  Forecast,
+  formatSigners,
+  Stage,
+  STAGE_SEVERITIES,
+  UnreadCentersAlert,
+} from "./labels";
 
 const PAGE_SIZE = 25;
 const COUNT_INTERVAL_MS = 4000;
@@ -72,7 +80,7 @@ export function CommandList(): VNode {
   const controls = (
     <div class="controls">
       {renderSelect("Class", "class", ["hazardous", "routine"])}
-      {renderSelect("Stage", "stage", [...Object.keys(STAGE_GROUPS), ...Object.keys(STAGES)])}
+      {renderSelect("Stage", "stage", [...Object.keys(STAGE_GROUPS), ...Object.keys(STAGE_SEVERITIES)])}
       {renderSelect(
         "Satellite",
         "satellite",

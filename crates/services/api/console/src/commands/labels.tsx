@@ -8,30 +8,30 @@ import { formatCount } from "../ui/format";
 import { Status, type Severity } from "../ui/Status";
 import { Time } from "../ui/Time";
 
-export const STAGES: Record<string, [Severity, string]> = {
-  "awaiting-approval": ["pending", "It lacks the signature of a second person."],
-  "awaiting-root": ["pending", "It is approved, and waits for the satellites' votes."],
-  "awaiting-uplink": ["pending", "It waits for a pass."],
-  uplinked: ["pending", "A gateway claims to have sent it. The satellite has not answered."],
-  accepted: ["pending", "The satellite holds it until its time, predecessor or image arrives."],
-  held: ["bad", "The satellite has restarted and cannot tell whether it ran. Check telemetry, then confirm or cancel."],
-  executed: ["good", "The satellite has executed it."],
-  forwarded: ["good", "The satellite passed it to its command handler, which does not answer; check telemetry."],
-  withdrawn: ["neutral", "It was cancelled before its approval, and cannot be approved."],
-  cancelled: ["neutral", "The satellite has cancelled it. It never ran."],
-  "cancelled-too-late": ["bad", "The command that it cancels had already started."],
-  "window-ended": ["bad", "Its window ended without an outcome. If it could be sent, an outcome may still arrive."],
-  "outcome-unknown": ["bad", "Its outcome is overdue. It may have run; check telemetry."],
-  "effect-unknown": ["bad", "It will not run, but may have run before a restart; check telemetry."],
-  failed: ["bad", "Its execution started, and failed or was interrupted; check telemetry."],
-  missed: ["bad", "It could not start within its tolerance. It never ran."],
-  expired: ["bad", "Its window ended before it could start. It never ran."],
-  "predecessor-failed": ["bad", "Its predecessor was not executed. It never ran."],
-  unauthorized: ["bad", "The satellite found that its signers have no authority for it."],
-  "wrong-incarnation": ["bad", "The satellite has lost its state. It may have run before that; check telemetry."],
-  "wrong-boot": ["bad", "The satellite has restarted again. Confirm the held command again."],
-  contested: ["bad", "Its center has forked, and the root has not ruled."],
-  orphaned: ["bad", "It was logged on a branch that lost."],
+export const STAGE_SEVERITIES: Record<string, Severity> = {
+  "awaiting-approval": "pending",
+  "awaiting-root": "pending",
+  "awaiting-uplink": "pending",
+  uplinked: "pending",
+  accepted: "pending",
+  held: "bad",
+  executed: "good",
+  forwarded: "good",
+  withdrawn: "neutral",
+  cancelled: "neutral",
+  "cancelled-too-late": "bad",
+  "window-ended": "bad",
+  "outcome-unknown": "bad",
+  "effect-unknown": "bad",
+  failed: "bad",
+  missed: "bad",
+  expired: "bad",
+  "predecessor-failed": "bad",
+  unauthorized: "bad",
+  "wrong-incarnation": "bad",
+  "wrong-boot": "bad",
+  contested: "bad",
+  orphaned: "bad",
 };
 
 /** Every view shows a stage through this, so that none omits a request to cancel the command. */
@@ -42,7 +42,7 @@ export function Stage({ command }: { command: Command | CommandRequest }): VNode
   const request = "cancellation_request" in command && stage !== "withdrawn" && command.cancellation_request;
   return (
     <>
-      <Status severity={STAGES[stage]?.[0] ?? "bad"} text={text} />
+      <Status severity={STAGE_SEVERITIES[stage] ?? "bad"} text={text} />
       {request && <strong class="request bad">cancellation {request.is_authorized ? "under way" : "requested"}</strong>}
     </>
   );
