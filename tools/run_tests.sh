@@ -4,7 +4,11 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-cargo test --locked --workspace --no-fail-fast
+# Unlike `cargo test`, nextest runs the tests of all crates in parallel.
+export PATH=$PATH:$PWD/target/tools/bin
+command -v cargo-nextest >/dev/null || cargo install --locked --root target/tools cargo-nextest
+cargo nextest run --locked --workspace --status-level slow
+cargo test --locked --workspace --doc --quiet
 tools/set_up_python.sh
 # Each worker starts its own clusters and browsers. Below 4 cores, the tests run in one process.
 target/python/bin/pytest -q --numprocesses $(($(nproc) / 4)) --dist loadfile python/tests

@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 # A test target selects the same dependency features as `cargo test`.
-cargo build --locked --workspace --lib --test inspect
+cargo build --locked --workspace --lib --test integration
 ln -sf ../../target/debug/liborbital_python.so python/orbital_ledger/_native.abi3.so
 
 python3 -m venv target/python

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs a command against a temporary S3-compatible server on loopback: SeaweedFS, whose `weed` must be on PATH.
-#   tools/with_s3_server.sh cargo test --test ground archives
+#   tools/with_s3_server.sh cargo test --test integration archives
 set -euo pipefail
 
 directory=$(mktemp -d)

@@ -1,6 +1,6 @@
 //! A running fleet gains a center and a satellite under load, uses them and retires them, through the CLI alone.
 
-use crate::load::{ENTRIES_PER_SUBMISSION, Load};
+use super::load::{ENTRIES_PER_SUBMISSION, Load};
 use orbital_client::Client;
 use orbital_cluster::{ChildProcess, Cluster, ClusterOptions, TemporaryDirectory, create_cluster};
 use orbital_config::{ClientProfile, ConfigFile};

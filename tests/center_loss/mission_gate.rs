@@ -2,8 +2,8 @@
 //!
 //! `ORBITAL_TEST_PACKET_RATE` sets the packets per second.
 
-use crate::fleet::{TestFleet, TestServer, wait_until};
-use crate::{CENTER, LOG, lock_machine};
+use super::fleet::{TestFleet, TestServer, wait_until};
+use super::{CENTER, LOG, lock_machine};
 use base64::prelude::*;
 use orbital_client::Client;
 use orbital_cluster::ChildProcess;

@@ -1,6 +1,6 @@
 //! Commands by name, dry runs, UTC and `orbital campaign`.
 
-use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
+use super::{ALL_NODES, TestCluster, get_error, get_stdout};
 use serde_json::json;
 
 const DICTIONARY: &str = include_str!("../../docs/example-dictionary.xml");

@@ -1,6 +1,6 @@
 //! One operator floods signed commands: the index, and the memory of a validator and of `orbital serve`.
 
-use crate::{TestCluster, create_command, get_stdout};
+use super::{TestCluster, create_command, get_stdout};
 use orbital_client::Client;
 use orbital_config::{ClientProfile, ConfigFile, read_secret_keys};
 use orbital_fixtures::TestFleet;

@@ -1,6 +1,6 @@
 //! `orbital command`.
 
-use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
+use super::{ALL_NODES, TestCluster, get_error, get_stdout};
 use std::time::{Duration, Instant};
 
 #[test]

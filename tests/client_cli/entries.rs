@@ -1,6 +1,6 @@
 //! `orbital submit`, `get` and `log`.
 
-use crate::{ALL_NODES, TestCluster, create_command, get_error, get_stdout};
+use super::{ALL_NODES, TestCluster, create_command, get_error, get_stdout};
 use orbital_protocol::{Hash, create_telecommand_packet};
 use serde_json::Value;
 use std::fs::File;

@@ -1,6 +1,6 @@
 //! What `orbital command status` says while the ground lacks the satellite's last word.
 
-use crate::{ALL_NODES, TestCluster, get_stdout};
+use super::{ALL_NODES, TestCluster, get_stdout};
 use serde_json::Value;
 
 #[track_caller]

@@ -1,6 +1,6 @@
 //! A satellite that forwards commands over UDP. The test plays the command handler.
 
-use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
+use super::{ALL_NODES, TestCluster, get_error, get_stdout};
 use orbital_cluster::{Cluster, ProcessId};
 use orbital_protocol::{Hash, NodeId};
 use std::io::ErrorKind;

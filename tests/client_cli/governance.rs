@@ -1,6 +1,6 @@
 //! `orbital governance`.
 
-use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
+use super::{ALL_NODES, TestCluster, get_error, get_stdout};
 
 #[test]
 fn keep_the_operation_usable_after_signing_with_a_wrong_key() {

@@ -1,6 +1,6 @@
 //! `orbital command history`, and the history proofs of it and of `orbital audit`.
 
-use crate::{ALL_NODES, TestCluster, get_error, get_stdout};
+use super::{ALL_NODES, TestCluster, get_error, get_stdout};
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
 

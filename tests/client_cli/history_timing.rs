@@ -1,8 +1,8 @@
 //! Times the command history on real validators. The test signs the outcome chain in place of one satellite, because
 //! passes would take days to carry this many commands.
 
-use crate::history::{GENESIS, wait_until};
-use crate::{TestCluster, create_command, get_stdout};
+use super::history::{GENESIS, wait_until};
+use super::{TestCluster, create_command, get_stdout};
 use orbital_client::Client;
 use orbital_config::{ClientProfile, ConfigFile, read_secret_keys};
 use orbital_fixtures::TestFleet;

@@ -1,6 +1,6 @@
 //! `orbital mission-gate` through crashes of the gate.
 
-use crate::{TestCluster, create_command, get_stdout};
+use super::{TestCluster, create_command, get_stdout};
 use orbital_cluster::{ChildProcess, wait_until};
 use orbital_mission_gate::{Endpoint, GateConfig};
 use orbital_protocol::{BURN_APID, HOUSEKEEPING_APID, Hash, create_telecommand_packet};

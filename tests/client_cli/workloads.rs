@@ -1,6 +1,6 @@
 //! `orbital workload run`, and its check of the logs.
 
-use crate::{TestCluster, create_command, get_error, get_stdout};
+use super::{TestCluster, create_command, get_error, get_stdout};
 use orbital_cluster::{Cluster, wait_until};
 use orbital_protocol::{NodeId, ValidatorId};
 use orbital_workload::{LoadGenerator, ReplicaSelection, Workload, WorkloadReport, copy_directory};

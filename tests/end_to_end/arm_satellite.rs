@@ -1,7 +1,7 @@
 //! The satellite binary for 64-bit ARM Linux, under `qemu-user`, in a fleet of native processes.
 
-use crate::scenarios::finish_run;
-use crate::{create_scenario, lock_machine, start_testbed_with_executable};
+use super::scenarios::finish_run;
+use super::{create_scenario, lock_machine, start_testbed_with_executable};
 use std::os::unix::fs::PermissionsExt;
 
 /// Satellites 1 and 2 are emulated, so every quorum of 3 has a vote of one of them.

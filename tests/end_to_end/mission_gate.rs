@@ -1,6 +1,6 @@
 //! `orbital mission-gate` in front of a running cluster.
 
-use crate::{CENTERS, create_scenario, lock_machine, start_testbed};
+use super::{CENTERS, create_scenario, lock_machine, start_testbed};
 use orbital_client::{CommandStage, EntryLocation};
 use orbital_cluster::{ChildProcess, wait_until};
 use orbital_mission_gate::{Endpoint, GateConfig};

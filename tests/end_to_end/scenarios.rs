@@ -1,6 +1,6 @@
 //! Each fault kind, a governance run, and the `scenario run` command.
 
-use crate::{CENTERS, create_scenario, lock_machine, start_testbed};
+use super::{CENTERS, create_scenario, lock_machine, start_testbed};
 use orbital_cluster::{ProcessId, wait_until};
 use orbital_protocol::{EpochStatus, GovernanceAction, LogId, MissionTime, NodeId, RootSnapshot, ValidatorId};
 use orbital_scenario::{CommandStatus, Report};

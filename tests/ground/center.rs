@@ -1,6 +1,6 @@
 //! Seven validators, as processes on the real disk or as threads on simulated disks.
 
-use crate::connection::RawConnection;
+use super::connection::RawConnection;
 use orbital_client::{Client, Session, SessionOptions, ValidatorStatus};
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster};
 use orbital_config::{ConfigFile, ValidatorAddress, ValidatorConfig};

@@ -1,6 +1,6 @@
 //! A connection to one validator without the client's retries and failover, so that a test sees each answer.
 
-use crate::center::{TIMEOUT, wait_for_value};
+use super::center::{TIMEOUT, wait_for_value};
 use orbital_net::{
     Connection,
     ledger::{ClientMessage, CommittedRun, Refusal, Request, Response, ServerMessage, ValidatorStatus},

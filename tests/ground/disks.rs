@@ -1,6 +1,6 @@
 //! Validators on simulated disks: power loss, a failed fsync and a full disk.
 
-use crate::{center::*, load::*};
+use super::{center::*, load::*};
 use orbital_faulty_disk::FaultyDisk;
 use orbital_net::ledger::{ClientMessage, Refusal};
 use orbital_protocol::FleetSpec;

@@ -1,6 +1,6 @@
 //! Validators that follow root heads. The test plays the gateway and the satellites.
 
-use crate::{center::*, load::*};
+use super::{center::*, load::*};
 use orbital_client::{ClientError, EntryLocation};
 use orbital_cluster::ProcessId;
 use orbital_config::{ConfigFile, ValidatorConfig};

@@ -1,6 +1,6 @@
 //! Server-sent events of the HTTP API while the root orphans entries.
 
-use crate::{center::*, epochs::TestGateway};
+use super::{center::*, epochs::TestGateway};
 use orbital_api::{Server, ServerOptions};
 use orbital_config::{ClientProfile, ConfigFile};
 use orbital_protocol::*;

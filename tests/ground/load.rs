@@ -1,6 +1,6 @@
 //! Clients that submit numbered entries until they are stopped, and the check of the logs against their receipts.
 
-use crate::center::{CENTER, CLIENTS, LOG, NUMBERS, TIMEOUT, TestCenter, wait_until};
+use super::center::{CENTER, CLIENTS, LOG, NUMBERS, TIMEOUT, TestCenter, wait_until};
 use orbital_client::{EntryLocation, Submitter};
 use orbital_protocol::*;
 use std::{

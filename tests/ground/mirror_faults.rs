@@ -1,6 +1,6 @@
 //! Slow sources of a mirror, and the anchors of a center whose mirror is slow or dead.
 
-use crate::{center::*, maintenance::*, mirrors::*};
+use super::{center::*, maintenance::*, mirrors::*};
 use orbital_cluster::ProcessId;
 use orbital_net::{Connection, Endpoint, Service, bind_listener};
 use orbital_protocol::*;

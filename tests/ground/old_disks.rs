@@ -1,6 +1,6 @@
 //! All seven validators restart at once.
 
-use crate::{center::*, epochs::*, load::*, maintenance::*, mirrors::*};
+use super::{center::*, epochs::*, load::*, maintenance::*, mirrors::*};
 use orbital_net::ledger::{ClientMessage, Refusal};
 use orbital_protocol::*;
 use std::{fs, path::PathBuf, process::Command};

@@ -1,6 +1,6 @@
 //! Validator processes that are killed, paused, wiped, rolled back or started twice.
 
-use crate::{center::*, load::*};
+use super::{center::*, load::*};
 use orbital_client::EntryLocation;
 use orbital_config::{ConfigFile, ValidatorConfig};
 use orbital_net::ledger::{ClientMessage, Refusal, Request, Response};

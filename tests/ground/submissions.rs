@@ -1,6 +1,6 @@
 //! What one validator answers to repeated, conflicting, invalid and excessive submissions.
 
-use crate::center::*;
+use super::center::*;
 use futures::future::try_join_all;
 use orbital_net::ledger::{ClientMessage, Refusal};
 use orbital_protocol::*;
@@ -76,7 +76,7 @@ async fn refuse_excess_as_overloaded_and_still_admit_other_clients() {
     other.receive_commit().await.unwrap();
     let mut retrying = center.connect_client(CLIENTS[0], 1).await;
     let last_admitted = center.sign_submission(LOG, CLIENTS[0], admitted_count - 1, 4_000, 0);
-    crate::center::wait_until("the queue has drained", async || retrying.submit_signed(&last_admitted).await.is_ok())
+    super::center::wait_until("the queue has drained", async || retrying.submit_signed(&last_admitted).await.is_ok())
         .await;
     retrying.submit_signed(&center.sign_submission(LOG, CLIENTS[0], admitted_count, 4_000, 0)).await.unwrap();
 }
@@ -91,7 +91,7 @@ async fn log_equal_entries_of_two_submitters_with_one_key_separately() {
     let mut indexes = Vec::new();
     for _ in 0..3 {
         let [first, second] =
-            submitters.each_ref().map(|submitter| submitter.submit_entries(crate::load::create_digests(0)));
+            submitters.each_ref().map(|submitter| submitter.submit_entries(super::load::create_digests(0)));
         indexes.extend([first.await.unwrap().first_index, second.await.unwrap().first_index]);
     }
     indexes.sort();
@@ -110,7 +110,7 @@ async fn keep_order_of_each_pipeline_when_submitters_share_a_key() {
         // Pipelines of different lengths leave sequence numbers that only a later submission competes for.
         let pipelines = submitters.iter().enumerate().map(|(number, submitter)| {
             let submission_count = [1, 4, 12][(number + round) % 3];
-            try_join_all((0..submission_count).map(|_| submitter.submit_entries(crate::load::create_digests(0))))
+            try_join_all((0..submission_count).map(|_| submitter.submit_entries(super::load::create_digests(0))))
         });
         for acknowledgements in try_join_all(pipelines).await.unwrap() {
             let indexes: Vec<_> = acknowledgements.iter().map(|acknowledgement| acknowledgement.first_index).collect();

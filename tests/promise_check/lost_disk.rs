@@ -1,6 +1,6 @@
 //! Rewrites a correct run into one in which a satellite lost the record of an execution with its disk.
 
-use crate::corruptions::remove_entries;
+use super::corruptions::remove_entries;
 use orbital_promise_check::checker::{Observations, Rule, check_run};
 use orbital_promise_check::faults::DiskLoss;
 use orbital_promise_check::record::Event;

@@ -1,6 +1,6 @@
 //! Every node role starts on the data that the release left at a kill, and finishes the work that was in flight.
 
-use crate::data::ReleasedData;
+use super::data::ReleasedData;
 use orbital_cluster::{ChildProcess, PortReservation, wait_until};
 use orbital_config::{ClockConfig, ConfigFile, get_unix_time};
 use orbital_protocol::Hash;

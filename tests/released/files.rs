@@ -1,6 +1,6 @@
 //! Released proofs, stores and backups, without a running node.
 
-use crate::data::ReleasedData;
+use super::data::ReleasedData;
 
 const GENESIS: &str = "--genesis cluster/genesis.json";
 

@@ -1,6 +1,6 @@
 //! A backup to a server that behaves as S3 does under Object Lock and overload.
 
-use crate::data::ReleasedData;
+use super::data::ReleasedData;
 use axum::body::Bytes;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};

@@ -1,6 +1,6 @@
 //! One satellite alternates between the image of release 10e8ad4 and the current one. All other nodes are current.
 
-use crate::data::ReleasedData;
+use super::data::ReleasedData;
 use orbital_cluster::{ChildProcess, wait_until};
 use std::process::Command;
 use std::time::Duration;

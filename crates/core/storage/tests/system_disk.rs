@@ -41,7 +41,7 @@ fn trace_system_calls(test_name: &str, action: impl FnOnce(&Path)) -> Option<Vec
     let directory = temporary.path().canonicalize().unwrap();
     let mut command = Command::new("strace");
     command.args(["--follow-forks", "--decode-fds=path", "--successful-only", "--trace=/^(fsync|rename.*)$"]);
-    command.arg(std::env::current_exe().unwrap()).args(["--ignored", "--exact", test_name]);
+    command.arg(std::env::current_exe().unwrap()).args(["--ignored", "--exact", &format!("system_disk::{test_name}")]);
     let output = command.env(TRACED_DIRECTORY_VARIABLE, &directory).output().expect("strace is installed");
     let trace = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success(), "{trace}");

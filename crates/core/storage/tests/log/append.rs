@@ -1,4 +1,4 @@
-use crate::model::*;
+use super::model::*;
 use orbital_faulty_disk::FaultyDisk;
 use orbital_merkle::{RangeProof, prove_inclusion, verify_inclusion};
 use orbital_protocol::*;

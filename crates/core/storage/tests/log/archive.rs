@@ -1,6 +1,6 @@
-use crate::corruption::scrub_log;
-use crate::fork::{create_fork, fetch_branch};
-use crate::model::*;
+use super::corruption::scrub_log;
+use super::fork::{create_fork, fetch_branch};
+use super::model::*;
 use orbital_faulty_disk::FaultyDisk;
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;

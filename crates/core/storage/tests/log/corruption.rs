@@ -1,4 +1,4 @@
-use crate::model::*;
+use super::model::*;
 use orbital_faulty_disk::FaultyDisk;
 use orbital_fixtures::request_chunk;
 use orbital_merkle::{prove_inclusion, verify_inclusion};

@@ -1,4 +1,4 @@
-use crate::model::*;
+use super::model::*;
 use orbital_faulty_disk::FaultyDisk;
 use orbital_storage::{EntryLog, StorageError};
 use rand::RngExt;

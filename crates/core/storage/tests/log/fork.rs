@@ -1,4 +1,4 @@
-use crate::model::*;
+use super::model::*;
 use orbital_faulty_disk::FaultyDisk;
 use orbital_fixtures::{LogPeer, find_first_difference, request_chunk};
 use orbital_merkle::CompactRange;

@@ -1,0 +1,13 @@
+//! All integration tests of this crate, in one binary.
+
+mod batch_proofs;
+mod captures;
+mod extensions;
+mod fast_quorum;
+mod governance_queue;
+mod order;
+mod outcome_chain;
+mod registry_history;
+mod root_state;
+mod signatures;
+mod tokens;

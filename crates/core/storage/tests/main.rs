@@ -1,0 +1,7 @@
+//! All integration tests of this crate, in one binary.
+
+mod item_file;
+mod log;
+mod state_store;
+mod system_disk;
+mod wal;

@@ -1,0 +1,6 @@
+//! All integration tests of this crate, in one binary.
+
+mod formats;
+mod pass_list;
+mod plan_changes;
+mod topology;

@@ -1,0 +1,6 @@
+//! All integration tests of this crate, in one binary.
+
+mod command_rules;
+mod files;
+mod observer;
+mod operators;
