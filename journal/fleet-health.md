@@ -43,6 +43,7 @@ Median error at submission, from `forecast_error SCENARIO 2000000`, one run each
 | Before, as documented then | 2.1%, 0.1% | 8.8%, 1.6% | 16%, 0.1% |
 | Runs of misses; any message counts | 1.8%, 0.1% | 10.1%, 1.8% | 58%, 54% |
 | Only briefings count | not run | not run | 29%, 30% |
-| With unreliable satellites | not measured, 0.1% | not measured, 1.8% | not measured, 19% |
+| With unreliable satellites, and the rule for a station that hears again | 1.7%, 0.1% | 11%, 1.8% | 23%, 19% |
 
-The error of the arrival is either near zero or a whole pass, so its median jumps.
+The error of the arrival is either near zero or a whole pass, so its median jumps. `ten-byzantine` is still worse than before, and its
+late case covers only 56% of the root proofs. The suspected cause is the second test, which needs more passes to find a satellite unreliable; that was not measured.
