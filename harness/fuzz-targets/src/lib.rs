@@ -132,6 +132,7 @@ fn check_gateway_input(bytes: &[u8]) {
         ToGateway::Anchor(anchor) => state.apply_anchor(context, anchor).is_ok(),
         ToGateway::Evidence(evidence) => state.apply_evidence(context, evidence).is_ok(),
         ToGateway::Governance(governance) => state.apply_governance(context, governance).is_ok(),
+        ToGateway::Resolution(resolution) => state.apply_resolution(resolution).is_ok(),
         ToGateway::PlanChange(signed) => {
             PlanChangeSet::new(&state.registry).insert_change(context, MissionTime::ZERO, signed.clone()).is_ok()
         }

@@ -48,7 +48,8 @@ impl History {
             ground: GroundNetwork::default(),
             faults: fault_kind.into_iter().map(|kind| Fault { kind, start_s: 0.0, end_s: None }).collect(),
         };
-        let fleet = TestFleet::create_stand_in(&FleetSpec { fast_quorum, ..scenario.create_fleet_spec() });
+        let fleet =
+            TestFleet::create_stand_in(&FleetSpec { finality: fast_quorum.into(), ..scenario.create_fleet_spec() });
         Self {
             observer: Observer::new(&scenario, fleet.create_verifier()),
             genesis: fleet.genesis.create_snapshot(),

@@ -108,7 +108,10 @@ impl SimulationOptions {
             };
         } else if key == "fast_quorum" {
             let fast_quorum = FastQuorum::parse_setting(text, satellite_count.into())?;
-            self.add_fleet_change(move |spec| spec.fast_quorum = fast_quorum);
+            self.add_fleet_change(move |spec| spec.finality = fast_quorum.into());
+        } else if key == "finality" {
+            let finality = text.parse()?;
+            self.add_fleet_change(move |spec| spec.finality = finality);
         } else if key == "entries_per_s" {
             self.entries_per_s = text.parse::<u32>().with_context(describe_error)?.into();
         } else if let Some(tuning) = replace_field(&self.tuning, key, &value) {

@@ -135,7 +135,7 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
         options.spec.hazard_table.routine = arguments.routine_apid.into_iter().map(create_rule).collect();
     }
     if let Some(text) = &arguments.fast_quorum {
-        options.spec.fast_quorum = FastQuorum::parse_setting(text, satellite_count.into())?;
+        options.spec.finality = FastQuorum::parse_setting(text, satellite_count.into())?.into();
     }
     if !arguments.dictionary.is_empty() {
         (options.spec.dictionary, options.dictionary) =

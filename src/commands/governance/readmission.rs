@@ -24,7 +24,10 @@ async fn fetch_reports(session: &ClientSession, skipped_centers: &[NodeId]) -> a
 
 pub async fn draft_emergency_release(session: &ClientSession, skipped_centers: &[NodeId]) -> anyhow::Result<BlockId> {
     let committee = session.client.get_session().get_head().state.registry.committee.clone();
-    ensure!(committee.allows_emergency_release(), GovernanceError::EmergencyReleaseUnsupported(committee.fast_quorum));
+    ensure!(
+        committee.allows_emergency_release(),
+        GovernanceError::EmergencyReleaseUnsupported(committee.finality.get_fast_quorum())
+    );
     let reports = fetch_reports(session, skipped_centers).await?;
     let (context, head) = (session.client.get_session().get_context(), session.client.get_session().get_head());
     let (block, denial_count) = orbital_root::plan_emergency_release(context, &head, &reports)?;

@@ -78,14 +78,78 @@ impl fmt::Display for FastQuorum {
     }
 }
 
+/// What makes an entry root-final besides a commit certificate.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum FinalityMode {
+    /// Nothing. Committees of the first format have this value. Entries wait about twice as long as with `Witness`, but
+    /// the root rules on every fork at its closing.
+    #[default]
+    TwoPhase,
+    /// A fast certificate. The quorum is not [`FastQuorum::Off`].
+    Fast(FastQuorum),
+    /// A witness certificate.
+    Witness,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("finality mode `{0}` is unknown, expected `witness` or `two-phase`")]
+pub struct FinalityModeError(String);
+
+impl std::str::FromStr for FinalityMode {
+    type Err = FinalityModeError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "witness" => Ok(Self::Witness),
+            "two-phase" => Ok(Self::TwoPhase),
+            _ => Err(FinalityModeError(text.to_owned())),
+        }
+    }
+}
+
+impl From<FastQuorum> for FinalityMode {
+    fn from(quorum: FastQuorum) -> Self {
+        if quorum == FastQuorum::Off { Self::TwoPhase } else { Self::Fast(quorum) }
+    }
+}
+
+impl FinalityMode {
+    /// The other modes encode as their [`FastQuorum`].
+    const WITNESS_TAG: u8 = 4;
+
+    pub fn get_fast_quorum(self) -> FastQuorum {
+        match self {
+            Self::Fast(quorum) => quorum,
+            Self::TwoPhase | Self::Witness => FastQuorum::Off,
+        }
+    }
+}
+
+impl BorshSerialize for FinalityMode {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Witness => writer.write_all(&[Self::WITNESS_TAG]),
+            Self::TwoPhase | Self::Fast(_) => BorshSerialize::serialize(&self.get_fast_quorum(), writer),
+        }
+    }
+}
+
+impl BorshDeserialize for FinalityMode {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            Self::WITNESS_TAG => Ok(Self::Witness),
+            tag => FastQuorum::try_from_slice(&[tag]).map(Self::from),
+        }
+    }
+}
+
 /// The satellites that vote. Bitmaps index `members`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "CommitteeJson", into = "CommitteeJson")]
 pub struct Committee {
     pub epoch: u32,
     /// It is part of the committee, so that the chain of committees in a proof determines it.
-    #[serde(default, skip_serializing_if = "extension::is_default")]
-    pub fast_quorum: FastQuorum,
+    pub finality: FinalityMode,
     /// In strictly ascending order of `id`.
     pub members: Vec<Satellite>,
 }
@@ -108,8 +172,13 @@ impl Committee {
     pub fn get_certificate_size(&self, phase: Phase) -> Option<usize> {
         match phase {
             Phase::Prepare | Phase::Commit => Some(self.get_quorum_size()),
-            Phase::Fast => self.fast_quorum.compute_size(self.members.len()),
+            Phase::Fast => self.finality.get_fast_quorum().compute_size(self.members.len()),
+            Phase::Witness => self.has_witness_votes().then(|| self.get_quorum_size()),
         }
+    }
+
+    pub fn has_witness_votes(&self) -> bool {
+        self.finality == FinalityMode::Witness
     }
 
     /// Returns how many denials prove that a block has no fast certificate.
@@ -130,15 +199,63 @@ impl Committee {
     pub fn get_keys(&self, satellite: NodeId) -> Option<&NodeKeys> {
         Some(&self.members[self.get_index(satellite)?].keys)
     }
+
+    pub fn verify_member_signature(
+        &self,
+        context: &CryptoContext,
+        signer: NodeId,
+        statement: &impl Statement,
+        signature: &Ed25519Signature,
+    ) -> Result<(), CertificateError> {
+        let keys = self.get_keys(signer).ok_or(CertificateError::InvalidSigner)?;
+        let is_valid = context.verify_ed25519(&keys.ed25519, statement, signature);
+        is_valid.then_some(()).ok_or(CertificateError::InvalidSignature)
+    }
 }
 
-/// Without a fast quorum the encoding is that of the first format. With one, [`EXTENSION_MARKER`] and the quorum precede
+/// The JSON form of a [`Committee`], which stored proofs and genesis files fix.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CommitteeJson {
+    epoch: u32,
+    #[serde(default, skip_serializing_if = "extension::is_default")]
+    fast_quorum: FastQuorum,
+    #[serde(default, skip_serializing_if = "extension::is_default")]
+    has_witness_votes: bool,
+    members: Vec<Satellite>,
+}
+
+impl From<Committee> for CommitteeJson {
+    fn from(committee: Committee) -> Self {
+        Self {
+            epoch: committee.epoch,
+            fast_quorum: committee.finality.get_fast_quorum(),
+            has_witness_votes: committee.has_witness_votes(),
+            members: committee.members,
+        }
+    }
+}
+
+impl TryFrom<CommitteeJson> for Committee {
+    type Error = &'static str;
+
+    fn try_from(json: CommitteeJson) -> Result<Self, Self::Error> {
+        let finality = match (json.has_witness_votes, json.fast_quorum) {
+            (false, quorum) => quorum.into(),
+            (true, FastQuorum::Off) => FinalityMode::Witness,
+            (true, _) => return Err("a committee with has_witness_votes must have no fast_quorum"),
+        };
+        Ok(Self { epoch: json.epoch, finality, members: json.members })
+    }
+}
+
+/// With two phases the encoding is that of the first format. Otherwise, [`EXTENSION_MARKER`] and the mode precede
 /// the member count, which never equals the marker.
 impl BorshSerialize for Committee {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         BorshSerialize::serialize(&self.epoch, writer)?;
-        if self.fast_quorum != FastQuorum::Off {
-            BorshSerialize::serialize(&(EXTENSION_MARKER, self.fast_quorum), writer)?;
+        if self.finality != FinalityMode::TwoPhase {
+            BorshSerialize::serialize(&(EXTENSION_MARKER, self.finality), writer)?;
         }
         BorshSerialize::serialize(&self.members, writer)
     }
@@ -147,7 +264,7 @@ impl BorshSerialize for Committee {
 impl BorshDeserialize for Committee {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let epoch = u32::deserialize_reader(reader)?;
-        let (fast_quorum, mut reader) = extension::read_extension(reader, "committee")?;
-        Ok(Self { epoch, fast_quorum, members: BorshDeserialize::deserialize_reader(&mut reader)? })
+        let (finality, mut reader) = extension::read_extension(reader, "committee")?;
+        Ok(Self { epoch, finality, members: BorshDeserialize::deserialize_reader(&mut reader)? })
     }
 }

@@ -33,8 +33,7 @@ pub struct FleetSpec {
     pub contact_plan: BlobId,
     pub proposers: Vec<NodeId>,
     pub parameters: Parameters,
-    /// It applies only if [`Parameters::supports_fast_path`].
-    pub fast_quorum: FastQuorum,
+    pub finality: FinalityMode,
     pub mission_start_unix_ms: u64,
 }
 
@@ -66,7 +65,7 @@ impl FleetSpec {
             contact_plan: BlobId { digest: Hash::compute(&[]), size: 0 },
             proposers: (1..=satellite_count).map(NodeId).collect(),
             parameters: Parameters::default(),
-            fast_quorum: FastQuorum::High,
+            finality: FinalityMode::Fast(FastQuorum::High),
             mission_start_unix_ms: 0,
         }
     }
@@ -92,10 +91,13 @@ impl FleetSpec {
         }
         let governance_keys =
             (0..self.governance_key_count).map(|index| Ok(get_keys(KeyOwner::Governance(index))?.ed25519));
-        let fast_quorum = if self.parameters.supports_fast_path() { self.fast_quorum } else { FastQuorum::Off };
+        let finality = match self.finality {
+            FinalityMode::Fast(_) if !self.parameters.supports_fast_path() => FinalityMode::TwoPhase,
+            finality => finality,
+        };
         let registry = Registry {
             extensions: RegistryExtensions { dictionaries: Vec::from_iter(self.dictionary), ..Default::default() },
-            committee: Hashed::new(Committee { epoch: 0, fast_quorum, members }),
+            committee: Hashed::new(Committee { epoch: 0, finality, members }),
             centers,
             principals,
             hazard_table: self.hazard_table.clone(),

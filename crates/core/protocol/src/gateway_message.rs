@@ -16,6 +16,8 @@ pub enum ToGateway {
         leaves: Vec<IncludedLeaf>,
     },
     PlanChange(Arc<SignedPlanChange>),
+    /// The answer to [`FromGateway::Claims`].
+    Resolution(Resolution),
 }
 
 /// A leaf with its path to a checkpoint that the context names.
@@ -51,6 +53,10 @@ pub enum FromGateway {
     ValidatorAddresses(Vec<(NodeId, ValidatorId, std::net::SocketAddr)>),
     /// The gateway has refused or dropped a command, and asks for all open ones again.
     RepeatCommands,
+    /// Anchors beyond the final head that witness votes have made root-final. They follow the head that knows their logs.
+    Witnessed(Vec<RootAnchor>),
+    /// A log of any center is disputed. Every validator that holds or mirrors it answers, even if the log is closed.
+    Claims(ResolutionRequest),
 }
 
 /// A gateway's unproven account of one satellite's outcome chain. Defects count for 7 days.

@@ -82,6 +82,12 @@ pub enum GovernanceAction {
     ReleaseFastLock {
         block: BlockId,
     },
+    /// Starts a committee epoch with [`FinalityMode::Witness`], for good. Release 10e8ad4 cannot decode it.
+    EnableWitnessVotes {},
+    /// The satellites that the same operation readmits adopt these locks. In a block it is only recorded.
+    AdoptLocks {
+        locks: Vec<AnchorLock>,
+    },
 }
 
 /// Actions that take effect together or not at all, with the exceptions that [`OperationResult`] names.
@@ -125,6 +131,8 @@ pub enum GovernanceError {
     RepeatedEpochChange(NodeId),
     #[error("the fast quorum is already `{0}`, and can only change once, from `off`")]
     FastQuorumFixed(FastQuorum),
+    #[error("witness votes are already enabled")]
+    WitnessVotesEnabled,
     #[error("the fast path needs the parameters has_wan, has_sequencer and lock_rule `unlock`")]
     FastPathUnsupported,
     #[error("a fleet with fast quorum `{0}` has no emergency release")]
@@ -210,14 +218,14 @@ impl GovernanceOperation {
 pub(crate) struct Draft {
     pub registry: Registry,
     pub members: Vec<Satellite>,
-    fast_quorum: FastQuorum,
+    finality: FinalityMode,
     chain: ChainState,
 }
 
 impl Draft {
     pub fn new(state: &RootState) -> Self {
-        let Committee { members, fast_quorum, .. } = Committee::clone(&state.registry.committee);
-        Self { registry: (*state.registry).clone(), members, fast_quorum, chain: state.chain.clone() }
+        let Committee { members, finality, .. } = Committee::clone(&state.registry.committee);
+        Self { registry: (*state.registry).clone(), members, finality, chain: state.chain.clone() }
     }
 
     /// Validates the result. `state` is the one before the operation.
@@ -226,15 +234,15 @@ impl Draft {
         scheme: &dyn SignatureScheme,
         state: &RootState,
     ) -> Result<RootState, GovernanceError> {
-        let Self { mut registry, members, fast_quorum, chain } = self;
+        let Self { mut registry, members, finality, chain } = self;
         // `Registry::validate` checks only the newest validator set of each center.
         for (id, center) in &registry.centers {
             if center.epochs.len() > state.registry.centers.get(id).map_or(0, |center| center.epochs.len()) + 1 {
                 return Err(GovernanceError::RepeatedEpochChange(*id));
             }
         }
-        if members != registry.committee.members || fast_quorum != registry.committee.fast_quorum {
-            registry.committee = Hashed::new(Committee { epoch: registry.committee.epoch + 1, fast_quorum, members });
+        if members != registry.committee.members || finality != registry.committee.finality {
+            registry.committee = Hashed::new(Committee { epoch: registry.committee.epoch + 1, finality, members });
         }
         registry.governance_sequence += 1;
         registry.validate(scheme, Some(&state.registry))?;
@@ -290,9 +298,13 @@ impl Draft {
             GovernanceAction::RevokeKey { key } => self.registry.principals.retain(|_, principal| principal.key != key),
             GovernanceAction::EnableFastPath { quorum } => self.enable_fast_path(quorum)?,
             GovernanceAction::ReleaseFastLock { .. } if !self.registry.committee.allows_emergency_release() => {
-                return Err(GovernanceError::EmergencyReleaseUnsupported(self.registry.committee.fast_quorum));
+                return Err(GovernanceError::EmergencyReleaseUnsupported(
+                    self.registry.committee.finality.get_fast_quorum(),
+                ));
             }
+            GovernanceAction::EnableWitnessVotes {} => self.set_finality(FinalityMode::Witness)?,
             GovernanceAction::Queue { .. }
+            | GovernanceAction::AdoptLocks { .. }
             | GovernanceAction::ReleaseFastLock { .. }
             | GovernanceAction::ReadmitSatellites(_)
             | GovernanceAction::RequireSigners { .. } => {}
@@ -301,13 +313,20 @@ impl Draft {
     }
 
     fn enable_fast_path(&mut self, quorum: FastQuorum) -> Result<(), GovernanceError> {
-        if self.fast_quorum != FastQuorum::Off || quorum == FastQuorum::Off {
-            return Err(GovernanceError::FastQuorumFixed(self.fast_quorum));
+        if self.finality.get_fast_quorum() != FastQuorum::Off || quorum == FastQuorum::Off {
+            return Err(GovernanceError::FastQuorumFixed(self.finality.get_fast_quorum()));
         }
         if !self.registry.parameters.supports_fast_path() {
             return Err(GovernanceError::FastPathUnsupported);
         }
-        self.fast_quorum = quorum;
+        self.set_finality(quorum.into())
+    }
+
+    fn set_finality(&mut self, finality: FinalityMode) -> Result<(), GovernanceError> {
+        if self.finality == FinalityMode::Witness {
+            return Err(GovernanceError::WitnessVotesEnabled);
+        }
+        self.finality = finality;
         Ok(())
     }
 

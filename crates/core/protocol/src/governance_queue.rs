@@ -204,6 +204,8 @@ impl GovernanceAction {
             | Self::ReadmitSatellites(_)
             | Self::EnableFastPath { .. }
             | Self::ReleaseFastLock { .. }
+            | Self::EnableWitnessVotes {}
+            | Self::AdoptLocks { .. }
             | Self::RequireSigners { .. } => None,
         }
     }

@@ -17,6 +17,7 @@ pub mod codec;
 mod command;
 mod committee;
 mod crypto;
+mod dispute;
 mod entry;
 mod evidence;
 mod extension;
@@ -46,6 +47,7 @@ mod text;
 mod time;
 mod token;
 mod vote;
+mod witness;
 
 pub use anchor::*;
 pub use batch_proof::*;
@@ -59,6 +61,7 @@ pub use codec::Hashed;
 pub use command::*;
 pub use committee::*;
 pub use crypto::*;
+pub use dispute::*;
 pub use entry::*;
 pub use evidence::*;
 pub use extension::{MAX_DICTIONARY_COUNT, RegistryExtensions};
@@ -87,6 +90,7 @@ pub use text::*;
 pub use time::*;
 pub use token::*;
 pub use vote::*;
+pub use witness::*;
 
 /// The derive macros that the types of this crate share.
 mod derive {

@@ -58,13 +58,17 @@ pub struct RecordProof {
 }
 
 impl RecordProof {
-    /// `verifier` must already know the head's committee.
+    /// Accepts only a final head. `verifier` must already know its committee.
     pub fn verify(&self, verifier: &RootVerifier) -> Result<(), ProofError> {
+        self.verify_record_inclusion()?;
+        Ok(verifier.verify_head(&self.head)?)
+    }
+
+    pub(crate) fn verify_record_inclusion(&self) -> Result<(), MerkleError> {
         let StateDigest { records_root, record_count, .. } = self.head.header.state;
         let leaf_hash = self.record.compute_leaf_hash();
         let index = self.record_index.into();
-        orbital_merkle::verify_inclusion(leaf_hash, index, record_count.into(), &self.record_inclusion, records_root)?;
-        Ok(verifier.verify_head(&self.head)?)
+        orbital_merkle::verify_inclusion(leaf_hash, index, record_count.into(), &self.record_inclusion, records_root)
     }
 }
 
@@ -202,7 +206,7 @@ impl EntryProof {
     }
 
     fn verify_verdict(&self, context: &CryptoContext, leaf_hash: Hash) -> Result<(), ProofError> {
-        let EpochRecord { checkpoint: anchor, status: epoch_status, validators_hash } = &self.root_record.record;
+        let EpochRecord { checkpoint: anchor, status: epoch_status, validators_hash, .. } = &self.root_record.record;
         let require = |condition: bool, reason: &'static str| {
             condition.then_some(()).ok_or(ProofError::WrongStatus { status: self.verdict.get_status(), reason })
         };
@@ -224,9 +228,10 @@ impl EntryProof {
                 evidence.verify(context, &ground.validators)?;
                 Ok(())
             }
-            Verdict::Orphaned { winner: None, .. } => {
-                require(!epoch_status.is_active() && !is_anchored, "the epoch did not close below this index")
-            }
+            Verdict::Orphaned { winner: None, .. } => require(
+                self.root_record.record.is_tail_orphaned() && !is_anchored,
+                "the epoch did not close below this index",
+            ),
             Verdict::Orphaned { winner: Some(winner), .. } => {
                 require(winner.leaf_hash != leaf_hash, "the root's anchor holds this entry")?;
                 Ok(anchor.verify_inclusion(winner.leaf_hash, self.index, &winner.inclusion)?)

@@ -39,14 +39,7 @@ impl RootSnapshot {
 
     /// Proves the record of `log` under this head.
     pub fn prove_record(&self, log: LogId) -> Option<RecordProof> {
-        let tree = self.state.build_record_tree();
-        let index = self.state.chain.logs.range(..log).count() as u64;
-        Some(RecordProof {
-            head: self.head.clone(),
-            record: self.state.get_record(log)?,
-            record_index: index.try_into().ok()?,
-            record_inclusion: orbital_merkle::prove_inclusion(&tree, index, tree.get_size()).ok()?,
-        })
+        self.state.prove_record(&self.head, log)
     }
 
     /// Returns the update for a recipient whose registry has `known_registry_hash`.
@@ -130,15 +123,34 @@ impl RootVerifier {
             let is_genesis = head.header == self.genesis_header;
             return is_genesis.then_some(()).ok_or(CertificateError::Malformed("head has no certificate"));
         };
+        if !matches!(certificate.phase, Phase::Commit | Phase::Fast) {
+            return Err(CertificateError::Malformed("certificate does not commit the head"));
+        }
+        self.verify_certificate(head, certificate)
+    }
+
+    /// Checks that `head` has a witness certificate of a known committee. That does not make it a final head.
+    pub fn verify_witnessed_header(&self, head: &CertifiedHeader) -> Result<(), CertificateError> {
+        match &head.certificate {
+            Some(certificate) if certificate.phase == Phase::Witness => self.verify_certificate(head, certificate),
+            _ => Err(CertificateError::Malformed("header has no witness certificate")),
+        }
+    }
+
+    fn verify_certificate(
+        &self,
+        head: &CertifiedHeader,
+        certificate: &QuorumCertificate,
+    ) -> Result<(), CertificateError> {
         let cache_key = hash_value("orbital/1/verified-head", head);
         if self.memory.lock().verified_heads.contains(&cache_key) {
             return Ok(());
         }
-        if certificate.phase == Phase::Prepare || certificate.compute_block_id() != head.header.compute_id() {
+        if certificate.compute_block_id() != head.header.compute_id() {
             return Err(CertificateError::Malformed("certificate does not commit the head"));
         }
         let committee = self.get_committee(certificate.committee_epoch)?;
-        if certificate.phase == Phase::Fast && head.header.state.committee_hash != committee.get_hash() {
+        if certificate.phase != Phase::Commit && head.header.state.committee_hash != committee.get_hash() {
             return Err(CertificateError::Malformed("a change of the committee needs a commit certificate"));
         }
         certificate.verify(&self.context, &committee)?;

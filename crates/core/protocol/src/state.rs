@@ -3,8 +3,10 @@
 use crate::{
     codec::{self, Statement},
     derive::*,
+    extension::EXTENSION_MARKER,
     *,
 };
+use borsh::io;
 use orbital_merkle::{CompactRange, MemoryTree, MerkleError, hash_leaf};
 use std::collections::BTreeMap;
 
@@ -30,13 +32,14 @@ impl EpochStatus {
 }
 
 /// What the root knows about one log.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct LogState {
     pub status: EpochStatus,
     /// The last anchor's tree. Empty before the first anchor.
     pub frontier: CompactRange,
     /// The last anchor's certificate, from which a validator on another branch builds evidence.
     pub certificate: Option<AnchorCertificate>,
+    pub dispute: Dispute,
 }
 
 impl LogState {
@@ -50,21 +53,119 @@ impl LogState {
             None => Checkpoint { log, size: 0, root: Hash::compute(&[]) },
         }
     }
+
+    /// Returns the anchor that a witness vote for a block with this state cosigns.
+    pub fn get_witnessed_certificate(&self) -> Option<&AnchorCertificate> {
+        match self.dispute {
+            Dispute::Undisputed => self.certificate.as_ref(),
+            Dispute::Disputed { .. } | Dispute::Ruled => None,
+        }
+    }
+
+    pub fn is_disputed(&self) -> bool {
+        self.dispute.get_status() == DisputeStatus::Disputed
+    }
+
+    /// Returns whether the log is closed, and entries beyond its checkpoint may nevertheless be root-final.
+    pub fn is_tail_undecided(&self) -> bool {
+        !self.status.is_active() && self.is_disputed()
+    }
+
+    /// Returns whether no entry beyond the checkpoint is or will be root-final.
+    pub fn is_tail_orphaned(&self) -> bool {
+        !self.status.is_active() && !self.is_disputed()
+    }
+
+    pub(crate) fn compute_anchored_state(&self, anchor: &Anchor) -> Result<Self, StateError> {
+        let Checkpoint { log, size, .. } = *anchor.get_checkpoint();
+        let status = match (&self.status, anchor.certificate.statement.is_closing) {
+            (EpochStatus::Closed | EpochStatus::Forked { .. }, _) => return Err(StateError::EpochClosed(log)),
+            (EpochStatus::Open, true) => return Err(StateError::UnexpectedClosing(log)),
+            (EpochStatus::Closing, true) => EpochStatus::Closed,
+            (status, false) => status.clone(),
+        };
+        if self.is_disputed() {
+            return Err(DisputeError::Disputed(log).into());
+        }
+        if size <= self.get_size() {
+            return Err(StateError::StaleAnchor { log, size, anchored_size: self.get_size() });
+        }
+        Ok(Self {
+            status,
+            frontier: anchor.extend_frontier(&self.frontier)?,
+            certificate: Some(anchor.certificate.clone()),
+            dispute: Dispute::Undisputed,
+        })
+    }
+}
+
+/// An undisputed log has the encoding of the first format. Otherwise, [`EXTENSION_MARKER`] and the dispute precede it.
+impl BorshSerialize for LogState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { status, frontier, certificate, dispute } = self;
+        if *dispute != Dispute::Undisputed {
+            BorshSerialize::serialize(&(EXTENSION_MARKER, dispute), writer)?;
+        }
+        BorshSerialize::serialize(&(status, frontier, certificate), writer)
+    }
+}
+
+impl BorshDeserialize for LogState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (dispute, mut reader) = extension::read_extension(reader, "log state")?;
+        let (status, frontier, certificate) = BorshDeserialize::deserialize_reader(&mut reader)?;
+        Ok(Self { status, frontier, certificate, dispute })
+    }
 }
 
 /// The root's verdict on one log: a leaf of [`StateDigest::records_root`].
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EpochRecord {
     /// The last anchor.
     pub checkpoint: Checkpoint,
     pub status: EpochStatus,
     pub validators_hash: Hash,
+    #[serde(default, skip_serializing_if = "extension::is_default")]
+    pub dispute: DisputeStatus,
 }
 
 impl EpochRecord {
     pub fn compute_leaf_hash(&self) -> Hash {
         hash_leaf(&codec::encode(self))
+    }
+
+    pub fn is_disputed(&self) -> bool {
+        self.dispute == DisputeStatus::Disputed
+    }
+
+    /// See [`LogState::is_tail_undecided`].
+    pub fn is_tail_undecided(&self) -> bool {
+        !self.status.is_active() && self.is_disputed()
+    }
+
+    /// See [`LogState::is_tail_orphaned`]. Only a final head proves it.
+    pub fn is_tail_orphaned(&self) -> bool {
+        !self.status.is_active() && !self.is_disputed()
+    }
+}
+
+/// It is extended in the same way as [`LogState`].
+impl BorshSerialize for EpochRecord {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { checkpoint, status, validators_hash, dispute } = self;
+        if *dispute != DisputeStatus::Undisputed {
+            BorshSerialize::serialize(&(EXTENSION_MARKER, dispute), writer)?;
+        }
+        BorshSerialize::serialize(&(checkpoint, status, validators_hash), writer)
+    }
+}
+
+impl BorshDeserialize for EpochRecord {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (dispute, mut reader) = extension::read_extension(reader, "epoch record")?;
+        let (checkpoint, status, validators_hash) = BorshDeserialize::deserialize_reader(&mut reader)?;
+        Ok(Self { checkpoint, status, validators_hash, dispute })
     }
 }
 
@@ -143,6 +244,8 @@ pub enum StateError {
     Evidence(#[from] EvidenceError),
     #[error(transparent)]
     Governance(#[from] GovernanceError),
+    #[error(transparent)]
+    Dispute(#[from] DisputeError),
 }
 
 impl RootState {
@@ -164,7 +267,29 @@ impl RootState {
     pub fn get_record(&self, log: LogId) -> Option<EpochRecord> {
         let state = self.chain.logs.get(&log)?;
         let validators_hash = self.registry.get_validators(log)?.get_hash();
-        Some(EpochRecord { checkpoint: state.get_checkpoint(log), status: state.status.clone(), validators_hash })
+        Some(EpochRecord {
+            checkpoint: state.get_checkpoint(log),
+            status: state.status.clone(),
+            validators_hash,
+            dispute: state.dispute.get_status(),
+        })
+    }
+
+    /// Returns 0 for an unknown log.
+    pub fn get_log_size(&self, log: LogId) -> u64 {
+        self.chain.logs.get(&log).map_or(0, LogState::get_size)
+    }
+
+    /// Proves the record of `log` under `head`, which must have this state.
+    pub(crate) fn prove_record(&self, head: &CertifiedHeader, log: LogId) -> Option<RecordProof> {
+        let tree = self.build_record_tree();
+        let index = self.chain.logs.range(..log).count() as u64;
+        Some(RecordProof {
+            head: head.clone(),
+            record: self.get_record(log)?,
+            record_index: index.try_into().ok()?,
+            record_inclusion: orbital_merkle::prove_inclusion(&tree, index, tree.get_size()).ok()?,
+        })
     }
 
     pub fn compute_digest(&self) -> StateDigest {
@@ -179,7 +304,7 @@ impl RootState {
         }
     }
 
-    pub(crate) fn build_record_tree(&self) -> MemoryTree {
+    fn build_record_tree(&self) -> MemoryTree {
         self.chain.logs.keys().filter_map(|&log| Some(self.get_record(log)?.compute_leaf_hash())).collect()
     }
 
@@ -190,16 +315,18 @@ impl RootState {
 
     pub fn apply_anchor(&mut self, context: &CryptoContext, anchor: &Anchor) -> Result<(), StateError> {
         let log = anchor.get_checkpoint().log;
-        let next = self.compute_anchored_state(anchor)?;
-        anchor.certificate.verify(context, self.get_log(log)?.1)?;
+        let (state, validators) = self.get_log(log)?;
+        let next = state.compute_anchored_state(anchor)?;
+        anchor.certificate.verify(context, validators)?;
         self.chain.logs.insert(log, next);
         Ok(())
     }
 
     /// Like [`Self::apply_anchor`], for an anchor whose certificate the caller has verified.
     pub fn apply_verified_anchor(&mut self, anchor: &Anchor) -> Result<(), StateError> {
-        let next = self.compute_anchored_state(anchor)?;
-        self.chain.logs.insert(anchor.get_checkpoint().log, next);
+        let log = anchor.get_checkpoint().log;
+        let next = self.get_log(log)?.0.compute_anchored_state(anchor)?;
+        self.chain.logs.insert(log, next);
         Ok(())
     }
 
@@ -221,15 +348,22 @@ impl RootState {
         governance: &SignedGovernance,
     ) -> Result<(), StateError> {
         governance.verify(context, &self.registry.governance_keys)?;
-        *self = governance.operation.consume(&*context.scheme, self, self.get_height())?;
+        let next = governance.operation.consume(&*context.scheme, self, self.get_height())?;
+        // The next committee holds no locks. The operation stays pending, so this is no `GovernanceError`.
+        if next.registry.committee != self.registry.committee
+            && let Some((log, _)) = next.list_active_disputes().next()
+        {
+            return Err(DisputeError::CommitteeChange(log).into());
+        }
+        *self = next;
         Ok(())
     }
 
     pub fn apply_rejoin(&mut self, context: &CryptoContext, rejoin: &SignedRejoin) -> Result<(), StateError> {
         let RejoinRequest { satellite, previous_incarnation: incarnation, .. } = rejoin.request;
-        let keys = match self.registry.committee.fast_quorum {
-            FastQuorum::Off => self.registry.committee.get_keys(satellite),
-            _ => self.registry.get_node_keys(satellite),
+        let keys = match self.registry.committee.finality {
+            FinalityMode::TwoPhase | FinalityMode::Witness => self.registry.committee.get_keys(satellite),
+            FinalityMode::Fast(_) => self.registry.get_node_keys(satellite),
         };
         let keys = keys.ok_or(StateError::UnknownSatellite(satellite))?;
         let expected_incarnation = self.get_incarnation(satellite);
@@ -243,26 +377,7 @@ impl RootState {
         Ok(())
     }
 
-    fn get_log(&self, log: LogId) -> Result<(&LogState, &Hashed<ValidatorSet>), StateError> {
+    pub(crate) fn get_log(&self, log: LogId) -> Result<(&LogState, &Hashed<ValidatorSet>), StateError> {
         self.chain.logs.get(&log).zip(self.registry.get_validators(log)).ok_or(StateError::UnknownLog(log))
-    }
-
-    fn compute_anchored_state(&self, anchor: &Anchor) -> Result<LogState, StateError> {
-        let Checkpoint { log, size, .. } = *anchor.get_checkpoint();
-        let (state, _) = self.get_log(log)?;
-        let status = match (&state.status, anchor.certificate.statement.is_closing) {
-            (EpochStatus::Closed | EpochStatus::Forked { .. }, _) => return Err(StateError::EpochClosed(log)),
-            (EpochStatus::Open, true) => return Err(StateError::UnexpectedClosing(log)),
-            (EpochStatus::Closing, true) => EpochStatus::Closed,
-            (status, false) => status.clone(),
-        };
-        if size <= state.get_size() {
-            return Err(StateError::StaleAnchor { log, size, anchored_size: state.get_size() });
-        }
-        Ok(LogState {
-            status,
-            frontier: anchor.extend_frontier(&state.frontier)?,
-            certificate: Some(anchor.certificate.clone()),
-        })
     }
 }

@@ -16,8 +16,10 @@ pub const MAX_CERTIFICATE_SPAN: usize = 1024;
 pub enum Phase {
     Prepare,
     Commit,
-    /// The signer is locked on the block, which every gateway has endorsed. A [`FastQuorum`] of these finalizes it.
+    /// Only release 10e8ad4 signs it. A [`FastQuorum`] of these finalizes the block.
     Fast,
+    /// The signer is locked on the block's checkpoints. A quorum of these makes them root-final, but not the block.
+    Witness,
 }
 
 impl Phase {
@@ -148,7 +150,7 @@ impl QuorumCertificate {
             groups.push(BlsGroup { keys, message: context.compute_message(&statement) });
         }
         let quorum_size = (committee.get_certificate_size(self.phase))
-            .ok_or(CertificateError::Malformed("the committee has no fast quorum"))?;
+            .ok_or(CertificateError::Malformed("the committee casts no votes of this phase"))?;
         check_signer_count(signers.count_indexes(), quorum_size)?;
         context
             .scheme

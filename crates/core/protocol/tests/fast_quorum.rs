@@ -4,7 +4,7 @@ use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 
 fn create_fleet(fast_quorum: FastQuorum) -> TestFleet {
-    TestFleet::create_stand_in(&FleetSpec { fast_quorum, ..FleetSpec::new(31, 1) })
+    TestFleet::create_stand_in(&FleetSpec { finality: fast_quorum.into(), ..FleetSpec::new(31, 1) })
 }
 
 #[test]

@@ -194,6 +194,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
                 (None, FinalityInput::Revocation(signed))
             }
             FromGateway::ValidatorAddresses(_) => return,
+            FromGateway::Witnessed(_) | FromGateway::Claims(_) => return,
             FromGateway::RepeatCommands => {
                 return epochs.for_each(|epoch| epoch.finality.push_input(origin, FinalityInput::GatewayUp(gateway)));
             }

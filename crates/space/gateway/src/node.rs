@@ -163,6 +163,7 @@ impl GatewayMachine for GatewayNode {
             ToGateway::Anchor(anchor) => self.submit_item(now, Item::Anchor(anchor.into())),
             ToGateway::Evidence(evidence) => self.submit_item(now, Item::Evidence((*evidence).into())),
             ToGateway::Governance(governance) => self.submit_item(now, Item::Governance(governance.into())),
+            ToGateway::Resolution(_) => {}
             ToGateway::PlanChange(signed) => self.relay.insert_plan_change(now, signed),
             ToGateway::Command(bundle) => {
                 let source = Source::Validator(log, validator);

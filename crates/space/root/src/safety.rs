@@ -42,6 +42,7 @@ impl VoteState {
             Phase::Prepare => self.last_prepare,
             Phase::Commit => self.last_commit,
             Phase::Fast => self.fast.last_vote,
+            Phase::Witness => None,
         }
     }
 
@@ -56,6 +57,7 @@ impl VoteState {
         match phase {
             Phase::Prepare => self.last_prepare = Some(block),
             Phase::Commit => self.last_commit = Some(block),
+            Phase::Witness => unreachable!("no rule allows a witness vote"),
             Phase::Fast => {
                 self.fast.last_vote = Some(block);
                 self.fast.lock = Some(block);
@@ -108,6 +110,7 @@ impl VoteState {
                     (lock_rule == LockRule::Reports || self.respects_lock(tree, certified)) && respects_fast_lock()
                 }
                 Phase::Commit => true,
+                Phase::Witness => false,
                 Phase::Fast => {
                     !self.is_rejoining
                         && self.has_prepare_vote(tree, &block)

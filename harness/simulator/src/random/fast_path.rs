@@ -25,7 +25,7 @@ impl RandomRun {
             self.fast_quorum = quorum;
         }
         let genesis_quorum = self.fast_quorum;
-        self.options.add_fleet_change(move |spec| spec.fast_quorum = genesis_quorum);
+        self.options.add_fleet_change(move |spec| spec.finality = genesis_quorum.into());
         if random.random_ratio(1, 3) {
             let gateway = choose(random, &Vec::from_iter(self.scenario.fleet.get_centers()));
             self.add_disruption(random, Disruption::WithheldEndorsements(gateway));

@@ -4,7 +4,7 @@ use crate::*;
 use std::sync::Arc;
 
 fn start_simulation(fast_quorum: FastQuorum) -> Simulation {
-    let configure_fleet = Arc::new(move |spec: &mut FleetSpec| spec.fast_quorum = fast_quorum);
+    let configure_fleet = Arc::new(move |spec: &mut FleetSpec| spec.finality = fast_quorum.into());
     let options = SimulationOptions { configure_fleet, ..SimulationOptions::default() };
     Simulation::new(&create_scenario(&[(3.0, CENTERS[0], 1)], Vec::new()), &options)
 }

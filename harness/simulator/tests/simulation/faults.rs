@@ -160,7 +160,7 @@ fn apply_known_settings_and_name_invalid_ones() {
     let mut spec = FleetSpec::new(4, 1);
     (options.configure_fleet)(&mut spec);
     assert_eq!((spec.parameters.block_window, spec.parameters.lock_rule), (7, LockRule::Unlock));
-    assert_eq!(spec.fast_quorum, FastQuorum::Low);
+    assert_eq!(spec.finality.get_fast_quorum(), FastQuorum::Low);
     assert_eq!(options.tuning.fixed_timeout_ms, Some(5000));
     for (setting, expected) in [
         ("block_window=many", "not a value of block_window"),

@@ -119,7 +119,7 @@ fn verify_file_of_version_1() {
     let mut ledger = Ledger::new();
     // The file's genesis has no fast path.
     ledger.fleet = orbital_fixtures::TestFleet::create_stand_in(&FleetSpec {
-        fast_quorum: FastQuorum::Off,
+        finality: FinalityMode::TwoPhase,
         ..FleetSpec::new(7, 2)
     });
     let summary = ledger.verify_json(include_str!("version_1.json")).unwrap();

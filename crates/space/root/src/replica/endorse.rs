@@ -23,7 +23,7 @@ impl Replica {
     }
 
     pub(super) fn has_fast_quorum(&self) -> bool {
-        self.get_committee().fast_quorum != FastQuorum::Off && self.get_lock_rule() == LockRule::Unlock
+        matches!(self.get_committee().finality, FinalityMode::Fast(_)) && self.get_lock_rule() == LockRule::Unlock
     }
 
     /// Lists the endorsed blocks of the tip's chain, from the highest down.

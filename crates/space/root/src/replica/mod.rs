@@ -284,6 +284,11 @@ impl Replica {
         self.tree.get_snapshot()
     }
 
+    /// Returns the highest block above the final head with a witness certificate. The pointer changes exactly when it does.
+    pub fn get_witnessed_block(&self) -> Option<&Arc<WitnessedBlock>> {
+        None
+    }
+
     pub fn get_final_state(&self) -> &RootState {
         &self.get_snapshot().state
     }

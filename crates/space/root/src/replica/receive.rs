@@ -333,7 +333,10 @@ impl Replica {
             let VoteStatement { phase, block } = vote.statement;
             if (block.committee_epoch, block.view) > (self.get_epoch(), self.view) || block.height > max_height {
                 verdict = Verdict::Deferred;
-            } else if block.committee_epoch == self.get_epoch() && self.get_votes(phase).is_new(vote) {
+            } else if block.committee_epoch == self.get_epoch()
+                && Phase::ALL.contains(&phase)
+                && self.get_votes(phase).is_new(vote)
+            {
                 new_votes.push(*vote);
             }
         }

@@ -49,6 +49,7 @@ impl Replica {
             Phase::Prepare if self.vote_state.is_readmitted && !self.respects_readmitted_base() => None,
             Phase::Prepare => check_vote(self.tree.get_tip().id),
             Phase::Commit => check_vote(certified),
+            Phase::Witness => None,
             Phase::Fast => {
                 let endorsed = self.fast_evidence.endorsements.keys().rev().copied();
                 let mut unsigned = endorsed.take_while(|&block| Some(block) > self.vote_state.fast.last_vote);

@@ -118,7 +118,7 @@ pub fn create_spec(satellite_count: u16, center_count: u16, lock_rule: LockRule)
 
 /// A fleet with a sequencer and `fast_quorum`.
 pub fn create_fast_spec(satellite_count: u16, center_count: u16, fast_quorum: FastQuorum) -> FleetSpec {
-    FleetSpec { fast_quorum, ..FleetSpec::new(satellite_count, center_count) }
+    FleetSpec { finality: fast_quorum.into(), ..FleetSpec::new(satellite_count, center_count) }
 }
 
 pub fn map_in_parallel<T: Sync, R: Send>(inputs: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {

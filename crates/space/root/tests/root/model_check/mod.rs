@@ -49,7 +49,7 @@ fn check_model(spec: &FleetSpec, properties: Properties, shapes: Vec<Shape>) {
     });
     let [state_count, resumption_count, fast_tree_count] =
         std::array::from_fn(|index| counts.iter().map(|count| count[index]).sum::<usize>());
-    let fast_quorum = forge.genesis.registry.committee.fast_quorum;
+    let fast_quorum = forge.genesis.registry.committee.finality.get_fast_quorum();
     assert_eq!(fast_tree_count > 0, fast_quorum != FastQuorum::Off, "{fast_tree_count} trees had a fast certificate");
     println!(
         "{:?}, fast quorum {fast_quorum}: {} trees, {state_count} states, {resumption_count} resumptions",

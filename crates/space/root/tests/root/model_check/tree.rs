@@ -58,7 +58,7 @@ impl<'a> ModelTree<'a> {
     }
 
     pub fn has_fast_quorum(&self) -> bool {
-        self.get_committee().fast_quorum != FastQuorum::Off
+        self.get_committee().finality.get_fast_quorum() != FastQuorum::Off
     }
 
     /// View 1 is an epoch's first. With a fast quorum every view is the sequencer's: one in which the adversary endorses
