@@ -83,6 +83,7 @@ def test_confirm_command_that_is_held_after_restart(private_deployment):
     operator = private_deployment.create_client("operator-1")
     assert wait_for_outcome(operator, operator.issue_command(1, HOUSEKEEPING)) == "executed"
     private_deployment.kill_nodes("satellite-1$")
+    (private_deployment.directory / "cluster/counters/satellite-1").write_bytes(b"")
     command_id = operator.issue_command(1, HOUSEKEEPING)
     with pytest.raises(ApiError, match="expected held"):
         operator.confirm_command(command_id)
