@@ -117,7 +117,7 @@ fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
             );
             let mut options = SimulationOptions::default();
             for setting in &arguments.settings {
-                options.apply_setting(setting, scenario.fleet.satellite_count)?;
+                options.apply_setting(setting)?;
             }
             orbital_simulator::run_scenario(&scenario, &options)?
         }

@@ -14,17 +14,17 @@
 mod adversary;
 mod archive;
 mod collusion;
-mod endorsement;
 mod forgery;
 mod gateway;
 mod machine;
 mod proposer;
 mod satellite;
+mod sequencer;
 
 pub use adversary::FLOOD_BYTES;
 pub use collusion::{ColludingGateway, Collusion};
-pub use endorsement::forge_endorsed_block;
 pub use gateway::ByzantineGateway;
 pub use machine::NodeMachine;
 pub use proposer::CensoringSatellite;
 pub use satellite::ByzantineSatellite;
+pub use sequencer::forge_sequencer_block;

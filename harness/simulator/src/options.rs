@@ -1,9 +1,8 @@
 //! What a scenario file does not say about a simulation.
 
 use crate::ForkOptions;
-use anyhow::{Context, bail};
-use orbital_protocol::{FastQuorum, FleetSpec, Parameters};
-use orbital_relay::Routing;
+use anyhow::Context;
+use orbital_protocol::{FleetSpec, Parameters};
 use orbital_root::Tuning;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -60,7 +59,6 @@ pub struct SimulationOptions {
     pub has_command_reviews: bool,
     pub configure_fleet: FleetConfigurator,
     pub tuning: Tuning,
-    pub routing: Routing,
 }
 
 impl Default for SimulationOptions {
@@ -79,7 +77,6 @@ impl Default for SimulationOptions {
             has_mirrors: false,
             configure_fleet: Arc::new(|_| {}),
             tuning: Tuning::default(),
-            routing: Routing::default(),
         }
     }
 }
@@ -95,21 +92,12 @@ impl SimulationOptions {
         });
     }
 
-    /// Overrides a field of [`Parameters`] or [`Tuning`], `fast_quorum`, `routing` or `entries_per_s`, from `KEY=VALUE`.
-    pub fn apply_setting(&mut self, setting: &str, satellite_count: u16) -> anyhow::Result<()> {
+    /// Overrides a field of [`Parameters`] or [`Tuning`], `finality` or `entries_per_s`, from `KEY=VALUE`.
+    pub fn apply_setting(&mut self, setting: &str) -> anyhow::Result<()> {
         let (key, text) = setting.split_once('=').with_context(|| format!("setting `{setting}` is not KEY=VALUE"))?;
         let value = serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
         let describe_error = || format!("`{text}` is not a value of {key}");
-        if key == "routing" {
-            self.routing = match text {
-                "planned" => Routing::Planned,
-                "flooding" => Routing::Flooding,
-                _ => bail!("{}; expected planned or flooding", describe_error()),
-            };
-        } else if key == "fast_quorum" {
-            let fast_quorum = FastQuorum::parse_setting(text, satellite_count.into())?;
-            self.add_fleet_change(move |spec| spec.finality = fast_quorum.into());
-        } else if key == "finality" {
+        if key == "finality" {
             let finality = text.parse()?;
             self.add_fleet_change(move |spec| spec.finality = finality);
         } else if key == "entries_per_s" {
@@ -119,7 +107,7 @@ impl SimulationOptions {
         } else {
             replace_field(&Parameters::default(), key, &value)
                 .with_context(|| {
-                    format!("{key} is not a protocol parameter, a tuning value, fast_quorum, routing or entries_per_s")
+                    format!("{key} is not a protocol parameter, a tuning value, finality or entries_per_s")
                 })?
                 .with_context(describe_error)?;
             let key = key.to_owned();

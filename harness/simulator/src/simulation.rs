@@ -232,14 +232,9 @@ impl Simulation {
         self.ground.restart_validators(&mut self.context, center, numbers, disk_state)
     }
 
-    /// Makes `gateway` keep its endorsement shares from the other gateways for the rest of the run.
-    pub fn withhold_endorsements(&mut self, gateway: NodeId) {
-        self.space.withhold_endorsements(gateway);
-    }
-
     /// Uses the key of every gateway to lock each satellite on one of `variant_count` forged children of its tip.
-    pub fn equivocate_endorsements(&mut self, variant_count: u8) {
-        self.space.equivocate_endorsements(&mut self.context, variant_count);
+    pub fn equivocate_as_sequencer(&mut self, variant_count: u8) {
+        self.space.equivocate_as_sequencer(&mut self.context, variant_count);
     }
 
     /// Cuts a validator of the center's current epoch off from everything but clients.

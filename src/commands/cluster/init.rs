@@ -8,7 +8,7 @@ use orbital_cluster::{ClusterOptions, create_cluster};
 use orbital_config::{ClockConfig, LinkConditions, MissionClock};
 use orbital_contact_plan::{ContactPlan, UtcScale, parse_timestamp};
 use orbital_protocol::NodeId;
-use orbital_protocol::{FastQuorum, Hash, MAX_CENTER_COUNT, Role, RoutineRule};
+use orbital_protocol::{FinalityMode, Hash, MAX_CENTER_COUNT, Role, RoutineRule};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -58,11 +58,10 @@ pub struct InitArguments {
     /// Let centers reach each other only through satellites.
     #[arg(long)]
     no_wan: bool,
-    /// How many satellites finalize a root block in one sweep: off, high, medium or low, which is 28, 26 or 21 of 31. It
-    /// is fixed for good. Below high, recovery from a compromise of all gateways can need the governance keys
-    /// [default: high].
-    #[arg(long, value_name = "QUORUM", conflicts_with = "no_wan")]
-    fast_quorum: Option<String>,
+    /// How entries become root-final: `witness`, in one sweep of two thirds of the satellites, or `two-phase`, in two
+    /// sweeps. Governance can enable witness votes later, but cannot disable them [default: witness].
+    #[arg(long, value_name = "MODE")]
+    finality: Option<FinalityMode>,
     /// The one-way delay of space links, in mission milliseconds.
     #[arg(long, default_value_t = 20)]
     link_delay_ms: u64,
@@ -134,9 +133,7 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
         let create_rule = |apid| RoutineRule { apid, offset: 0, pattern: Vec::new() };
         options.spec.hazard_table.routine = arguments.routine_apid.into_iter().map(create_rule).collect();
     }
-    if let Some(text) = &arguments.fast_quorum {
-        options.spec.finality = FastQuorum::parse_setting(text, satellite_count.into())?.into();
-    }
+    options.spec.finality = arguments.finality.unwrap_or(options.spec.finality);
     if !arguments.dictionary.is_empty() {
         (options.spec.dictionary, options.dictionary) =
             Some(crate::commands::input::read_dictionary(&arguments.dictionary)?).unzip();

@@ -78,20 +78,6 @@ pub enum ActionArguments {
         #[arg(long)]
         discard_uncertified: bool,
     },
-    /// Start a committee epoch in which root blocks can become final in one sweep. It cannot be undone.
-    EnableFastPath {
-        /// Of high, medium and low, which are 28, 26 and 21 of 31 satellites.
-        #[arg(long, default_value = "high")]
-        quorum: String,
-    },
-    /// Resume a root that conflicting fast locks have halted, in a fleet whose fast quorum is below high.
-    ///
-    /// It can revert a final block if satellites are Byzantine; read docs/governance.md first.
-    ReleaseFastLock {
-        /// Go without the report of this center's gateway. May be repeated.
-        #[arg(long = "skip-center", value_name = "CENTER")]
-        skipped_centers: Vec<NodeId>,
-    },
 }
 
 impl ActionArguments {
@@ -151,12 +137,6 @@ impl ActionArguments {
             Self::ReadmitSatellites { ref skipped_centers, discard_uncertified } => {
                 return super::readmission::draft_readmission(session, skipped_centers, discard_uncertified).await;
             }
-            Self::EnableFastPath { ref quorum } => GovernanceAction::EnableFastPath {
-                quorum: FastQuorum::parse_setting(quorum, registry.committee.members.len())?,
-            },
-            Self::ReleaseFastLock { ref skipped_centers } => GovernanceAction::ReleaseFastLock {
-                block: super::readmission::draft_emergency_release(session, skipped_centers).await?,
-            },
         }])
     }
 }

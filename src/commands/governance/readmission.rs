@@ -1,4 +1,4 @@
-//! Drafts a readmission or an emergency release from the reports of the gateways.
+//! Drafts a readmission from the reports of the gateways.
 
 use crate::commands::client_session::ClientSession;
 use anyhow::{Context, ensure};
@@ -20,19 +20,6 @@ async fn fetch_reports(session: &ClientSession, skipped_centers: &[NodeId]) -> a
         })?);
     }
     Ok(reports)
-}
-
-pub async fn draft_emergency_release(session: &ClientSession, skipped_centers: &[NodeId]) -> anyhow::Result<BlockId> {
-    let committee = session.client.get_session().get_head().state.registry.committee.clone();
-    ensure!(
-        committee.allows_emergency_release(),
-        GovernanceError::EmergencyReleaseUnsupported(committee.finality.get_fast_quorum())
-    );
-    let reports = fetch_reports(session, skipped_centers).await?;
-    let (context, head) = (session.client.get_session().get_context(), session.client.get_session().get_head());
-    let (block, denial_count) = orbital_root::plan_emergency_release(context, &head, &reports)?;
-    eprintln!("Releases block {} of view {}, which {denial_count} satellites have denied.", block.height, block.view);
-    Ok(block)
 }
 
 pub async fn draft_readmission(
@@ -85,7 +72,10 @@ fn describe_plan(plan: &ReadmissionPlan, registry: &Registry) -> Vec<String> {
     lines.extend(plan.conflicting_blocks.iter().map(|block| {
         format!("warning: block {} of view {} can be final too, but conflicts with the base", block.height, block.view)
     }));
-    if registry.parameters.lock_rule == LockRule::Reports && plan.base != plan.certified {
+    if registry.parameters.lock_rule == LockRule::Reports
+        && !registry.committee.has_witness_votes()
+        && plan.base != plan.certified
+    {
         lines.push(
             "warning: under lock_rule = reports, satellites on release 10e8ad4 accept only a certified base; if a quorum needs them, add --discard-uncertified".into(),
         );

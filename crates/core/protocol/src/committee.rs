@@ -181,13 +181,7 @@ impl Committee {
         self.finality == FinalityMode::Witness
     }
 
-    /// Returns how many denials prove that a block has no fast certificate.
-    pub fn get_release_size(&self) -> Option<usize> {
-        Some(self.members.len() + self.get_fault_count() + 1 - self.get_certificate_size(Phase::Fast)?)
-    }
-
-    /// Under the default quorum, safety does not depend on the governance keys.
-    pub fn allows_emergency_release(&self) -> bool {
+    pub(crate) fn allows_emergency_release(&self) -> bool {
         let size = self.get_certificate_size(Phase::Fast);
         size.is_some() && size < FastQuorum::High.compute_size(self.members.len())
     }

@@ -65,7 +65,7 @@ impl FleetSpec {
             contact_plan: BlobId { digest: Hash::compute(&[]), size: 0 },
             proposers: (1..=satellite_count).map(NodeId).collect(),
             parameters: Parameters::default(),
-            finality: FinalityMode::Fast(FastQuorum::High),
+            finality: FinalityMode::TwoPhase,
             mission_start_unix_ms: 0,
         }
     }
@@ -91,13 +91,9 @@ impl FleetSpec {
         }
         let governance_keys =
             (0..self.governance_key_count).map(|index| Ok(get_keys(KeyOwner::Governance(index))?.ed25519));
-        let finality = match self.finality {
-            FinalityMode::Fast(_) if !self.parameters.supports_fast_path() => FinalityMode::TwoPhase,
-            finality => finality,
-        };
         let registry = Registry {
             extensions: RegistryExtensions { dictionaries: Vec::from_iter(self.dictionary), ..Default::default() },
-            committee: Hashed::new(Committee { epoch: 0, finality, members }),
+            committee: Hashed::new(Committee { epoch: 0, finality: self.finality, members }),
             centers,
             principals,
             hazard_table: self.hazard_table.clone(),

@@ -73,20 +73,19 @@ pub enum GovernanceAction {
     SetDictionary {
         dictionary: BlobId,
     },
-    /// Starts a committee epoch with a fast quorum. A committee that has one keeps it for good.
+    /// Only release 10e8ad4 drafts it. It starts a committee epoch with a fast quorum.
     EnableFastPath {
         quorum: FastQuorum,
     },
-    /// The emergency release. While it is pending, a node that holds an endorsed rival of `block` and denials of `block`
-    /// by more than `f` satellites treats `block` as released. In a block it is only recorded.
+    /// Only release 10e8ad4 drafts it and acts on it. In a block it is only recorded.
     ReleaseFastLock {
         block: BlockId,
     },
     /// Starts a committee epoch with [`FinalityMode::Witness`], for good. Release 10e8ad4 cannot decode it.
     EnableWitnessVotes {},
-    /// The satellites that the same operation readmits adopt these locks. In a block it is only recorded.
+    /// The satellites that the same operation readmits lock on these anchors. In a block it is only recorded.
     AdoptLocks {
-        locks: Vec<AnchorLock>,
+        anchors: Vec<AnchorCertificate>,
     },
 }
 
@@ -187,14 +186,6 @@ impl SignedGovernance {
 }
 
 impl GovernanceOperation {
-    /// Lists the blocks of the operation's `ReleaseFastLock` actions.
-    pub fn list_emergency_releases(&self) -> impl Iterator<Item = BlockId> {
-        self.actions.iter().filter_map(|action| match action {
-            GovernanceAction::ReleaseFastLock { block } => Some(*block),
-            _ => None,
-        })
-    }
-
     /// Returns the key sets that must sign: those of its `RequireSigners` action, or else `current_keys`.
     pub fn get_required_signers<'a>(&'a self, current_keys: &'a GovernanceKeys) -> &'a [GovernanceKeys] {
         let key_sets = self.actions.iter().find_map(|action| match action {

@@ -245,9 +245,7 @@ impl GovernanceOperation {
 
     /// Returns whether nodes act on the operation before it is root-final.
     pub fn is_urgent(&self) -> bool {
-        self.has_revocation()
-            || self.list_readmissions().next().is_some()
-            || self.list_emergency_releases().next().is_some()
+        self.has_revocation() || self.list_readmissions().next().is_some()
     }
 
     /// Repeats what the root did with this operation. `record` is its record in any later registry, if it has one.

@@ -25,7 +25,8 @@ pub struct Parameters {
     pub max_command_validity_ms: u64,
     /// How many blocks a proposer may stream beyond the final head. Values above 512 act as 512.
     pub block_window: u16,
-    /// Only the value in genesis counts, since safety requires one rule for all satellites at all times.
+    /// Only the value in genesis counts, since safety requires one rule for all satellites at all times. A committee
+    /// with witness votes always follows [`LockRule::Unlock`].
     pub lock_rule: LockRule,
     /// Whether the gateways jointly propose root blocks. It has no effect without `has_wan`.
     pub has_sequencer: bool,
@@ -48,9 +49,8 @@ impl Default for Parameters {
 }
 
 impl Parameters {
-    /// Only the sequencer's blocks are endorsed. Under [`LockRule::Reports`] a new view drops the uncertified blocks,
-    /// which fast locks forbid.
-    pub fn supports_fast_path(&self) -> bool {
+    /// Part of the validity of [`crate::GovernanceAction::EnableFastPath`].
+    pub(crate) fn supports_fast_path(&self) -> bool {
         self.has_wan && self.has_sequencer && self.lock_rule == LockRule::Unlock
     }
 

@@ -14,12 +14,12 @@ pub struct Readmission {
     /// The highest view that any node reported. The satellites may have voted in it, so they vote only in later ones.
     pub view: View,
     pub requests: Vec<ReadmittedRequest>,
-    /// The highest reported block above `base` that can have fast votes. It replaces the lost fast locks.
+    /// Only release 10e8ad4 sets it and acts on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub endorsement: Option<Box<Endorsement>>,
 }
 
-/// The aggregated endorsement shares of every gateway in the registry of the block's parent.
+/// The gateways' signature on a block in the fast path of release 10e8ad4.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endorsement {
@@ -43,6 +43,13 @@ impl Readmission {
 }
 
 impl GovernanceOperation {
+    pub fn list_adopted_anchors(&self) -> impl Iterator<Item = &AnchorCertificate> {
+        self.actions.iter().flat_map(|action| match action {
+            GovernanceAction::AdoptLocks { anchors } => anchors.as_slice(),
+            _ => &[],
+        })
+    }
+
     pub fn list_readmissions(&self) -> impl Iterator<Item = &Readmission> {
         self.actions.iter().filter_map(|action| match action {
             GovernanceAction::ReadmitSatellites(readmission) => Some(readmission),

@@ -202,8 +202,8 @@ pub struct StateDigest {
     pub state_hash: Hash,
 }
 
-/// A satellite's request to vote again after it lost its disk. In a fleet with a fast quorum, a gateway signs one after
-/// each start, before it endorses blocks.
+/// A satellite's request to vote again after it lost its disk. In a fleet with a fast quorum, a gateway of release
+/// 10e8ad4 signs one after each start.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RejoinRequest {
     pub satellite: NodeId,

@@ -23,7 +23,8 @@ pub enum Phase {
 }
 
 impl Phase {
-    pub const ALL: [Self; 3] = [Self::Prepare, Self::Commit, Self::Fast];
+    /// The phases in which satellites vote.
+    pub const ALL: [Self; 3] = [Self::Prepare, Self::Commit, Self::Witness];
 }
 
 /// What a satellite signs. The block's state names the signer's incarnation, which binds the vote to it.

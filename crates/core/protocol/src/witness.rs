@@ -7,14 +7,6 @@ use crate::{derive::*, *};
 use orbital_merkle::check_root;
 use std::collections::BTreeMap;
 
-/// The anchor of one log in a block that a satellite has witness-voted for.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct AnchorLock {
-    pub block: BlockId,
-    pub certificate: AnchorCertificate,
-}
-
 /// A block with a witness certificate, and its state.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct WitnessedBlock {

@@ -2,7 +2,7 @@
 
 use crate::accounting::{Accounting, list_receipt_messages};
 use crate::pass_log::PassLog;
-use crate::validator_feed::{ValidatorFeed, list_initial_messages};
+use crate::validator_feed::ValidatorFeed;
 use crate::vote_status::{
     list_blocks_in_flight, list_last_vote_heights, list_non_voting_satellites, read_vote_progress,
 };
@@ -153,7 +153,7 @@ impl GatewayMachine for GatewayNode {
     }
 
     fn list_validator_messages(&self, center: NodeId) -> Vec<FromGateway> {
-        let mut messages = list_initial_messages(self.relay.get_replica(), center);
+        let mut messages = self.feed.list_initial_messages(self.relay.get_replica(), center);
         messages.extend(list_receipt_messages(&self.relay, center));
         messages
     }
@@ -163,7 +163,7 @@ impl GatewayMachine for GatewayNode {
             ToGateway::Anchor(anchor) => self.submit_item(now, Item::Anchor(anchor.into())),
             ToGateway::Evidence(evidence) => self.submit_item(now, Item::Evidence((*evidence).into())),
             ToGateway::Governance(governance) => self.submit_item(now, Item::Governance(governance.into())),
-            ToGateway::Resolution(_) => {}
+            ToGateway::Resolution(resolution) => self.relay.get_replica_mut().submit_resolution(now, resolution),
             ToGateway::PlanChange(signed) => self.relay.insert_plan_change(now, signed),
             ToGateway::Command(bundle) => {
                 let source = Source::Validator(log, validator);

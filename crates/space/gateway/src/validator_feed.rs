@@ -1,4 +1,5 @@
-//! What a gateway tells validators: new heads, pending revocations, and the pending certificates and evidence about their center.
+//! What a gateway tells validators: new heads, witnessed anchors, claims, pending revocations, and the pending
+//! certificates and evidence about their center.
 
 use crate::ValidatorMessage;
 use orbital_protocol::*;
@@ -8,9 +9,14 @@ use std::sync::Arc;
 
 /// The pending items are scanned at most this often.
 const SCAN_INTERVAL_MS: u64 = 60_000;
+/// An open request is repeated after this time: a mirror may have caught up, or further denials may have arrived.
+const REQUEST_INTERVAL_MS: u64 = 600_000;
 
 pub struct ValidatorFeed {
     snapshot: Arc<RootSnapshot>,
+    witnessed_anchors: WitnessedAnchors,
+    /// The open requests, each with the time at which it was last sent.
+    sent_requests: Vec<(ResolutionRequest, MissionTime)>,
     /// The items that were pending at the last scan.
     sent_keys: BTreeSet<PendingKey>,
     sent_revocations: BTreeSet<OperationId>,
@@ -22,6 +28,8 @@ impl ValidatorFeed {
     pub fn new(replica: &Replica) -> Self {
         Self {
             snapshot: replica.get_snapshot().clone(),
+            witnessed_anchors: WitnessedAnchors::default(),
+            sent_requests: Vec::new(),
             sent_keys: BTreeSet::new(),
             sent_revocations: BTreeSet::new(),
             scan_deadline: None,
@@ -44,7 +52,12 @@ impl ValidatorFeed {
             let update = self.snapshot.create_update(Some(previous.state.registry.get_hash()));
             let message = FromGateway::Head(Box::new(update));
             messages.push(ValidatorMessage { center: None, message });
+            self.witnessed_anchors.prune_anchors(&self.snapshot);
         }
+        let witnessed = replica.get_witnessed_block();
+        let anchors = witnessed.map(|block| self.witnessed_anchors.insert_block(&self.snapshot, block));
+        let broadcasts = anchors.and_then(create_witnessed_message).into_iter().chain(self.poll_requests(now, replica));
+        messages.extend(broadcasts.map(|message| ValidatorMessage { center: None, message }));
         let previous_revocations = std::mem::take(&mut self.sent_revocations);
         for (id, signed) in list_revocations(replica) {
             self.sent_revocations.insert(id);
@@ -63,14 +76,31 @@ impl ValidatorFeed {
         }
         messages
     }
+
+    /// Returns the head with its registry, the witnessed anchors, the claims, the pending revocations, and every pending
+    /// item of `center`.
+    pub fn list_initial_messages(&self, replica: &Replica, center: NodeId) -> Vec<FromGateway> {
+        let mut messages = vec![FromGateway::Head(Box::new(replica.get_snapshot().create_update(None)))];
+        messages.extend(create_witnessed_message(self.witnessed_anchors.list_anchors().cloned().collect()));
+        messages.extend(replica.list_resolution_requests().into_iter().map(FromGateway::Claims));
+        messages.extend(list_revocations(replica).map(|(_, signed)| FromGateway::Revocation(signed.clone())));
+        let pending = list_pending_items(replica).filter(|item| item.get_key().0.center == center);
+        messages.extend(pending.map(|item| item.create_message()));
+        messages
+    }
+
+    fn poll_requests(&mut self, now: MissionTime, replica: &Replica) -> Vec<FromGateway> {
+        let mut requests = replica.list_resolution_requests();
+        self.sent_requests
+            .retain(|(sent, time)| requests.contains(sent) && now.0.abs_diff(time.0) < REQUEST_INTERVAL_MS);
+        requests.retain(|request| self.sent_requests.iter().all(|(sent, _)| sent != request));
+        self.sent_requests.extend(requests.iter().map(|request| (request.clone(), now)));
+        requests.into_iter().map(FromGateway::Claims).collect()
+    }
 }
 
-/// Returns the head with its registry, the pending revocations, and every pending item of `center`.
-pub fn list_initial_messages(replica: &Replica, center: NodeId) -> Vec<FromGateway> {
-    let head = FromGateway::Head(Box::new(replica.get_snapshot().create_update(None)));
-    let pending = list_pending_items(replica).filter(|item| item.get_key().0.center == center);
-    let revocations = list_revocations(replica).map(|(_, signed)| FromGateway::Revocation(signed.clone()));
-    [head].into_iter().chain(revocations).chain(pending.map(|item| item.create_message())).collect()
+fn create_witnessed_message(anchors: Vec<RootAnchor>) -> Option<FromGateway> {
+    (!anchors.is_empty()).then_some(FromGateway::Witnessed(anchors))
 }
 
 fn list_revocations(replica: &Replica) -> impl Iterator<Item = (OperationId, &SignedGovernance)> {

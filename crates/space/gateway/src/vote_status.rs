@@ -34,7 +34,7 @@ pub fn list_blocks_in_flight(replica: &Replica) -> Vec<BlockVotes> {
             0
         }),
         commit_count: count_votes(Phase::Commit, height),
-        fast_count: count_votes(Phase::Fast, height),
+        fast_count: count_votes(Phase::Witness, height),
     };
     (status.final_height + 1..=status.tip_height).map(summarize_block).collect()
 }
@@ -72,8 +72,8 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
         is_final,
         prepare_voters: collect_voters(Phase::Prepare),
         commit_voters: collect_voters(Phase::Commit),
-        fast_voters: collect_voters(Phase::Fast),
-        is_fast_path_open: replica.is_fast_path_open(),
+        fast_voters: collect_voters(Phase::Witness),
+        is_fast_path_open: replica.is_view_witnessable(),
         silent_nodes: list_non_voting_satellites(replica, now)
             .into_iter()
             .chain(registry.list_active_centers().filter(is_cut_off))

@@ -24,7 +24,6 @@ mod versions;
 pub use briefings::Briefings;
 pub use message::{MESSAGE_FORMAT_VERSION, Message};
 pub use node::{NodeEvent, NodeSetup, RadioNode};
-pub use orbital_command::courier::Routing;
 pub use orbital_link::Transmit;
 pub use orbital_root::StoredState;
 pub use plans::{PlanMessage, Plans};

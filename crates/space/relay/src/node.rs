@@ -1,6 +1,6 @@
 //! The interface between a driver and a node with a radio.
 
-use crate::{Radio, Routing, UnreadableRecord};
+use crate::{Radio, UnreadableRecord};
 use orbital_contact_plan::ContactPlan;
 use orbital_link::modem::Carrier;
 use orbital_protocol::*;
@@ -25,7 +25,6 @@ pub struct NodeSetup {
     /// The value of a satellite's monotonic counter, if that is readable.
     pub counter: Option<u64>,
     pub tuning: orbital_root::Tuning,
-    pub routing: Routing,
 }
 
 impl NodeSetup {
@@ -38,7 +37,6 @@ impl NodeSetup {
         plan: Arc<ContactPlan>,
         entropy: [u8; 32],
     ) -> Self {
-        let (tuning, routing) = Default::default();
         Self {
             node,
             genesis,
@@ -48,8 +46,7 @@ impl NodeSetup {
             entropy,
             clock_speed: 1.0,
             counter: None,
-            tuning,
-            routing,
+            tuning: orbital_root::Tuning::default(),
         }
     }
 

@@ -51,13 +51,8 @@ impl Relay {
         let verifier = RootVerifier::new(&setup.genesis, setup.scheme.clone());
         let root = register_committees(&verifier, &replica);
         let plan_id = setup.genesis.registry.contact_plan;
-        let courier_config = CourierConfig {
-            node: setup.node,
-            verifier: verifier.clone(),
-            plan: setup.plan.clone(),
-            plan_id,
-            routing: setup.routing,
-        };
+        let courier_config =
+            CourierConfig { node: setup.node, verifier: verifier.clone(), plan: setup.plan.clone(), plan_id };
         let stored = match records.get_version(RecordName::Courier) {
             Some(COURIER_RECORD_VERSION) => records.take_versioned_record(RecordName::Courier, COURIER_RECORD_VERSION),
             _ => records.take_record(RecordName::Courier).map(|old: CourierStateV1| old.migrate_state(now)),

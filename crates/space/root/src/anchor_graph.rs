@@ -44,6 +44,16 @@ pub(crate) fn merge_path(path: &[Arc<PendingAnchor>]) -> Option<Arc<Anchor>> {
     anchors.reduce(|merged, next| Arc::new(merged.merge(&next).expect("anchors of a path are adjacent")))
 }
 
+/// The last anchor of a path to each reachable boundary.
+type LastSteps<'a> = BTreeMap<Boundary, &'a Arc<PendingAnchor>>;
+
+fn collect_path<'a>(last_steps: &LastSteps<'a>, last: Option<&&'a Arc<PendingAnchor>>) -> Vec<Arc<PendingAnchor>> {
+    let steps = std::iter::successors(last, |pending| last_steps.get(&pending.start));
+    let mut path: Vec<_> = steps.map(|&pending| Arc::clone(pending)).collect();
+    path.reverse();
+    path
+}
+
 impl PendingAnchor {
     pub fn get_end(&self) -> Boundary {
         get_boundary(self.anchor.get_checkpoint())
@@ -78,6 +88,20 @@ impl AnchorGraph {
         self.wait_starts.get(&self.base).copied()
     }
 
+    /// Returns a resolution of the claims in `state`, if pending anchors lead from each of them to the next.
+    pub fn build_resolution(&self, log: LogId, state: &LogState) -> Option<Resolution> {
+        let mut start = get_boundary(&state.get_checkpoint(log));
+        let mut anchors = Vec::new();
+        for claim in state.dispute.get_claims() {
+            let end = get_boundary(&claim.statement.checkpoint);
+            let last_steps = self.find_last_steps(start);
+            let merged = merge_path(&collect_path(&last_steps, last_steps.get(&end)))?;
+            anchors.push(Anchor { certificate: claim.clone(), range: merged.range.clone() });
+            start = end;
+        }
+        Some(Resolution { log, anchors })
+    }
+
     pub fn set_base(&mut self, now: MissionTime, base: Boundary) {
         if base != self.base {
             self.base = base;
@@ -103,19 +127,25 @@ impl AnchorGraph {
         self.wait_starts.values_mut().for_each(|start| *start = now.min(*start));
     }
 
-    fn update_path(&mut self, now: MissionTime) {
-        // Of several anchors with one end the shortest wins, so that peers find their own size among the boundaries.
-        let mut last_steps: BTreeMap<Boundary, &Arc<PendingAnchor>> = BTreeMap::new();
-        let previous_starts = std::mem::take(&mut self.wait_starts);
-        for ((start, end), pending) in self.anchors.range((self.base, Boundary::default())..) {
-            if *start == self.base || last_steps.contains_key(start) {
+    /// Of several anchors with one end the shortest wins, so that peers find their own size among the boundaries.
+    fn find_last_steps(&self, base: Boundary) -> LastSteps<'_> {
+        let mut last_steps = LastSteps::new();
+        for ((start, end), pending) in self.anchors.range((base, Boundary::default())..) {
+            if *start == base || last_steps.contains_key(start) {
                 last_steps.insert(*end, pending);
-                self.wait_starts.insert(*start, previous_starts.get(start).copied().unwrap_or(now));
             }
         }
-        let steps = std::iter::successors(last_steps.values().next_back(), |pending| last_steps.get(&pending.start));
-        self.path = steps.map(|&pending| Arc::clone(pending)).collect();
-        self.path.reverse();
+        last_steps
+    }
+
+    fn update_path(&mut self, now: MissionTime) {
+        let last_steps = self.find_last_steps(self.base);
+        let path = collect_path(&last_steps, last_steps.values().next_back());
+        let starts = self.anchors.keys().map(|(start, _)| *start);
+        let reachable_starts = starts.filter(|start| *start == self.base || last_steps.contains_key(start));
+        self.wait_starts =
+            reachable_starts.map(|start| (start, self.wait_starts.get(&start).copied().unwrap_or(now))).collect();
+        self.path = path;
     }
 
     fn evict_anchor(&mut self) {

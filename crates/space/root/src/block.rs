@@ -90,8 +90,10 @@ pub enum BlockError {
     ItemsAfterCommitteeChange,
     #[error("block has no item and is not the first of its view")]
     Empty,
-    #[error("block has more than one anchor of {0}")]
+    #[error("block has more than one anchor or set of claims of {0}")]
     RepeatedLog(LogId),
+    #[error("block has claims and is not the first after a view change")]
+    UnexpectedClaims,
     #[error("content_hash does not match the items and the state")]
     WrongContentHash,
     #[error("the first block of view {0} has no justified base")]
@@ -132,8 +134,8 @@ impl<'a> Parent<'a> {
         self.id.height == 0 || self.header.committee_epoch != self.id.committee_epoch
     }
 
-    /// Returns whether a child in `view` needs a [`Justification`] under [`LockRule::Reports`].
-    pub(crate) fn needs_justification(&self, view: View) -> bool {
+    /// Returns whether a child in `view` is the first block of a view other than the first view of its epoch.
+    pub(crate) fn is_before_view_change(&self, view: View) -> bool {
         if self.is_epoch_base() { view != get_first_view(&self.state.registry) } else { view != self.id.view }
     }
 
@@ -226,6 +228,10 @@ impl Block {
         if byte_count > MAX_BODY_BYTES {
             return Err(BlockError::TooLarge(byte_count));
         }
+        // A witness vote counts for its ancestors in the view, and sets no lock on a disputed log.
+        if !parent.is_before_view_change(self.view) && self.items.iter().any(|item| matches!(item, Item::Claims(_))) {
+            return Err(BlockError::UnexpectedClaims);
+        }
 
         let mut state = parent.begin_child();
         for item in &self.items {
@@ -250,8 +256,12 @@ impl Block {
             return Err(BlockError::Empty);
         }
         let mut logs = BTreeSet::new();
-        for anchor in self.items.iter().filter_map(Item::as_anchor) {
-            let log = anchor.get_checkpoint().log;
+        for item in &self.items {
+            let log = match item {
+                Item::Anchor(anchor) => anchor.get_checkpoint().log,
+                Item::Claims(claims) => claims.log,
+                _ => continue,
+            };
             if !logs.insert(log) {
                 return Err(BlockError::RepeatedLog(log));
             }
@@ -267,7 +277,7 @@ impl Block {
         parent: Parent<'_>,
         lock_rule: LockRule,
     ) -> Result<(), BlockError> {
-        let is_required = lock_rule == LockRule::Reports && parent.needs_justification(self.view);
+        let is_required = lock_rule == LockRule::Reports && parent.is_before_view_change(self.view);
         match (&self.justification, is_required) {
             (None, false) => Ok(()),
             (None, true) => Err(BlockError::UnjustifiedBase(self.view)),

@@ -1,12 +1,13 @@
 //! What a replica keeps on disk.
 
 use crate::{
-    BlockError, ReleaseCertificate, SignedBlock, ViewCertificate,
-    safety::{FastMarks, VoteState},
+    BlockError, SignedBlock, ViewCertificate,
+    obsolete::{FastMarks, ObsoleteEvidence},
+    safety::{VoteState, WitnessMarks},
 };
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use orbital_protocol::*;
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 /// One record that replaces the previous one. The driver stores it atomically, with a checksum.
 ///
@@ -16,6 +17,7 @@ use std::{collections::BTreeMap, sync::Arc};
 pub struct DurableState {
     pub(crate) chain: TwoPhaseState,
     pub(crate) fast_path: FastPathState,
+    pub(crate) witness: WitnessState,
 }
 
 /// The whole record of the first format.
@@ -35,15 +37,14 @@ pub(crate) struct TwoPhaseState {
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FastPathState {
     pub marks: FastMarks,
-    pub evidence: FastEvidence,
+    pub evidence: ObsoleteEvidence,
 }
 
-/// What a node knows about the fast locks that satellites may hold. It covers only blocks of the tree.
+/// It has its default value until the committee has witness votes, and is then not stored.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct FastEvidence {
-    pub endorsements: BTreeMap<BlockId, BlsSignature>,
-    /// An emergency release has no certificate.
-    pub releases: BTreeMap<BlockId, Option<Arc<ReleaseCertificate>>>,
+pub(crate) struct WitnessState {
+    pub marks: WitnessMarks,
+    pub certificate: Option<QuorumCertificate>,
 }
 
 impl DurableState {
@@ -65,11 +66,12 @@ pub enum StoredState {
 
 /// The disk format of [`StoredState`]. The order of the variants is part of it.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum StoredRecord<Chain, Whole> {
+enum StoredRecord<Chain, FastPath, Whole> {
     Lost,
     Provisioned,
     WithoutFastPath(Chain),
-    WithFastPath(Whole),
+    WithFastPath(Chain, FastPath),
+    WithWitnessState(Whole),
 }
 
 impl BorshSerialize for StoredState {
@@ -77,10 +79,11 @@ impl BorshSerialize for StoredState {
         let record = match self {
             Self::Lost => StoredRecord::Lost,
             Self::Provisioned => StoredRecord::Provisioned,
+            Self::Restored(state) if state.witness != WitnessState::default() => StoredRecord::WithWitnessState(state),
             Self::Restored(state) if state.fast_path == FastPathState::default() => {
                 StoredRecord::WithoutFastPath(&state.chain)
             }
-            Self::Restored(state) => StoredRecord::WithFastPath(state),
+            Self::Restored(state) => StoredRecord::WithFastPath(&state.chain, &state.fast_path),
         };
         record.serialize(writer)
     }
@@ -88,13 +91,15 @@ impl BorshSerialize for StoredState {
 
 impl BorshDeserialize for StoredState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let restore_state = |chain, fast_path| {
+            Self::Restored(Arc::new(DurableState { chain, fast_path, witness: WitnessState::default() }))
+        };
         Ok(match StoredRecord::deserialize_reader(reader)? {
             StoredRecord::Lost => Self::Lost,
             StoredRecord::Provisioned => Self::Provisioned,
-            StoredRecord::WithoutFastPath(chain) => {
-                Self::Restored(Arc::new(DurableState { chain, fast_path: FastPathState::default() }))
-            }
-            StoredRecord::WithFastPath(state) => Self::Restored(state),
+            StoredRecord::WithoutFastPath(chain) => restore_state(chain, FastPathState::default()),
+            StoredRecord::WithFastPath(chain, fast_path) => restore_state(chain, fast_path),
+            StoredRecord::WithWitnessState(state) => Self::Restored(state),
         })
     }
 }

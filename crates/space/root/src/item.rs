@@ -10,14 +10,20 @@ pub enum Item {
     Anchor(Arc<Anchor>),
     Governance(Arc<SignedGovernance>),
     Rejoin(Arc<SignedRejoin>),
+    /// The proposer creates it, so it is never pending.
+    Claims(Arc<Claims>),
+    Resolution(Arc<Resolution>),
+    Ruling(Arc<Ruling>),
 }
 
-/// Identifies an item other than an anchor. Of two items with one key, either makes the other obsolete.
+/// Identifies a pending item other than an anchor. Of two items with one key, either makes the other obsolete.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum ItemKey {
     Evidence(LogId),
     Governance(OperationId),
     Rejoin { satellite: NodeId, previous_incarnation: u32, nonce: [u8; 16] },
+    Resolution { log: LogId, end_size: u64, claims_hash: Hash },
+    Ruling(LogId),
 }
 
 impl Item {
@@ -30,6 +36,15 @@ impl Item {
         if let Self::Anchor(anchor) = self { Some(anchor) } else { None }
     }
 
+    /// Lists the anchors by which the item advances an active log.
+    pub(crate) fn list_applied_anchors(&self) -> &[Anchor] {
+        match self {
+            Self::Anchor(anchor) => std::slice::from_ref(anchor),
+            Self::Resolution(resolution) => &resolution.anchors,
+            _ => &[],
+        }
+    }
+
     /// Returns the center whose quota the item counts toward. Only anchors have one.
     pub fn get_center(&self) -> Option<NodeId> {
         self.as_anchor().map(|anchor| anchor.get_checkpoint().log.center)
@@ -37,7 +52,16 @@ impl Item {
 
     pub(crate) fn compute_key(&self) -> Option<ItemKey> {
         match self {
-            Self::Anchor(_) => None,
+            Self::Anchor(_) | Self::Claims(_) => None,
+            Self::Resolution(resolution) => {
+                let claims = Vec::from_iter(resolution.anchors.iter().map(|anchor| &anchor.certificate));
+                Some(ItemKey::Resolution {
+                    log: resolution.log,
+                    end_size: claims.last()?.statement.checkpoint.size,
+                    claims_hash: codec::hash_value("orbital/1/claims", &claims),
+                })
+            }
+            Self::Ruling(ruling) => Some(ItemKey::Ruling(ruling.log)),
             Self::Evidence(evidence) => Some(ItemKey::Evidence(evidence.get_log())),
             Self::Governance(signed) => Some(ItemKey::Governance(signed.operation.compute_id())),
             Self::Rejoin(signed) => {
@@ -60,6 +84,9 @@ impl Item {
             Self::Evidence(evidence) => state.apply_evidence(context, evidence),
             Self::Governance(governance) => state.apply_governance(context, governance),
             Self::Rejoin(rejoin) => state.apply_rejoin(context, rejoin),
+            Self::Claims(claims) => state.apply_claims(context, claims),
+            Self::Resolution(resolution) => state.apply_resolution(resolution),
+            Self::Ruling(ruling) => state.apply_ruling(context, ruling),
         }
     }
 }
@@ -71,6 +98,10 @@ impl ItemKey {
             Self::Evidence(log) => {
                 state.chain.logs.get(&log).is_some_and(|log| matches!(log.status, EpochStatus::Forked { .. }))
             }
+            Self::Resolution { log, end_size, .. } => {
+                state.chain.logs.get(&log).is_some_and(|log| !log.status.is_active() || log.get_size() >= end_size)
+            }
+            Self::Ruling(log) => state.chain.logs.get(&log).is_some_and(LogState::is_tail_orphaned),
             Self::Governance(id) => id.is_superseded(&state.registry),
             Self::Rejoin { satellite, previous_incarnation, .. } => {
                 previous_incarnation < state.get_incarnation(satellite)

@@ -19,13 +19,13 @@ mod anchor_transfer;
 mod block;
 mod config;
 mod deadline;
-mod denial;
 mod durable;
-mod endorsement;
 mod fleet;
 mod heartbeat;
 mod item;
+mod lock;
 mod message;
+mod obsolete;
 mod pool;
 mod proposer;
 mod quota;
@@ -40,17 +40,14 @@ mod votes;
 
 pub use block::{Block, BlockError, Equivocation, Parent, Position, SignedBlock};
 pub use config::{ReplicaConfig, Tuning};
-pub use denial::{Denial, Denials, ReleaseCertificate};
 pub use durable::{DurableState, RestoreError, StoredState};
-pub use endorsement::{EndorsementShare, EndorsementStatement};
 pub use fleet::create_fleet_spec;
 pub use heartbeat::{Heartbeat, SignedHeartbeat};
 pub use item::Item;
+pub use lock::{CheckpointLock, LockReport, ReportVersion, SignedLockReport};
 pub use message::Message;
 pub use proposer::{Authorization, Proposer, compute_sequencer_quorum, get_first_view, order_proposers};
-pub use readmission::{
-    NoContestError, NoRejoinError, ReadmissionPlan, RecoveryReport, plan_emergency_release, plan_readmission,
-};
+pub use readmission::{NoRejoinError, ReadmissionPlan, RecoveryReport, plan_readmission};
 pub use replica::{Proposal, ProposalError, Replica, Standing, Status};
 pub use session::SessionKind;
 pub use summary::Summary;

@@ -1,8 +1,9 @@
 //! The messages between replicas. Each one except the summary verifies on its own, so no relay is trusted.
 
 use crate::{
-    Complaints, Denials, EndorsementShare, Equivocation, Item, ReleaseCertificate, SignedBlock, SignedHeartbeat,
-    SignedReport, Summary, ViewCertificate,
+    Complaints, Equivocation, Item, SignedBlock, SignedHeartbeat, SignedLockReport, SignedReport, Summary,
+    ViewCertificate,
+    obsolete::{ObsoleteDenials, ObsoleteRelease},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -29,8 +30,11 @@ pub enum Message {
     Item(Item),
     /// The next committee change that the peer lacks. They precede a jump one by one, so any number fit into passes.
     Handover(Arc<Handover>),
-    EndorsementShare(EndorsementShare),
-    Endorsement(Endorsement),
-    Denials(Denials),
-    Release(Arc<ReleaseCertificate>),
+    /// Ignored, like the next three. Nodes of release 10e8ad4 send them.
+    ObsoleteShare(Endorsement),
+    ObsoleteEndorsement(Endorsement),
+    ObsoleteDenials(ObsoleteDenials),
+    ObsoleteRelease(Arc<ObsoleteRelease>),
+    LockReport(Arc<SignedLockReport>),
+    Denial(Arc<SignedDenial>),
 }

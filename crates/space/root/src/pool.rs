@@ -25,6 +25,10 @@ pub(crate) struct Pool {
     items: BTreeMap<ItemKey, (Item, MissionTime)>,
     /// The keys of the `items` that apply in a child of the tip, in the order in which they apply.
     applicable_keys: Vec<ItemKey>,
+    /// The keys of the `items` that a dispute holds back. The wait of such an item starts when it leaves this list.
+    blocked_keys: Vec<ItemKey>,
+    /// The logs whose resolution must not be proposed yet.
+    withheld_logs: Vec<LogId>,
     /// How often each satellite has replaced its pending rejoin request.
     replacement_counts: BTreeMap<NodeId, u64>,
 }
@@ -41,6 +45,15 @@ impl Pool {
     ) -> Verdict {
         match (item, item.compute_key()) {
             (Item::Anchor(anchor), _) => self.insert_anchor(context, tree, now, anchor, is_from_block),
+            (Item::Resolution(resolution), Some(key)) => {
+                // A resolution of other claims fails too, so a failure does not show that the sender is faulty.
+                if self.items.contains_key(&key) || !is_resolution_valid(tree.get_tip().state, resolution) {
+                    return Verdict::Ignored;
+                }
+                self.items.insert(key, (item.clone(), now));
+                self.update_tip(context, now, tree.get_tip());
+                Verdict::Accepted
+            }
             (_, Some(key)) => self.insert_keyed_item(context, tree, now, key, item),
             (_, None) => Verdict::Ignored,
         }
@@ -62,19 +75,63 @@ impl Pool {
         for (log, graph) in &mut self.logs {
             graph.set_base(now, get_base(tip.state, *log));
         }
+        self.items.retain(|_, (item, _)| match item {
+            Item::Resolution(resolution) => is_resolution_valid(tip.state, resolution),
+            _ => true,
+        });
+        for (log, _) in tip.state.list_active_disputes() {
+            self.derive_resolution(now, tip.state, log);
+        }
+        for key in self.blocked_keys.drain(..) {
+            self.items.entry(key).and_modify(|(_, arrival)| *arrival = now);
+        }
         self.applicable_keys.clear();
         let mut state = None;
         let mut items: Vec<_> = self.items.iter().filter(|(key, _)| !key.is_superseded(tip.state)).collect();
-        // New governance keys invalidate the signatures of the other operations.
-        items.sort_by_key(|(_, (item, _))| {
-            matches!(item, Item::Governance(signed)
-                if signed.operation.is_queued() && signed.operation.replaces_governance_keys())
+        // A resolution must precede the closing of its log, and a ruling the change of its committee. New governance keys
+        // invalidate the signatures of the other operations.
+        items.sort_by_key(|(_, (item, _))| match item {
+            Item::Resolution(_) | Item::Ruling(_) => 0,
+            Item::Governance(signed) if signed.operation.is_queued() && signed.operation.replaces_governance_keys() => {
+                2
+            }
+            _ => 1,
         });
         for (key, (item, _)) in items {
-            if item.apply(context, state.get_or_insert_with(|| tip.state.clone()), |_| true).is_ok() {
-                self.applicable_keys.push(*key);
+            if matches!(key, ItemKey::Resolution { log, .. } if self.withheld_logs.contains(log)) {
+                self.blocked_keys.push(*key);
+                continue;
+            }
+            match item.apply(context, state.get_or_insert_with(|| tip.state.clone()), |_| true) {
+                Ok(()) => self.applicable_keys.push(*key),
+                Err(StateError::Dispute(DisputeError::CommitteeChange(_))) => self.blocked_keys.push(*key),
+                Err(_) => {}
             }
         }
+    }
+
+    /// Keeps the resolutions of `logs` from blocks and deadlines.
+    pub fn withhold_resolutions(
+        &mut self,
+        context: &CryptoContext,
+        now: MissionTime,
+        tip: Parent<'_>,
+        logs: Vec<LogId>,
+    ) {
+        if logs != self.withheld_logs {
+            self.withheld_logs = logs;
+            self.update_tip(context, now, tip);
+        }
+    }
+
+    pub fn has_resolution(&self, log: LogId) -> bool {
+        self.items
+            .keys()
+            .any(|key| matches!(key, ItemKey::Resolution { log: resolved_log, .. } if *resolved_log == log))
+    }
+
+    pub fn has_ruling(&self, log: LogId) -> bool {
+        self.items.contains_key(&ItemKey::Ruling(log))
     }
 
     /// Lists since when each item has waited that the tip lacks and could apply, with the center of an anchor.
@@ -165,6 +222,22 @@ impl Pool {
         self.items.len() + self.logs.values().map(|graph| graph.list_anchors().len()).sum::<usize>()
     }
 
+    /// Resolves the claims on `log` in `tip` from pending anchors, which saves the trip to a validator. Returns whether it
+    /// has added a resolution.
+    fn derive_resolution(&mut self, now: MissionTime, tip: &RootState, log: LogId) -> bool {
+        let Some(state) = tip.chain.logs.get(&log) else { return false };
+        if !state.is_disputed() || !state.status.is_active() || self.has_resolution(log) {
+            return false;
+        }
+        let resolution = self.logs.get(&log).and_then(|graph| graph.build_resolution(log, state));
+        let Some(resolution) = resolution.filter(|resolution| is_resolution_valid(tip, resolution)) else {
+            return false;
+        };
+        let item = Item::Resolution(Arc::new(resolution));
+        self.items.insert(item.compute_key().expect("a valid resolution has an anchor"), (item, now));
+        true
+    }
+
     fn insert_anchor(
         &mut self,
         context: &CryptoContext,
@@ -220,6 +293,9 @@ impl Pool {
             now,
             PendingAnchor { anchor: Arc::clone(anchor), start: (start_size, start_root), frontier },
         );
+        if self.derive_resolution(now, tip, log) {
+            self.update_tip(context, now, tree.get_tip());
+        }
         if let Some(evidence) = evidence {
             self.insert_item(context, tree, now, &Item::Evidence(Arc::new(evidence)), false);
         }
@@ -240,6 +316,9 @@ impl Pool {
         }
         match key {
             ItemKey::Evidence(log) if !head.chain.logs.contains_key(&log) => return Verdict::Deferred,
+            ItemKey::Ruling(log) if !head.chain.logs.get(&log).is_some_and(LogState::is_tail_undecided) => {
+                return Verdict::Deferred;
+            }
             ItemKey::Rejoin { satellite, previous_incarnation, .. }
                 if previous_incarnation > head.get_incarnation(satellite) =>
             {
@@ -282,19 +361,29 @@ impl Pool {
     }
 }
 
-/// Returns the boundary from which anchors of `log` extend `state`. No anchor starts from that of a closed log.
+/// Returns the boundary from which anchors of `log` extend `state`. No anchor starts from that of a closed or
+/// disputed log.
 fn get_base(state: &RootState, log: LogId) -> Boundary {
-    let active = state.chain.logs.get(&log).filter(|anchored| anchored.status.is_active());
+    let active = state.chain.logs.get(&log).filter(|anchored| anchored.status.is_active() && !anchored.is_disputed());
     active.map_or((u64::MAX, Hash::default()), |anchored| get_boundary(&anchored.get_checkpoint(log)))
 }
 
-/// A governance operation with a later sequence number is valid if its signatures are.
+fn is_resolution_valid(tip: &RootState, resolution: &Resolution) -> bool {
+    tip.clone().apply_resolution(resolution).is_ok()
+}
+
+/// Checks `item` against the final `state`. A governance operation with a later sequence number is valid if its
+/// signatures are. A resolution depends on the tip instead.
 fn is_item_valid(context: &CryptoContext, state: &RootState, item: &Item) -> bool {
     match item {
         Item::Governance(signed) if signed.operation.sequence > state.registry.governance_sequence => {
             signed.verify(context, &state.registry.governance_keys).is_ok()
         }
-        _ => item.apply(context, &mut state.clone(), |_| false).is_ok(),
+        Item::Resolution(_) => true,
+        _ => matches!(
+            item.apply(context, &mut state.clone(), |_| false),
+            Ok(()) | Err(StateError::Dispute(DisputeError::CommitteeChange(_)))
+        ),
     }
 }
 

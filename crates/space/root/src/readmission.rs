@@ -1,9 +1,7 @@
-//! What gateways report about a stopped root, and the readmission or emergency release that follows from their reports.
+//! What gateways report about a stopped root, and the readmission that follows from their reports.
 
 use crate::{
-    Denial, Denials, Parent, SignedBlock, ViewCertificate,
-    endorsement::{is_fast_votable, verify_endorsement},
-    get_first_view,
+    Parent, SignedBlock, ViewCertificate, get_first_view,
     tree::{BlockTree, Node},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,16 +11,17 @@ use std::{
     sync::Arc,
 };
 
+/// Keeps a readmission well below [`MAX_ENTRY_BYTES`].
+const MAX_LOCKED_ANCHOR_COUNT: usize = 256;
+
 /// Every part verifies on its own, so a faulty reporter can only omit.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryReport {
     pub prepare_certificate: Option<QuorumCertificate>,
     pub view_certificate: Option<ViewCertificate>,
     pub rejoins: Vec<SignedRejoin>,
-    /// The denials of the blocks at which endorsed branches fork.
-    pub denials: Vec<Denials>,
-    /// The highest endorsement of each branch.
-    pub endorsements: Vec<Endorsement>,
+    /// The anchors on which satellites are known to be locked.
+    pub locked_anchors: Vec<AnchorCertificate>,
     /// Every block above the final head, parents first.
     pub blocks: Vec<Arc<SignedBlock>>,
 }
@@ -43,7 +42,8 @@ pub struct ReadmissionPlan {
     pub certified: BlockId,
     pub view: View,
     pub requests: Vec<ReadmittedRequest>,
-    pub endorsement: Option<Box<Endorsement>>,
+    /// They replace the lost checkpoint locks.
+    pub locked_anchors: Vec<AnchorCertificate>,
     /// The reported blocks that can be final too, but conflict with `base`.
     pub conflicting_blocks: Vec<BlockId>,
     /// The readmitted satellites are a quorum, so they can have finalized blocks that no other node has seen.
@@ -52,13 +52,18 @@ pub struct ReadmissionPlan {
 
 impl ReadmissionPlan {
     /// Returns the readmission at `certified` and, if `base` is higher, a second one that names only `base`.
+    /// The locks to adopt follow.
     pub fn create_actions(&self) -> Vec<GovernanceAction> {
-        let Self { base, certified, view, requests, endorsement, .. } = self.clone();
-        let mut readmissions = vec![Readmission { base: certified, view, requests, endorsement }];
+        let Self { base, certified, view, requests, locked_anchors, .. } = self.clone();
+        let mut readmissions = vec![Readmission { base: certified, view, requests, endorsement: None }];
         if base != certified {
             readmissions.push(Readmission { base, view, requests: Vec::new(), endorsement: None });
         }
-        readmissions.into_iter().map(GovernanceAction::ReadmitSatellites).collect()
+        let mut actions = Vec::from_iter(readmissions.into_iter().map(GovernanceAction::ReadmitSatellites));
+        if !locked_anchors.is_empty() {
+            actions.push(GovernanceAction::AdoptLocks { anchors: locked_anchors });
+        }
+        actions
     }
 }
 
@@ -100,12 +105,6 @@ pub fn plan_readmission(
     let requests: Vec<_> =
         nonces.into_iter().map(|(satellite, nonce)| ReadmittedRequest { satellite, nonce }).collect();
     let tree = merge_reported_blocks(context, head, view, reports);
-    let endorsement = (reports.iter().flat_map(|report| report.endorsements.iter().copied()))
-        .filter(|Endorsement { block, .. }| {
-            block.height > certified.height && is_fast_votable(&tree, &certified, block)
-        })
-        .filter(|endorsement| verify_endorsement(context, &tree, endorsement).is_ok())
-        .max_by_key(|endorsement| endorsement.block);
     let candidates: Vec<_> = (tree.list_nodes())
         .filter(|node| tree.is_ancestor(&certified, &node.id))
         .filter(|node| {
@@ -113,14 +112,12 @@ pub fn plan_readmission(
         })
         .map(|node| node.id)
         .collect();
-    // Intact satellites may be fast-locked on the endorsed block, and would vote for no other branch.
-    let lock = endorsement.map_or(certified, |endorsement| endorsement.block);
-    let base = candidates.iter().copied().filter(|block| tree.is_ancestor(&lock, block)).fold(lock, BlockId::max);
+    let base = candidates.iter().copied().fold(certified, BlockId::max);
     Ok(ReadmissionPlan {
         base,
         certified,
         view,
-        endorsement: endorsement.map(Box::new),
+        locked_anchors: merge_locked_anchors(context, &head.state, reports),
         conflicting_blocks: candidates.into_iter().filter(|block| tree.is_conflict(block, &base)).collect(),
         is_quorum_wiped: group_by_satellite(&requests).count() >= committee.get_quorum_size(),
         requests,
@@ -171,33 +168,28 @@ fn group_by_satellite(requests: &[ReadmittedRequest]) -> impl Iterator<Item = &[
     requests.chunk_by(|left, right| left.satellite == right.satellite)
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("none of the {report_count} reports holds a contested block that {min_denial_count} satellites have denied")]
-pub struct NoContestError {
-    pub report_count: usize,
-    pub min_denial_count: usize,
-}
-
-/// Returns the contested block with the most valid denials in `reports`, which is the least likely to be final, and their
-/// number. `head` must be the newest final head of any reporter.
-pub fn plan_emergency_release(
+/// Returns the largest valid anchors of each log in `reports`, at most one per satellite, like the claims of a dispute.
+fn merge_locked_anchors(
     context: &CryptoContext,
-    head: &RootSnapshot,
+    head: &RootState,
     reports: &[RecoveryReport],
-) -> Result<(BlockId, usize), NoContestError> {
-    let (committee, head) = (&head.state.registry.committee, Parent::from_snapshot(head).id);
-    let mut signers: BTreeMap<BlockId, BTreeSet<NodeId>> = BTreeMap::new();
-    for Denials { block, signatures } in reports.iter().flat_map(|report| &report.denials) {
-        let is_valid = |(signer, signature): &&(NodeId, BlsSignature)| {
-            committee.get_keys(*signer).is_some_and(|keys| context.verify_bls(&keys.bls, &Denial(*block), signature))
-        };
-        if block.committee_epoch == committee.epoch && *block > head {
-            signers.entry(*block).or_default().extend(signatures.iter().filter(is_valid).map(|(signer, _)| *signer));
-        }
+) -> Vec<AnchorCertificate> {
+    let committee = &head.registry.committee;
+    if !committee.has_witness_votes() {
+        return Vec::new();
     }
-    let min_denial_count = committee.get_fault_count() + 1;
-    (signers.into_iter().map(|(block, signers)| (block, signers.len())))
-        .filter(|(_, denial_count)| *denial_count >= min_denial_count)
-        .max_by_key(|(_, denial_count)| *denial_count)
-        .ok_or(NoContestError { report_count: reports.len(), min_denial_count })
+    let logs = Vec::from_iter(head.chain.logs.keys().filter_map(|&log| Some((log, head.get_active_validators(log)?))));
+    let max_count = committee.members.len().min(MAX_LOCKED_ANCHOR_COUNT / logs.len().max(1));
+    let mut anchors = Vec::new();
+    for (log, validators) in logs {
+        let is_valid = |certificate: &&AnchorCertificate| {
+            let checkpoint = certificate.statement.checkpoint;
+            checkpoint.log == log
+                && checkpoint.size > head.get_log_size(log)
+                && certificate.verify(context, validators).is_ok()
+        };
+        let certificates = reports.iter().flat_map(|report| &report.locked_anchors).filter(is_valid);
+        anchors.extend(Claims::new(log, certificates.cloned()).certificates.into_iter().rev().take(max_count));
+    }
+    anchors
 }

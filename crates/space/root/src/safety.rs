@@ -1,8 +1,9 @@
 //! The voting rules on which safety rests, and the state that they keep on disk.
 
-use crate::{Position, endorsement::is_fast_votable, tree::BlockTree};
+use crate::{CheckpointLock, Parent, Position, get_first_view, lock::LockCheck, obsolete::FastMarks, tree::BlockTree};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
+use std::collections::BTreeMap;
 
 /// The high-water marks of a satellite's signatures.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -16,19 +17,24 @@ pub(crate) struct VoteState {
     /// Governance has replaced what was lost. It is not stored: a readmission holds for one start.
     #[borsh(skip)]
     pub is_readmitted: bool,
-    /// These marks are stored after the fields of the first format, by [`crate::durable::FastPathState`].
+    /// This field and the next are stored after those of the first format, by [`crate::DurableState`].
     #[borsh(skip)]
     pub fast: FastMarks,
+    #[borsh(skip)]
+    pub witness: WitnessMarks,
 }
 
-/// The high-water marks of the fast path.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct FastMarks {
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct WitnessMarks {
     pub last_vote: Option<BlockId>,
-    /// Read it with [`VoteState::get_fast_lock`], since a final head supersedes it.
-    pub lock: Option<BlockId>,
-    /// The last block that a gateway has endorsed.
-    pub last_endorsed: Option<BlockId>,
+    /// Only a later witness vote replaces a lock, and only a final head makes it obsolete.
+    pub locks: BTreeMap<LogId, CheckpointLock>,
+}
+
+impl WitnessMarks {
+    pub fn insert_locks(&mut self, locks: impl Iterator<Item = CheckpointLock>) {
+        self.locks.extend(locks.map(|lock| (lock.get_log(), lock)));
+    }
 }
 
 impl VoteState {
@@ -42,7 +48,7 @@ impl VoteState {
             Phase::Prepare => self.last_prepare,
             Phase::Commit => self.last_commit,
             Phase::Fast => self.fast.last_vote,
-            Phase::Witness => None,
+            Phase::Witness => self.witness.last_vote,
         }
     }
 
@@ -57,11 +63,8 @@ impl VoteState {
         match phase {
             Phase::Prepare => self.last_prepare = Some(block),
             Phase::Commit => self.last_commit = Some(block),
-            Phase::Witness => unreachable!("no rule allows a witness vote"),
-            Phase::Fast => {
-                self.fast.last_vote = Some(block);
-                self.fast.lock = Some(block);
-            }
+            Phase::Witness => self.witness.last_vote = Some(block),
+            Phase::Fast => unreachable!("no rule allows a fast vote for {block:?}"),
         }
     }
 
@@ -71,26 +74,21 @@ impl VoteState {
         self.last_commit.map_or(head, |block| block.max(head))
     }
 
-    /// Returns the block from which every further prepare or fast vote must descend. The tree keeps the locked block
-    /// until it is final or conflicts with a final block.
-    pub fn get_fast_lock(&self, tree: &BlockTree) -> BlockId {
-        self.fast.lock.filter(|lock| tree.contains_block(lock)).unwrap_or(tree.get_root().id)
+    /// Judges the tip's chain from its highest block that is known to be certified or final.
+    pub fn create_tip_check<'a>(&self, tree: &'a BlockTree, view: View, certified: BlockId) -> LockCheck<'a> {
+        let blocks = [certified, self.get_lock(tree)].into_iter().filter(|block| tree.is_on_tip_chain(block));
+        let certified = blocks.max().and_then(|block| tree.get_parent(&block.hash)).unwrap_or(tree.get_root());
+        LockCheck { tree, view, certified }
     }
 
-    /// Moves the fast lock below each block that can have no fast certificate: one that conflicts with the `certified`
-    /// block of its own or a higher view, or one that `is_released` accepts.
-    pub fn release_fast_lock(&mut self, tree: &BlockTree, certified: BlockId, is_released: impl Fn(&BlockId) -> bool) {
-        while let Some(lock) = self.fast.lock.filter(|lock| tree.contains_block(lock)) {
-            let is_overruled = certified.view >= lock.view && tree.is_conflict(&certified, &lock);
-            if !is_overruled && !is_released(&lock) {
-                break;
-            }
-            self.fast.lock = tree.get_parent_id(&lock);
-        }
+    /// Returns the lowest block of the tip's chain for which a checkpoint lock forbids a prepare vote.
+    pub fn find_refused_block(&self, check: LockCheck<'_>) -> Option<BlockId> {
+        let binding_locks = self.witness.locks.values().filter(|lock| check.is_binding(lock));
+        binding_locks.filter_map(|lock| check.find_refused_block(lock)).min()
     }
 
-    /// Returns whether the rules allow `vote` in `view`. A prepare vote is for the tip, a commit vote for `certified`,
-    /// the highest block with a certificate, and a fast vote for an endorsed block.
+    /// Returns whether the rules allow `vote` in `view`. A prepare vote is for a block of the tip's chain below
+    /// [`Self::find_refused_block`], and a commit vote for `certified`, the highest block with a certificate.
     pub fn allows_vote(
         &self,
         VoteStatement { phase, block }: VoteStatement,
@@ -103,21 +101,30 @@ impl VoteState {
             && block.view == view
             && tree.contains_block(&block)
             && extends_mark(tree, self.get_last_vote(phase), &block);
-        let respects_fast_lock = || tree.is_ancestor(&self.get_fast_lock(tree), &block);
         is_in_order
             && match phase {
                 Phase::Prepare => {
-                    (lock_rule == LockRule::Reports || self.respects_lock(tree, certified)) && respects_fast_lock()
+                    (lock_rule == LockRule::Reports || self.respects_lock(tree, certified))
+                        && tree.is_ancestor(&self.fast.get_lock(tree), &block)
                 }
                 Phase::Commit => true,
-                Phase::Witness => false,
-                Phase::Fast => {
+                Phase::Fast => false,
+                Phase::Witness => {
                     !self.is_rejoining
                         && self.has_prepare_vote(tree, &block)
-                        && respects_fast_lock()
-                        && [certified, tree.get_root().id].iter().any(|base| is_fast_votable(tree, base, &block))
+                        && self.has_lock_in_view(tree, &block)
+                        && tree.get_parent(&block.hash).is_some_and(|block| is_witnessable(tree.get_root(), block))
                 }
             }
+    }
+
+    /// Returns whether the block lock is `block` or an ancestor in its view. No checkpoint lock is then of a higher view
+    /// than the highest certificate. An epoch's base serves in its first view.
+    fn has_lock_in_view(&self, tree: &BlockTree, block: &BlockId) -> bool {
+        let lock = self.get_lock(tree);
+        let head = tree.get_root();
+        let is_first_view = head.is_epoch_base() && block.view == get_first_view(&head.state.registry);
+        (lock.view == block.view || is_first_view) && tree.is_ancestor(&lock, block)
     }
 
     /// Returns whether the last prepare vote counts for `block`.
@@ -137,25 +144,48 @@ impl VoteState {
     }
 
     /// Starts a new incarnation at a final `head` that holds its rejoin request.
-    pub fn resume_at(&mut self, head: BlockId) {
-        assert!(self.is_rejoining, "only a rejoining satellite resumes at head {head:?}");
-        self.last_prepare = self.last_prepare.max(Some(head));
-        self.last_commit = self.last_commit.max(Some(head));
-        self.fast.last_vote = self.fast.last_vote.max(Some(head));
+    pub fn resume_at(&mut self, head: Parent<'_>) {
+        assert!(self.is_rejoining, "only a rejoining satellite resumes at head {:?}", head.id);
+        self.last_prepare = self.last_prepare.max(Some(head.id));
+        self.last_commit = self.last_commit.max(Some(head.id));
+        self.raise_finality_marks(head, head.id);
         self.is_rejoining = false;
         self.is_readmitted = false;
     }
 
-    /// Sets the marks as if the satellite had commit-voted for `lock`, and prepare- and fast-voted at every height of `view`.
-    pub fn readmit_at(&mut self, lock: BlockId, view: View) {
+    /// Sets the marks as if the satellite had commit-voted for `lock`, and cast its other votes at every height of `view`.
+    pub fn readmit_at(&mut self, certified: Parent<'_>, lock: BlockId, view: View) {
         assert!(self.is_suspended(), "a readmission at {lock:?} must not change the marks of a voting satellite");
-        let view_end = BlockId { view, height: u64::MAX, hash: Hash::default(), ..lock };
+        let view_end = get_view_end(lock.committee_epoch, view);
         self.last_prepare = self.last_prepare.max(Some(view_end));
-        self.fast.last_vote = self.fast.last_vote.max(Some(view_end));
         self.last_commit = self.last_commit.max(Some(lock));
         self.last_report = self.last_report.max(Some((lock.committee_epoch, view)));
+        self.raise_finality_marks(certified, view_end);
         self.is_readmitted = true;
     }
+
+    /// Accounts for lost witness or fast votes up to `last_vote`, for a satellite that resumes at `base`. Without
+    /// witness votes, the record must stay readable by release 10e8ad4.
+    fn raise_finality_marks(&mut self, base: Parent<'_>, last_vote: BlockId) {
+        self.fast.last_vote = self.fast.last_vote.max(Some(last_vote));
+        if base.state.registry.committee.has_witness_votes() {
+            self.witness.last_vote = self.witness.last_vote.max(Some(last_vote));
+            self.witness.insert_locks(CheckpointLock::list_unknown(base));
+        }
+    }
+}
+
+/// Returns an identifier that follows every block of `view`.
+pub(crate) fn get_view_end(committee_epoch: u32, view: View) -> BlockId {
+    BlockId { committee_epoch, view, height: u64::MAX, hash: Hash::default() }
+}
+
+/// Returns whether `block` keeps the committee, and anchors only logs whose validators the final `head` has fixed.
+fn is_witnessable(head: Parent<'_>, block: Parent<'_>) -> bool {
+    let mut anchored_logs = block.state.chain.logs.iter().filter(|(_, state)| state.certificate.is_some());
+    head.state.registry.committee.has_witness_votes()
+        && !block.changes_committee()
+        && anchored_logs.all(|(log, _)| head.state.chain.logs.contains_key(log))
 }
 
 fn is_beyond_mark(mark: Option<BlockId>, block: BlockId) -> bool {

@@ -1,11 +1,12 @@
 //! What a node tells a peer about its holdings, and what it believes about the peer's.
 
 use crate::{
-    Complaint, Denials, Item, Message, Position, Proposer, SignedReport,
+    Complaint, Item, Message, Position, Proposer, ReportVersion, SignedReport,
     anchor_transfer::{AnchorRanges, LogKnowledge},
     block::{BlockKey, get_block_key},
     item::ItemKey,
-    votes::get_vote_position,
+    obsolete::{ObsoleteDenials, ObsoleteHoldings},
+    votes::{PHASE_COUNT, get_vote_position},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -37,11 +38,23 @@ pub struct Summary {
     /// The receiver's newest signatures that the sender knows. They reveal a rolled-back disk.
     pub(crate) receiver_votes: Vec<Vote>,
     pub(crate) receiver_report: Option<SignedReport>,
-    pub(crate) receiver_denial: Option<Denials>,
-    /// The highest endorsed block of each branch.
-    pub(crate) endorsements: Vec<BlockKey>,
-    pub(crate) denials: Vec<(BlockKey, Bitmap)>,
-    pub(crate) releases: Vec<BlockKey>,
+    pub(crate) extension: SummaryExtension,
+    pub(crate) obsolete: ObsoleteHoldings,
+}
+
+/// Release 10e8ad4 decodes the first two variants.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum SummaryExtension {
+    #[default]
+    None,
+    Obsolete(ObsoleteDenials),
+    /// The sender's committee has witness votes.
+    Witness {
+        /// The highest block with a witness certificate.
+        witnessed: Position,
+        report_versions: Vec<(NodeId, ReportVersion)>,
+        denials: Vec<(LogId, Bitmap)>,
+    },
 }
 
 /// How far a node has come.
@@ -83,7 +96,7 @@ pub(crate) struct Knowledge {
     pub handover_count: u32,
     pub blocks: BTreeSet<BlockKey>,
     /// By [`NodeId`] and [`Phase`]. Every poll compares all votes, so this is no map.
-    votes: Vec<[Position; Phase::ALL.len()]>,
+    votes: Vec<[Position; PHASE_COUNT]>,
     /// The replica's count of received votes at which the peer lacked none that it could use.
     pub drained_vote_count: Option<u64>,
     pub complaints: BTreeSet<(Complaint, NodeId)>,
@@ -91,11 +104,9 @@ pub(crate) struct Knowledge {
     pub heartbeats: BTreeMap<Proposer, MissionTime>,
     pub logs: BTreeMap<LogId, LogKnowledge>,
     pub items: BTreeSet<ItemKey>,
-    /// The block of the last endorsement share that was sent to the peer.
-    pub sent_share: Option<BlockId>,
-    endorsements: BTreeSet<BlockKey>,
-    denials: BTreeSet<(BlockKey, NodeId)>,
-    releases: BTreeSet<BlockKey>,
+    pub witnessed: Position,
+    pub report_versions: BTreeMap<NodeId, ReportVersion>,
+    pub denials: BTreeSet<(LogId, NodeId)>,
 }
 
 impl From<&Summary> for Knowledge {
@@ -108,24 +119,22 @@ impl From<&Summary> for Knowledge {
         });
         let complaints = (summary.complaints.iter())
             .flat_map(|(complaint, signers)| list_signers(signers).map(|signer| (*complaint, signer)));
-        let denials =
-            summary.denials.iter().flat_map(|(block, signers)| list_signers(signers).map(|signer| (*block, signer)));
         let mut knowledge = Self {
             progress: summary.progress,
             handover_count: summary.handover_count,
             blocks: summary.blocks.iter().copied().collect(),
-            votes: Vec::new(),
-            drained_vote_count: None,
             complaints: complaints.take(MAX_SIGNER_ENTRY_COUNT).collect(),
             reporters: summary.reporters.iter().flat_map(list_signers).take(MAX_SIGNER_ENTRY_COUNT).collect(),
             heartbeats: summary.heartbeats.iter().copied().collect(),
-            logs: BTreeMap::new(),
             items: summary.items.iter().copied().collect(),
-            sent_share: None,
-            endorsements: summary.endorsements.iter().copied().collect(),
-            denials: denials.take(MAX_SIGNER_ENTRY_COUNT).collect(),
-            releases: summary.releases.iter().copied().collect(),
+            ..Self::default()
         };
+        if let SummaryExtension::Witness { witnessed, report_versions, denials } = &summary.extension {
+            let denials = denials.iter().flat_map(|(log, signers)| list_signers(signers).map(|signer| (*log, signer)));
+            knowledge.witnessed = *witnessed;
+            knowledge.report_versions = report_versions.iter().copied().collect();
+            knowledge.denials = denials.take(MAX_SIGNER_ENTRY_COUNT).collect();
+        }
         votes.for_each(|(phase, voter, position)| knowledge.record_vote(phase, voter, position));
         for (log, size) in &summary.log_sizes {
             knowledge.logs.entry(*log).or_default().record_tip_size(*size);
@@ -142,24 +151,9 @@ impl Knowledge {
         self.blocks.contains(&get_block_key(&id.hash))
     }
 
-    pub fn has_endorsement(&self, block: &BlockId) -> bool {
-        self.endorsements.contains(&get_block_key(&block.hash))
-    }
-
-    pub fn has_denial(&self, block: &BlockId, signer: NodeId) -> bool {
-        self.denials.contains(&(get_block_key(&block.hash), signer))
-    }
-
-    pub fn has_release(&self, block: &BlockId) -> bool {
-        self.releases.contains(&get_block_key(&block.hash))
-    }
-
-    /// Forgets the blocks other than `kept_blocks`, with their endorsements, denials and releases.
+    /// Forgets the blocks other than `kept_blocks`.
     pub fn retain_blocks(&mut self, kept_blocks: impl Iterator<Item = BlockKey>) {
         self.blocks = kept_blocks.filter(|key| self.blocks.contains(key)).collect();
-        self.endorsements.retain(|key| self.blocks.contains(key));
-        self.denials.retain(|(key, _)| self.blocks.contains(key));
-        self.releases.retain(|key| self.blocks.contains(key));
     }
 
     pub fn has_vote(&self, vote: &Vote) -> bool {
@@ -196,22 +190,30 @@ impl Knowledge {
         }
     }
 
-    /// Records that the peer has the content of `message`. The callers record final heads and certificates.
+    /// Records that the peer has the content of `message`. The callers record final heads and prepare certificates.
     pub fn record_message(&mut self, message: &Message) {
         match message {
-            Message::Summary(_) | Message::Jump(_) | Message::Certificate(_) | Message::EndorsementShare(_) => {}
-            Message::Endorsement(endorsement) => self.endorsements.extend([get_block_key(&endorsement.block.hash)]),
-            Message::Release(certificate) => self.releases.extend([get_block_key(&certificate.block.hash)]),
-            Message::Denials(Denials { block, signatures }) => {
-                self.denials.extend(signatures.iter().map(|(signer, _)| (get_block_key(&block.hash), *signer)));
+            Message::Certificate(certificate) if certificate.phase == Phase::Witness => {
+                self.witnessed = self.witnessed.max(Position { view: certificate.view, height: certificate.height });
             }
+            Message::Summary(_)
+            | Message::Jump(_)
+            | Message::Certificate(_)
+            | Message::ObsoleteShare(_)
+            | Message::ObsoleteEndorsement(_)
+            | Message::ObsoleteDenials(_)
+            | Message::ObsoleteRelease(_) => {}
+            Message::LockReport(signed) => self.report_versions.extend([(signed.signer, signed.report.version)]),
+            Message::Denial(signed) => self.denials.extend([(signed.denial.log, signed.signer)]),
             Message::Handover(handover) => self.handover_count = self.handover_count.max(handover.committee.epoch),
             Message::View(certificate) => self.record_view(certificate.complaint.target),
             Message::Block(signed) => {
                 self.drained_vote_count = None;
                 self.blocks.insert(get_block_key(&signed.block.compute_id().hash));
                 self.items.extend(signed.block.items.iter().filter_map(Item::compute_key));
-                for checkpoint in signed.block.items.iter().filter_map(Item::as_anchor).map(Anchor::get_checkpoint) {
+                for checkpoint in
+                    signed.block.items.iter().flat_map(Item::list_applied_anchors).map(Anchor::get_checkpoint)
+                {
                     self.logs.entry(checkpoint.log).or_default().record_tip_size(checkpoint.size);
                 }
             }

@@ -154,19 +154,19 @@ impl BlockTree {
         extends_tip
     }
 
-    /// Makes the highest descendant of `base` the tip, unless only another branch has reached `view`.
-    /// Returns the blocks that left the tip's chain.
-    pub fn select_tip(&mut self, base: &BlockId, view: View) -> Vec<Arc<Node>> {
+    /// Returns the highest descendant of `base`, unless only another branch has reached `view`.
+    pub fn find_tip(&self, base: &BlockId, view: View) -> BlockId {
         let get_preference = |node: &&Arc<Node>| (Position::from(node.id), self.is_on_tip_chain(&node.id));
         let descendants = self.list_descendants(&base.hash);
-        let mut tip = descendants.into_iter().max_by_key(get_preference).map_or(*base, |node| node.id);
-        if tip.view < view {
-            tip = self
-                .list_nodes()
-                .filter(|node| node.id.view == view)
-                .max_by_key(get_preference)
-                .map_or(tip, |node| node.id);
+        let tip = descendants.into_iter().max_by_key(get_preference).map_or(*base, |node| node.id);
+        if tip.view >= view {
+            return tip;
         }
+        self.list_nodes().filter(|node| node.id.view == view).max_by_key(get_preference).map_or(tip, |node| node.id)
+    }
+
+    /// Returns the blocks that leave the tip's chain.
+    pub fn set_tip(&mut self, tip: &BlockId) -> Vec<Arc<Node>> {
         let mut chain: Vec<_> = self.list_ancestry(&tip.hash).cloned().collect();
         chain.reverse();
         self.tip_usage = self.sum_usage(&chain);

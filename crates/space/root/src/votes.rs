@@ -4,6 +4,9 @@ use crate::{Position, tree::BlockTree};
 use orbital_protocol::*;
 use std::cmp::Reverse;
 
+/// The length of an array that a [`Phase`] indexes.
+pub(crate) const PHASE_COUNT: usize = Phase::Witness as usize + 1;
+
 /// One phase's verified votes. A vote counts for its block's ancestors in the same view, so the newest suffices.
 #[derive(Clone, Default)]
 pub(crate) struct VoteTable(

@@ -23,8 +23,7 @@ pub(super) enum Disruption {
     ValidatorTwins(NodeId, Vec<ValidatorId>),
     /// An entry for the twins' side of the center.
     RivalEntry(NodeId),
-    WithheldEndorsements(NodeId),
-    /// Every gateway endorses conflicting blocks.
+    /// Every gateway signs conflicting blocks.
     EquivocatingGateways {
         variant_count: u8,
     },
@@ -52,7 +51,7 @@ pub(super) enum Operation {
     /// Replaces the key that signs no operation.
     ReplaceGovernanceKey,
     SetParameters(Parameters),
-    EnableFastPath(FastQuorum),
+    EnableWitnessVotes,
 }
 
 impl Disruption {
@@ -74,12 +73,8 @@ impl Disruption {
                 simulation.submit_entry(center, Branch::Second, entry)
             }
             &Self::PlanChange(center, action) => action.submit_changes(scenario, simulation, center),
-            &Self::WithheldEndorsements(gateway) => {
-                simulation.withhold_endorsements(gateway);
-                Ok(())
-            }
             &Self::EquivocatingGateways { variant_count } => {
-                simulation.equivocate_endorsements(variant_count);
+                simulation.equivocate_as_sequencer(variant_count);
                 Ok(())
             }
             Self::Governance(center, operation) => {
@@ -152,7 +147,7 @@ impl Operation {
                 governance_keys.keys.push(keys.ed25519);
                 vec![SetGovernanceKeys { keys: governance_keys }]
             }
-            Self::EnableFastPath(quorum) => vec![EnableFastPath { quorum }],
+            Self::EnableWitnessVotes => vec![EnableWitnessVotes {}],
             Self::SetParameters(ref parameters) => vec![SetParameters { parameters: parameters.clone() }],
         }
     }

@@ -2,7 +2,7 @@
 
 mod disk;
 mod effects;
-mod endorsement_faults;
+mod equivocation;
 mod host;
 mod lost_votes;
 
@@ -75,7 +75,6 @@ pub(crate) struct Space {
     /// The number of each open WAN session, under both orders of its ends.
     wan_sessions: BTreeMap<(HostId, HostId), u64>,
     wan_session_count: u64,
-    withholding_gateways: BTreeSet<NodeId>,
     /// The hosts that have had input since their last poll.
     unpolled: BTreeSet<HostId>,
     pub lost_votes: LostVotes,
@@ -100,7 +99,6 @@ impl Space {
             twin_links: BTreeSet::new(),
             wan_sessions: BTreeMap::new(),
             wan_session_count: 0,
-            withholding_gateways: BTreeSet::new(),
             unpolled: BTreeSet::new(),
             lost_votes: LostVotes::default(),
         };
@@ -134,7 +132,6 @@ impl Space {
             }
             SpaceEvent::WanMessage { sender, recipient, session, message } => {
                 if self.wan_sessions.get(&(sender, recipient)) == Some(&session)
-                    && !self.is_withheld(sender.node, &message)
                     && let Some(gateway) = self.get_gateway_for_input(recipient)
                 {
                     gateway.handle_wan_message(context.get_local_time(recipient.node), sender.node, *message);
@@ -305,7 +302,7 @@ impl Space {
         let (genesis, plan, signers) = (Arc::clone(&self.genesis), Arc::clone(&self.plan), context.list_signers(node));
         let scheme = Arc::clone(&context.keys.context.scheme);
         let setup = NodeSetup::new(node, genesis, scheme, Arc::clone(&signers[0]), plan, context.random.random());
-        NodeSetup { signers, tuning: self.options.tuning.clone(), routing: self.options.routing, ..setup }
+        NodeSetup { signers, tuning: self.options.tuning.clone(), ..setup }
     }
 
     /// Decides which process of `node` takes its next pass with `peer`.

@@ -154,21 +154,21 @@ fn report_lost_entries_if_every_validator_loses_its_disk() {
 #[test]
 fn apply_known_settings_and_name_invalid_ones() {
     let mut options = SimulationOptions::default();
-    for setting in ["block_window=7", "lock_rule=unlock", "fixed_timeout_ms=5000", "fast_quorum=21"] {
-        options.apply_setting(setting, 31).unwrap();
+    for setting in ["block_window=7", "lock_rule=unlock", "fixed_timeout_ms=5000", "finality=two-phase"] {
+        options.apply_setting(setting).unwrap();
     }
     let mut spec = FleetSpec::new(4, 1);
     (options.configure_fleet)(&mut spec);
     assert_eq!((spec.parameters.block_window, spec.parameters.lock_rule), (7, LockRule::Unlock));
-    assert_eq!(spec.finality.get_fast_quorum(), FastQuorum::Low);
+    assert_eq!(spec.finality, FinalityMode::TwoPhase);
     assert_eq!(options.tuning.fixed_timeout_ms, Some(5000));
     for (setting, expected) in [
         ("block_window=many", "not a value of block_window"),
         ("colour=1", "colour"),
         ("x", "KEY=VALUE"),
-        ("fast_quorum=27", "high or 28"),
+        ("finality=fast", "`witness` or `two-phase`"),
     ] {
-        assert!(options.apply_setting(setting, 31).unwrap_err().to_string().contains(expected));
+        assert!(options.apply_setting(setting).unwrap_err().to_string().contains(expected));
     }
 }
 

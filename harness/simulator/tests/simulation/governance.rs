@@ -78,7 +78,10 @@ fn stop_counting_retired_satellite() {
 #[test]
 fn readmit_satellites_while_uncertified_block_changes_proposers() {
     let fault = create_fault(FaultKind::SatelliteWipe { nodes: (1..=4).map(NodeId).collect() }, 2.0, Some(4.0));
-    let configure_fleet = Arc::new(|spec: &mut FleetSpec| spec.parameters.lock_rule = LockRule::Reports);
+    let configure_fleet = Arc::new(|spec: &mut FleetSpec| {
+        spec.finality = FinalityMode::TwoPhase;
+        spec.parameters.lock_rule = LockRule::Reports;
+    });
     let options = SimulationOptions { configure_fleet, ..SimulationOptions::default() };
     let mut simulation = Simulation::new(&create_scenario(&[LATE_COMMAND], vec![fault]), &options);
     simulation.run_to_hour(3.0);
@@ -213,7 +216,7 @@ fn log_anchor_and_uplink_at_added_center() {
 }
 
 #[test]
-fn close_log_of_retired_center_and_keep_the_fast_path() {
+fn close_log_of_retired_center_and_keep_the_sequencer() {
     let shutdown = create_fault(FaultKind::CenterDown { nodes: vec![CENTERS[1]] }, 16.5, None);
     let mut simulation = start_simulation(&create_scenario(&[(3.0, CENTERS[0], 1)], vec![shutdown]));
     let (registry, scheme) = (&simulation.get_keys().genesis.registry, &*simulation.get_keys().context.scheme);
@@ -227,7 +230,7 @@ fn close_log_of_retired_center_and_keep_the_fast_path() {
     let head = simulation.get_client_head(CENTERS[0]);
     let closing_anchor = head.state.chain.logs[&LogId { center: CENTERS[1], epoch: 0 }].certificate.as_ref().unwrap();
     assert!(closing_anchor.statement.is_closing);
-    assert_eq!((head.head.header.view.rank, head.head.certificate.as_ref().unwrap().phase), (0, Phase::Fast));
+    assert_eq!((head.head.header.view.rank, head.head.certificate.as_ref().unwrap().phase), (0, Phase::Commit));
     assert_eq!(head.state.registry.create_closing_actions(CENTERS[0]), Err(RetirementError::TooFewCenters));
     simulation.finish_without_violation();
 }

@@ -67,24 +67,12 @@ struct Limits {
 const SATELLITE_LIMITS: Limits = Limits { bundle_bytes: 2 << 20, blob_bytes: 16 << 20 };
 const GATEWAY_LIMITS: Limits = Limits { bundle_bytes: 8 << 20, blob_bytes: 256 << 20 };
 
-/// How a bundle reaches a satellite that is not its target.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum Routing {
-    /// Only if the plan shows that the satellite can help, or the command is overdue.
-    #[default]
-    Planned,
-    /// Always. It gains time if most crosslinks are unplanned, and is off because it multiplies the bytes of a pass.
-    /// See `journal/command-delivery.md`.
-    Flooding,
-}
-
 pub struct CourierConfig {
     pub node: NodeId,
     pub verifier: RootVerifier,
     /// The plan of genesis, which every node has and none requests.
     pub plan: Arc<ContactPlan>,
     pub plan_id: BlobId,
-    pub routing: Routing,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 use super::bundles::{HeldBundle, Priority};
 use super::queue::{Item, Rank, SendQueue};
 use super::routing::CarrierRoutes;
-use super::{Courier, Event, ForwardedReport, Message, Routing, Tag, is_overdue};
+use super::{Courier, Event, ForwardedReport, Message, Tag, is_overdue};
 use crate::gate::get_command;
 use crate::{Blob, CHUNK_BYTES, HOUR_MS};
 use orbital_protocol::*;
@@ -362,8 +362,7 @@ impl Courier {
         if target == node || is_accepted {
             return held.get_image().is_some() && is_overdue(now, held);
         }
-        if is_overdue(now, held) || held.priority == Priority::Cancellation || self.config.routing == Routing::Flooding
-        {
+        if is_overdue(now, held) || held.priority == Priority::Cancellation {
             return true;
         }
         let registry = &self.root.registry;

@@ -17,13 +17,8 @@ pub fn create_courier(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> Couri
 fn restore_courier(ledger: &Ledger, now: MissionTime, node: NodeId, plan: ContactPlan, state: CourierState) -> Courier {
     let verifier = ledger.keys.create_verifier();
     verifier.verify_snapshot(&ledger.head).unwrap();
-    let config = CourierConfig {
-        node,
-        verifier,
-        plan: Arc::new(plan),
-        plan_id: ledger.keys.genesis.registry.contact_plan,
-        routing: Routing::Planned,
-    };
+    let config =
+        CourierConfig { node, verifier, plan: Arc::new(plan), plan_id: ledger.keys.genesis.registry.contact_plan };
     Courier::new(now, config, Arc::new(ledger.head.state.clone()), state, Vec::new())
 }
 

@@ -1,9 +1,7 @@
 //! The transitions of the chain: new blocks, certificates, final heads and views. All inputs here are verified.
 
 use super::{Replica, monitor::Monitor};
-use crate::{
-    Equivocation, Item, Position, SignedBlock, ViewCertificate, get_first_view, safety::FastMarks, tree::Node,
-};
+use crate::{Equivocation, Item, Position, SignedBlock, ViewCertificate, get_first_view, tree::Node};
 use orbital_protocol::*;
 use std::{cmp::Reverse, sync::Arc};
 
@@ -28,6 +26,7 @@ impl Replica {
         // A satellite syncs its blocks when it signs. A gateway signs no vote, and its blocks may be the only copies.
         self.needs_sync |= self.config.node.is_center();
         self.needs_certificate_check = true;
+        self.needs_base_check = true;
         self.revision += 1;
     }
 
@@ -39,24 +38,23 @@ impl Replica {
             let branches = sessions.iter().take(PROTECTED_PEER_COUNT).filter_map(|session| session.last_block);
             let leaves: Vec<_> = self.list_essential_blocks().chain(branches).chain([newest_block]).collect();
             self.tree.retain_chains(leaves);
-            self.prune_fast_evidence();
         }
     }
 
     /// Lists the blocks whose chains the voting rules depend on.
     pub(super) fn list_essential_blocks(&self) -> impl Iterator<Item = Hash> + use<> {
         let votes = Phase::ALL.map(|phase| self.vote_state.get_last_vote(phase));
-        let FastMarks { lock, last_endorsed, .. } = self.vote_state.fast;
-        let blocks = [Some(self.get_certified(Phase::Prepare)), lock, last_endorsed, self.find_readmitted_base()];
-        let branches = self.list_rival_branches().into_iter().map(|branch| branch.endorsed);
-        votes.into_iter().chain(blocks).flatten().chain(branches).map(|block| block.hash)
+        let certified = Phase::ALL.map(|phase| self.get_certified(phase));
+        let bases = [Some(self.vote_state.fast.get_lock(&self.tree)), self.find_readmitted_base()];
+        let locks = Vec::from_iter(self.vote_state.witness.locks.values().map(|lock| lock.get_block()));
+        votes.into_iter().chain(bases).flatten().chain(certified).chain(locks).map(|block| block.hash)
     }
 
     pub(super) fn form_certificates(&mut self) {
         if !std::mem::take(&mut self.needs_certificate_check) {
             return;
         }
-        for phase in [Phase::Commit, Phase::Fast, Phase::Prepare] {
+        for phase in [Phase::Commit, Phase::Prepare, Phase::Witness] {
             let certified = self.get_certified(phase).into();
             if let Some(certificate) =
                 self.get_votes(phase).build_certificate(&self.context, &self.tree, phase, certified)
@@ -75,8 +73,10 @@ impl Replica {
             Position::from(node.id) > known.into(),
             "a certificate for {block:?} must not replace that for {known:?}"
         );
+        self.needs_base_check = true;
         if certificate.phase == Phase::Prepare {
             self.prepare_certificate = Some((block, certificate));
+            self.vote_state.fast.release_lock(&self.tree, block);
             if !self.tree.is_on_tip_chain(&block) {
                 self.select_tip(Vec::new());
             }
@@ -85,6 +85,12 @@ impl Replica {
         }
         let head =
             CertifiedHeader { header: node.header.clone(), certificate: Some(Arc::unwrap_or_clone(certificate)) };
+        if head.is_witnessed() {
+            self.witnessed = Some((block, Arc::new(WitnessedBlock { head, state: node.state.clone() })));
+            self.needs_sync |= self.config.node.is_center();
+            self.revision += 1;
+            return;
+        }
         let mut handovers = self.get_snapshot().handovers.clone();
         if node.as_parent().changes_committee() {
             handovers.push(Handover { head: head.clone(), committee: node.state.registry.committee.clone() });
@@ -96,11 +102,14 @@ impl Replica {
     pub(super) fn apply_head(&mut self, snapshot: Arc<RootSnapshot>) {
         let (previous_epoch, previous_registry) = (self.get_epoch(), self.get_final_state().registry.get_hash());
         let dropped_blocks = self.tree.advance_root(snapshot);
-        self.prune_fast_evidence();
         let head = self.tree.get_root().id;
         tracing::debug!(node = %self.config.node, height = head.height, view = %head.view, "finalized a root block");
         self.prepare_certificate.take_if(|(block, _)| !self.tree.contains_block(block) || *block < head);
+        self.witnessed.take_if(|(block, _)| !self.tree.contains_block(block));
+        self.vote_state.witness.locks.retain(|_, lock| !lock.is_obsolete(self.tree.get_root()));
+        self.lock_reports.retain(|_, signed| !signed.report.is_obsolete(self.tree.get_root(), self.view));
         if head.committee_epoch != previous_epoch {
+            self.lock_reports.clear();
             self.votes = Default::default();
             self.complaints.clear();
             let root = self.tree.get_root();
@@ -116,6 +125,7 @@ impl Replica {
         self.pool.prune_items(&self.context, &self.tree.get_snapshot().state);
         self.select_tip(dropped_blocks);
         self.retry_early_items();
+        self.prune_denials();
         if let Some(monitor) = &mut self.monitor {
             monitor.record_final_block(self.now, head.height);
         }
@@ -158,9 +168,8 @@ impl Replica {
 
     /// Chooses the tip again, and returns the items of abandoned blocks to the pool.
     pub(super) fn select_tip(&mut self, mut dropped_blocks: Vec<Arc<Node>>) {
-        let certified = self.get_certified(Phase::Prepare);
-        let base = if certified.view < self.view { self.get_view_base() } else { certified };
-        dropped_blocks.extend(self.tree.select_tip(&base, self.view));
+        let tip = self.choose_tip();
+        dropped_blocks.extend(self.tree.set_tip(&tip));
         self.pool.update_tip(&self.context, self.now, self.tree.get_tip());
         for item in dropped_blocks.iter().flat_map(|node| &node.signed.block.items) {
             self.pool.insert_item(&self.context, &self.tree, self.now, item, true);

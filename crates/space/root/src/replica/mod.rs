@@ -2,7 +2,7 @@
 
 mod catch_up;
 mod chain;
-mod endorse;
+mod dispute;
 mod monitor;
 mod pacing;
 mod probe;
@@ -10,17 +10,23 @@ mod propose;
 mod readmit;
 mod receive;
 mod recover;
-mod release;
+mod report;
 mod send;
+mod view_base;
 mod vote;
 
 pub use propose::{Proposal, ProposalError};
 
 use crate::{
     BlockError, Complaint, DurableState, Equivocation, Item, Parent, Proposer, ReplicaConfig, SessionKind,
-    SignedReport, StoredState, Tuning, ViewCertificate, durable::FastEvidence, endorsement::ShareTable, get_first_view,
-    heartbeat::HeartbeatTable, pool::Pool, safety::VoteState, session::Session, summary::Progress, tree::BlockTree,
-    votes::VoteTable,
+    SignedLockReport, SignedReport, StoredState, Tuning, ViewCertificate, get_first_view,
+    heartbeat::HeartbeatTable,
+    pool::Pool,
+    safety::VoteState,
+    session::Session,
+    summary::Progress,
+    tree::BlockTree,
+    votes::{PHASE_COUNT, VoteTable},
 };
 use monitor::Monitor;
 use orbital_contact_plan::ContactPlan;
@@ -71,8 +77,8 @@ pub struct Status {
     /// The height of the highest block with a prepare certificate.
     pub certified_height: u64,
     pub tip_height: u64,
-    /// The height of the fast lock, which is the final head unless a fast vote is in flight.
-    pub fast_lock_height: u64,
+    /// The height of the highest block with a witness certificate, or else of the final head.
+    pub witnessed_height: u64,
     /// The blocks in memory, on all branches.
     pub block_count: usize,
     pub pending_item_count: usize,
@@ -100,23 +106,27 @@ pub struct Replica {
     tree: BlockTree,
     /// The highest prepare certificate above the final head, and its block.
     prepare_certificate: Option<(BlockId, Arc<QuorumCertificate>)>,
+    /// The highest block above the final head with a witness certificate.
+    witnessed: Option<(BlockId, Arc<WitnessedBlock>)>,
     view: View,
     /// Absent if the view is the first, or if the final head is in it.
     view_certificate: Option<Arc<ViewCertificate>>,
     vote_state: VoteState,
+    /// The locks that governance has assigned. They apply while the satellite is readmitted.
+    adopted_locks: Vec<crate::CheckpointLock>,
 
     /// By [`Phase`].
-    votes: [VoteTable; Phase::ALL.len()],
+    votes: [VoteTable; PHASE_COUNT],
     /// How many votes have ever entered `votes`.
     vote_count: u64,
     complaints: BTreeMap<Complaint, BTreeMap<NodeId, BlsSignature>>,
     /// The reports of the current view.
     reports: BTreeMap<NodeId, SignedReport>,
     equivocation: Option<Arc<Equivocation>>,
-    fast_evidence: FastEvidence,
-    /// Only gateways collect shares.
-    endorsement_shares: ShareTable,
-    denials: BTreeMap<BlockId, BTreeMap<NodeId, BlsSignature>>,
+    /// The newest of each satellite.
+    lock_reports: BTreeMap<NodeId, Arc<SignedLockReport>>,
+    /// By log and signer, for the undecided tails of the final head.
+    denials: BTreeMap<LogId, BTreeMap<NodeId, Arc<SignedDenial>>>,
     heartbeats: HeartbeatTable,
     pool: Pool,
     /// Submitted anchors that depend on a later final head, oldest first.
@@ -129,6 +139,8 @@ pub struct Replica {
     revision: u64,
     needs_sync: bool,
     needs_certificate_check: bool,
+    /// Whether an input may have changed the parent of the view's first block.
+    needs_base_check: bool,
     has_exchanged_state: bool,
     rejoin_nonce: [u8; 16],
     /// When a withheld vote is signed at the latest.
@@ -160,9 +172,7 @@ impl Replica {
                 }
             },
         };
-        if replica.config.node.is_center() {
-            replica.draw_rejoin_nonce();
-        } else if is_lost || replica.vote_state.is_rejoining {
+        if is_lost || replica.vote_state.is_rejoining {
             replica.begin_rejoin();
         }
         replica.apply_registry();
@@ -179,16 +189,17 @@ impl Replica {
             signer: None,
             tree: BlockTree::new(Arc::new(config.genesis.create_snapshot())),
             prepare_certificate: None,
+            witnessed: None,
             view: get_first_view(&config.genesis.registry),
             view_certificate: None,
             vote_state: VoteState::default(),
+            adopted_locks: Vec::new(),
             votes: Default::default(),
             vote_count: 0,
             complaints: BTreeMap::new(),
             reports: BTreeMap::new(),
             equivocation: None,
-            fast_evidence: FastEvidence::default(),
-            endorsement_shares: ShareTable::default(),
+            lock_reports: BTreeMap::new(),
             denials: BTreeMap::new(),
             heartbeats: HeartbeatTable::default(),
             pool: Pool::default(),
@@ -198,6 +209,7 @@ impl Replica {
             revision: 0,
             needs_sync: false,
             needs_certificate_check: false,
+            needs_base_check: false,
             has_exchanged_state: false,
             rejoin_nonce: [0; 16],
             vote_deadline: None,
@@ -286,7 +298,12 @@ impl Replica {
 
     /// Returns the highest block above the final head with a witness certificate. The pointer changes exactly when it does.
     pub fn get_witnessed_block(&self) -> Option<&Arc<WitnessedBlock>> {
-        None
+        self.witnessed.as_ref().map(|(_, block)| block)
+    }
+
+    /// Returns whether satellites can witness-vote for the next block: the view is the first or has a certified block.
+    pub fn is_view_witnessable(&self) -> bool {
+        self.has_witness_votes() && !self.get_justified_base().is_before_view_change(self.view)
     }
 
     pub fn get_final_state(&self) -> &RootState {
@@ -346,7 +363,7 @@ impl Replica {
             final_height: self.get_final_height(),
             certified_height: self.get_certified(Phase::Prepare).height,
             tip_height: self.tree.get_tip().id.height,
-            fast_lock_height: self.vote_state.get_fast_lock(&self.tree).height,
+            witnessed_height: self.get_certified(Phase::Witness).height,
             block_count: self.tree.list_nodes().len(),
             pending_item_count: self.pool.count_items(),
             commit_vote_count: count_votes(Phase::Commit),
@@ -365,10 +382,11 @@ impl Replica {
             self.form_certificates();
             self.advance_rejoin();
             self.advance_readmission();
-            self.advance_releases();
+            self.update_view_base();
             self.sign_report();
+            self.sign_lock_report();
+            self.advance_disputes();
             self.run_proposer();
-            self.endorse_tip();
             self.cast_votes();
             if self.revision == revision {
                 break;
@@ -430,8 +448,16 @@ impl Replica {
         &parent.state.registry
     }
 
+    fn has_witness_votes(&self) -> bool {
+        self.get_committee().has_witness_votes()
+    }
+
+    fn get_witness_certificate(&self) -> Option<&QuorumCertificate> {
+        self.get_witnessed_block()?.head.certificate.as_ref()
+    }
+
     fn get_lock_rule(&self) -> LockRule {
-        self.config.genesis.registry.parameters.lock_rule
+        if self.has_witness_votes() { LockRule::Unlock } else { self.config.genesis.registry.parameters.lock_rule }
     }
 
     fn get_block_window(&self) -> u64 {
@@ -444,8 +470,8 @@ impl Replica {
 
     /// Returns the highest block that is known to have a quorum in `phase`.
     fn get_certified(&self, phase: Phase) -> BlockId {
-        match (phase, &self.prepare_certificate) {
-            (Phase::Prepare, Some((block, _))) => *block,
+        match (phase, &self.prepare_certificate, &self.witnessed) {
+            (Phase::Prepare, Some((block, _)), _) | (Phase::Witness, _, Some((block, _))) => *block,
             _ => self.tree.get_root().id,
         }
     }

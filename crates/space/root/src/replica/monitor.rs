@@ -185,7 +185,7 @@ impl Replica {
         if is_silent
             || self.equivocation.is_some()
             || self.is_view_ended_by_readmission()
-            || self.is_view_on_losing_branch()
+            || self.is_view_refused()
             || self.is_proposer_slow(monitor.view_start)
         {
             return true;
@@ -201,10 +201,11 @@ impl Replica {
             _ if self.is_view_empty() => Some((Expectation::Inclusion, monitor.view_start)),
             oldest_item => oldest_item.map(|start| (Expectation::Inclusion, start)),
         };
-        // If the proposer missed the highest certificate or a fast lock, the locked satellites refuse the view's chain.
+        // If the proposer missed the highest certificate or a checkpoint lock, the locked satellites refuse the view's chain.
         let locks =
-            [self.get_certified(Phase::Prepare), self.vote_state.get_fast_lock(&self.tree), self.get_view_base()];
-        let has_hidden_lock = locks.iter().any(|lock| !self.tree.is_on_tip_chain(lock));
+            [self.get_certified(Phase::Prepare), self.vote_state.fast.get_lock(&self.tree), self.get_view_base()];
+        let has_hidden_lock =
+            locks.iter().any(|lock| !self.tree.is_on_tip_chain(lock)) || self.find_refused_block().is_some();
         let expectation = if has_hidden_lock { Expectation::JustifiedBlock } else { Expectation::Finality };
         let finality_wait =
             self.tree.get_tip_chain().first().map(|node| (expectation, node.arrival.max(monitor.last_final)));

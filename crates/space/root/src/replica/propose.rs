@@ -203,7 +203,7 @@ impl Replica {
     /// Returns whether the view has no block yet.
     pub(super) fn is_view_empty(&self) -> bool {
         let tip = self.tree.get_tip();
-        tip.needs_justification(self.view) && tip.id.view < self.view
+        tip.is_before_view_change(self.view) && tip.id.view < self.view
     }
 
     /// A proposer that may have lost its own blocks first catches up with a peer, or it would equivocate by accident.
@@ -233,10 +233,6 @@ impl Replica {
         self.tree.get_parent(&self.get_certified(Phase::Prepare).hash).expect("the tree keeps the certified block")
     }
 
-    pub(super) fn get_view_parent(&self) -> Parent<'_> {
-        self.tree.get_parent(&self.get_view_base().hash).expect("the tree keeps the base of the view")
-    }
-
     fn list_usable_reports(&self) -> impl Iterator<Item = &SignedReport> {
         let base = self.get_justified_base();
         self.reports
@@ -246,7 +242,9 @@ impl Replica {
 
     fn build_block(&self, now: MissionTime) -> Option<Block> {
         if !self.needs_reports() {
-            return Some(Block::build(&self.context, self.tree.get_tip(), self.view, self.list_due_items(now)));
+            let mut items = if self.is_view_empty() { self.list_claims() } else { Vec::new() };
+            items.extend(self.list_due_items(now));
+            return Some(Block::build(&self.context, self.tree.get_tip(), self.view, items));
         }
         let base = self.get_justified_base();
         let base_certificate = match &self.prepare_certificate {

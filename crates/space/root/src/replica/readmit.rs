@@ -1,7 +1,7 @@
 //! Acts on a readmission while it is pending, since the root cannot finalize it before.
 
 use super::Replica;
-use crate::{Denials, Item, Position, RecoveryReport};
+use crate::{CheckpointLock, Item, Position, RecoveryReport, safety::get_view_end};
 use orbital_protocol::*;
 use std::sync::Arc;
 
@@ -11,21 +11,19 @@ impl Replica {
             Item::Rejoin(signed) if signed.request.satellite.is_satellite() => Some(SignedRejoin::clone(signed)),
             _ => None,
         });
-        let endorsements: Vec<_> = (self.list_relayed_endorsements())
-            .map(|block| Endorsement { block, signature: self.fast_evidence.endorsements[&block] })
-            .collect();
+        let mut locked_anchors = Vec::new();
+        for certificate in self.list_known_locks().iter().filter_map(CheckpointLock::get_certificate) {
+            if !locked_anchors.contains(certificate) {
+                locked_anchors.push(certificate.clone());
+            }
+        }
         let nodes = self.tree.list_chains(self.tree.list_nodes().map(|node| node.id.hash));
         RecoveryReport {
             blocks: nodes.into_iter().map(|node| Arc::clone(&node.signed)).collect(),
-            endorsements,
+            locked_anchors,
             prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| (**certificate).clone()),
             view_certificate: self.view_certificate.as_deref().cloned(),
             rejoins: rejoins.collect(),
-            denials: (self.list_contested_blocks().into_iter())
-                .filter_map(|block| {
-                    Some(Denials { block, signatures: Vec::from_iter(self.denials.get(&block)?.clone()) })
-                })
-                .collect(),
         }
     }
 
@@ -34,10 +32,8 @@ impl Replica {
         self.pool.list_operations()
     }
 
-    /// Resumes voting once the readmission's view has ended and its base and endorsed block have arrived.
+    /// Resumes voting once the readmission's view has ended and its base has arrived.
     pub(super) fn advance_readmission(&mut self) {
-        self.adopt_readmitted_endorsements();
-        self.move_tip_to_readmitted_base();
         if !self.vote_state.is_suspended() {
             return;
         }
@@ -46,26 +42,44 @@ impl Replica {
             self.is_named_in(readmission)
                 && self.view > readmission.view
                 && (certified == readmission.base || Position::from(certified) > readmission.base.into())
-                && readmission.endorsement.as_deref().is_none_or(|Endorsement { block, .. }| {
-                    Position::from(certified) >= (*block).into() || self.fast_evidence.endorsements.contains_key(block)
-                })
         };
         let Some(view) = self.find_readmission(is_due).map(|readmission| readmission.view) else { return };
         let own_vote = self.get_votes(Phase::Commit).get_vote(self.config.node);
         let lock = own_vote.map_or(certified, |vote| vote.statement.block.max(certified));
         tracing::warn!(node = %self.config.node, lock_height = lock.height, %view, "readmitted by governance");
-        self.vote_state.readmit_at(lock, view);
-        // The satellite may have fast-voted for any endorsed block.
-        self.vote_state.fast.lock = Some(self.get_highest_lock()).filter(|base| *base != certified);
+        let certified = self.tree.get_parent(&certified.hash).expect("the tree keeps the certified block");
+        self.vote_state.readmit_at(certified, lock, view);
+        self.adopted_locks = self.list_readmitted_locks();
         self.needs_sync = true;
         self.revision += 1;
     }
 
-    /// Returns the block that a new view extends: the highest lock, or the base of a readmission that descends from it.
-    pub(super) fn get_view_base(&self) -> BlockId {
-        let lock = self.get_highest_lock();
-        let is_usable = |base: &BlockId| self.tree.contains_block(base) && self.tree.is_ancestor(&lock, base);
-        self.find_readmitted_base().filter(is_usable).unwrap_or(lock)
+    /// Lists the locks that pending readmissions assign, as if witness votes at the end of their views had set them.
+    pub(super) fn list_readmitted_locks(&self) -> Vec<CheckpointLock> {
+        let mut locks = Vec::new();
+        for (_, signed) in self.pool.list_operations() {
+            let mut readmissions = signed.operation.list_readmissions();
+            let Some(readmission) =
+                readmissions.find(|readmission| readmission.base.committee_epoch == self.get_epoch())
+            else {
+                continue;
+            };
+            let block = get_view_end(self.get_epoch(), readmission.view);
+            let anchors = signed.operation.list_adopted_anchors().cloned();
+            locks.extend(anchors.map(|certificate| CheckpointLock::Anchor { block, certificate }));
+        }
+        locks
+    }
+
+    /// Returns the lowest block of the tip's chain that an adopted lock forbids. The readmission's base counts as final.
+    pub(super) fn find_block_refused_by_adopted_lock(&self) -> Option<BlockId> {
+        if !self.vote_state.is_readmitted {
+            return None;
+        }
+        let is_base_kept = self.tree.is_on_tip_chain(&self.get_view_base());
+        let check = if is_base_kept { self.create_base_check() } else { self.create_tip_check() };
+        let binding_locks = self.adopted_locks.iter().filter(|lock| check.may_be_binding(lock));
+        binding_locks.filter_map(|lock| check.find_refused_block(lock)).min()
     }
 
     /// Returns the base of the newest readmission, until a certificate covers or overrules it. It is no stored lock, so
@@ -80,17 +94,8 @@ impl Replica {
     pub(super) fn respects_readmitted_base(&self) -> bool {
         self.find_readmitted_base().is_none_or(|base| {
             self.tree.is_on_tip_chain(&base)
-                || (self.tree.contains_block(&base) && self.tree.is_conflict(&base, &self.get_highest_lock()))
+                || (self.tree.contains_block(&base) && self.tree.is_conflict(&base, &self.get_highest_block_lock()))
         })
-    }
-
-    /// A readmission can arrive after the view change that it has caused.
-    fn move_tip_to_readmitted_base(&mut self) {
-        if self.is_view_empty() && !self.respects_readmitted_base() {
-            let previous_tip = self.tree.get_tip().id;
-            self.select_tip(Vec::new());
-            self.revision += u64::from(self.tree.get_tip().id != previous_tip);
-        }
     }
 
     /// Returns whether readmitted satellites wait for the end of the current view.
@@ -109,16 +114,6 @@ impl Replica {
     pub(super) fn get_certified_incarnation(&self, satellite: NodeId) -> u32 {
         let base = self.tree.get_parent(&self.get_certified(Phase::Prepare).hash);
         base.expect("the tree keeps the certified block").state.get_incarnation(satellite)
-    }
-
-    /// A faulty gateway may have shown an endorsement only to governance.
-    fn adopt_readmitted_endorsements(&mut self) {
-        let endorsements = self.list_readmissions().filter_map(|readmission| readmission.endorsement.as_deref());
-        for endorsement in endorsements.copied().collect::<Vec<_>>() {
-            if let Err(error) = self.receive_endorsement(&endorsement) {
-                tracing::debug!(node = %self.config.node, %error, "rejected the endorsement of a readmission");
-            }
-        }
     }
 
     fn is_named_in(&self, readmission: &Readmission) -> bool {

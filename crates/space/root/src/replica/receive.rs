@@ -47,7 +47,10 @@ impl Replica {
 
     pub(super) fn receive_item(&mut self, item: &Item) -> Verdict {
         let verdict = self.pool.insert_item(&self.context, &self.tree, self.now, item, false);
-        self.revision += u64::from(verdict == Verdict::Accepted);
+        if verdict == Verdict::Accepted {
+            self.needs_base_check |= matches!(item, Item::Governance(_));
+            self.revision += 1;
+        }
         verdict
     }
 
@@ -156,10 +159,12 @@ impl Replica {
             Message::Equivocation(equivocation) => self.receive_equivocation(equivocation),
             Message::Heartbeat(signed) => self.receive_heartbeat(signed),
             Message::Item(item) => Ok(self.receive_item(item)),
-            Message::EndorsementShare(share) => Ok(self.receive_share(peer, *share)),
-            Message::Endorsement(endorsement) => self.receive_endorsement(endorsement),
-            Message::Denials(denials) => self.receive_denials(denials),
-            Message::Release(certificate) => self.receive_release(certificate),
+            Message::LockReport(signed) => self.receive_lock_report(signed),
+            Message::Denial(signed) => self.receive_denial(signed),
+            Message::ObsoleteShare(_)
+            | Message::ObsoleteEndorsement(_)
+            | Message::ObsoleteDenials(_)
+            | Message::ObsoleteRelease(_) => Ok(Verdict::Ignored),
         };
         let verdict = outcome.unwrap_or_else(Verdict::Invalid);
         let Some(session) = self.sessions.get_mut(&peer) else { return verdict };
@@ -208,9 +213,8 @@ impl Replica {
             if includes_certificates && progress.certified != previous.certified {
                 knowledge.record_certified(progress.certified);
             }
-            // A view change reorders blocks and items, which takes a full comparison. A share may complete an endorsement
-            // that the other gateways cannot form.
-            let has_news = progress.view != previous.view || matches!(message, Message::EndorsementShare(_));
+            // A view change reorders blocks and items, which takes a full comparison.
+            let has_news = progress.view != previous.view;
             if is_wan_peer && !has_news && session.idle_revision == Some(previous_revision) {
                 session.idle_revision = Some(self.revision);
             }
@@ -229,7 +233,7 @@ impl Replica {
         self.sessions.entry(peer).or_default().restore_deferred(deferred);
     }
 
-    fn check_epoch(&self, committee_epoch: u32) -> Result<(), Verdict> {
+    pub(super) fn check_epoch(&self, committee_epoch: u32) -> Result<(), Verdict> {
         match committee_epoch.cmp(&self.get_epoch()) {
             Ordering::Less => Err(Verdict::Ignored),
             Ordering::Equal => Ok(()),
@@ -237,22 +241,11 @@ impl Replica {
         }
     }
 
-    /// Fails unless the tree holds `block`, which a message refers to.
-    pub(super) fn require_block(&self, block: &BlockId) -> Result<(), Verdict> {
-        self.check_epoch(block.committee_epoch)?;
-        let head = self.tree.get_root().id;
-        if block.height <= head.height || block.view < head.view {
-            return Err(Verdict::Ignored);
-        }
-        self.tree.contains_block(block).then_some(()).ok_or(Verdict::Deferred)
-    }
-
     fn receive_summary(&mut self, peer: NodeId, summary: &Summary) -> Outcome {
         if codec::get_encoded_size(summary) > MAX_SUMMARY_BYTES || summary.receiver_votes.len() > Phase::ALL.len() {
             return Err(CertificateError::Malformed("summary is too large").into());
         }
         self.check_own_signatures(&summary.receiver_votes, summary.receiver_report.as_slice())?;
-        summary.receiver_denial.iter().try_for_each(|denial| self.check_own_denial(denial))?;
         // A retired satellite keeps its links, but its key may have leaked.
         self.has_exchanged_state |= self.get_final_state().registry.get_node_keys(peer).is_some();
         self.sessions.entry(peer).or_default().apply_summary(self.now, Knowledge::from(summary), summary.needs_reply);
@@ -322,6 +315,15 @@ impl Replica {
         Ok(Verdict::Accepted)
     }
 
+    /// Fast votes serve only release 10e8ad4, which in turn cannot decode witness votes.
+    fn is_phase_relayed(&self, phase: Phase) -> bool {
+        match phase {
+            Phase::Prepare | Phase::Commit => true,
+            Phase::Fast => false,
+            Phase::Witness => self.has_witness_votes(),
+        }
+    }
+
     fn receive_votes(&mut self, votes: &[Vote]) -> Outcome {
         check_batch_size(votes.len())?;
         self.check_own_signatures(votes, &[])?;
@@ -334,7 +336,7 @@ impl Replica {
             if (block.committee_epoch, block.view) > (self.get_epoch(), self.view) || block.height > max_height {
                 verdict = Verdict::Deferred;
             } else if block.committee_epoch == self.get_epoch()
-                && Phase::ALL.contains(&phase)
+                && self.is_phase_relayed(phase)
                 && self.get_votes(phase).is_new(vote)
             {
                 new_votes.push(*vote);
@@ -419,6 +421,6 @@ impl Replica {
     }
 }
 
-pub(super) fn check_batch_size(size: usize) -> Result<(), CertificateError> {
+fn check_batch_size(size: usize) -> Result<(), CertificateError> {
     if size > MAX_BATCH_SIZE { Err(CertificateError::Malformed("batch is too large")) } else { Ok(()) }
 }

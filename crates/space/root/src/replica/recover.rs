@@ -2,9 +2,9 @@
 
 use super::Replica;
 use crate::{
-    Denial, Denials, DurableState, Item, ReleaseCertificate, RestoreError, SignedReport,
-    durable::{FastPathState, TwoPhaseState},
-    safety::{FastMarks, VoteState},
+    DurableState, Item, RestoreError, SignedReport,
+    durable::{FastPathState, TwoPhaseState, WitnessState},
+    safety::VoteState,
     tree::BlockTree,
 };
 use orbital_protocol::{codec::Statement, *};
@@ -15,7 +15,7 @@ impl Replica {
         let chain = TwoPhaseState {
             genesis_hash: self.context.genesis_hash,
             node: self.config.node,
-            votes: VoteState { fast: FastMarks::default(), ..self.vote_state.clone() },
+            votes: VoteState { fast: Default::default(), witness: Default::default(), ..self.vote_state.clone() },
             view: self.view,
             view_certificate: self.view_certificate.clone(),
             snapshot: Arc::clone(self.get_snapshot()),
@@ -27,34 +27,38 @@ impl Replica {
                 .collect(),
             prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| Arc::clone(certificate)),
         };
-        let fast_path = FastPathState { marks: self.vote_state.fast, evidence: self.fast_evidence.clone() };
-        DurableState { chain, fast_path }
+        let fast_path = FastPathState { marks: self.vote_state.fast, evidence: Default::default() };
+        let witness = WitnessState {
+            marks: self.vote_state.witness.clone(),
+            certificate: self.get_witness_certificate().cloned(),
+        };
+        DurableState { chain, fast_path, witness }
     }
 
     /// Checks every hash again, but only the final head's signatures.
     pub(super) fn restore_state(&mut self, stored: Arc<DurableState>) -> Result<(), RestoreError> {
-        let DurableState { chain: stored, fast_path } = Arc::unwrap_or_clone(stored);
+        let DurableState { chain: stored, fast_path, witness } = Arc::unwrap_or_clone(stored);
         if (stored.genesis_hash, stored.node) != (self.context.genesis_hash, self.config.node) {
             return Err(RestoreError::WrongOwner { node: stored.node, genesis_hash: stored.genesis_hash });
         }
         self.verifier.verify_snapshot(&stored.snapshot)?;
         self.tree = BlockTree::new(stored.snapshot);
-        (self.view, self.view_certificate, self.vote_state) = (stored.view, stored.view_certificate, stored.votes);
+        self.view = stored.view;
+        self.view_certificate = stored.view_certificate;
+        self.vote_state = VoteState { fast: fast_path.marks, witness: witness.marks, ..stored.votes };
         for signed in stored.blocks {
             let parent_hash = signed.block.parent_hash;
             let parent = self.tree.get_parent(&parent_hash).ok_or(RestoreError::MissingBlock(parent_hash))?;
             let (header, state) = signed.block.execute(&self.context, parent, |_| true)?;
             self.insert_block(signed, header, state);
         }
-        if let Some(certificate) = stored.prepare_certificate {
+        for certificate in stored.prepare_certificate.into_iter().chain(witness.certificate.map(Arc::new)) {
             let block = certificate.compute_block_id();
             if !self.tree.contains_block(&block) {
                 return Err(RestoreError::MissingBlock(block.hash));
             }
             self.apply_certificate(certificate);
         }
-        (self.vote_state.fast, self.fast_evidence) = (fast_path.marks, fast_path.evidence);
-        self.prune_fast_evidence();
         if self.tree.has_branches() {
             self.select_tip(Vec::new());
         }
@@ -72,28 +76,26 @@ impl Replica {
         self.needs_sync = true;
     }
 
-    pub(super) fn draw_rejoin_nonce(&mut self) {
+    fn draw_rejoin_nonce(&mut self) {
         let nonce = codec::hash_value("orbital/1/rejoin-nonce", &(self.config.entropy, self.now, self.rejoin_nonce));
         self.rejoin_nonce = set_rejoin_counter(std::array::from_fn(|index| nonce.0[index]), None);
     }
 
     /// Returns whether `state` holds the nonce that this node has drawn last.
-    pub(super) fn has_own_nonce(&self, state: &RootState) -> bool {
+    fn has_own_nonce(&self, state: &RootState) -> bool {
         let request = state.chain.rejoins.get(&self.config.node);
         request.is_some_and(|request| is_same_rejoin(&request.nonce, &self.rejoin_nonce))
     }
 
-    /// A gateway cannot tell whether its disk is old, so it rejoins after every start before it endorses a block.
     pub(super) fn advance_rejoin(&mut self) {
-        let is_rejoining = match self.config.node.is_center() {
-            true => self.has_fast_quorum() && !self.has_own_nonce(self.get_final_state()),
-            false => self.vote_state.is_rejoining,
-        };
-        let Some(signer) = self.signer.as_ref().filter(|_| is_rejoining) else { return };
+        if !self.vote_state.is_rejoining {
+            return;
+        }
+        let Some(signer) = &self.signer else { return };
         let (satellite, nonce, state) = (self.config.node, self.rejoin_nonce, self.get_final_state());
         if self.has_own_nonce(state) {
             tracing::info!(node = %satellite, incarnation = state.get_incarnation(satellite), "rejoined the root committee");
-            self.vote_state.resume_at(self.tree.get_root().id);
+            self.vote_state.resume_at(self.tree.get_root());
             self.needs_sync = true;
             self.revision += 1;
             return;
@@ -150,29 +152,6 @@ impl Replica {
         if self.vote_state.is_beyond_last_vote(VoteStatement { phase: certificate.phase, block }) {
             self.begin_rejoin();
         }
-    }
-
-    /// Rejoins if the unverified `denials` show that this satellite has been in a later view than its disk says.
-    pub(super) fn check_own_denial(&mut self, Denials { block, signatures }: &Denials) -> Result<(), CertificateError> {
-        match signatures.iter().find(|(signer, _)| *signer == self.config.node) {
-            Some((_, signature)) if !self.has_left_view(block) => self.confirm_rollback(&Denial(*block), signature),
-            _ => Ok(()),
-        }
-    }
-
-    /// The same for the denials in a verified `certificate`.
-    pub(super) fn check_released_signatures(&mut self, certificate: &ReleaseCertificate) {
-        let own_index = self.get_committee().get_index(self.config.node);
-        if own_index.is_some_and(|index| certificate.signers.contains_index(index))
-            && !self.has_left_view(&certificate.block)
-            && !self.vote_state.is_suspended()
-        {
-            self.begin_rejoin();
-        }
-    }
-
-    fn has_left_view(&self, block: &BlockId) -> bool {
-        (block.committee_epoch, block.view) < (self.get_epoch(), self.view)
     }
 
     fn confirm_rollback(

@@ -2,12 +2,11 @@
 
 use super::Replica;
 use crate::{
-    Complaints, Denials, Item, Message, Position, SessionKind, Summary,
-    block::get_block_key,
+    Complaints, Item, Message, Position, SessionKind, Summary,
     item::ItemKey,
     message::MAX_BATCH_SIZE,
     session::Session,
-    summary::{Knowledge, Progress, VoteHeights, create_signer_bitmap},
+    summary::{Knowledge, Progress, SummaryExtension, VoteHeights, create_signer_bitmap},
     votes::get_vote_position,
 };
 use orbital_protocol::*;
@@ -168,17 +167,21 @@ impl Replica {
             items: self.pool.list_keyed_items().map(|(key, _)| *key).collect(),
             receiver_votes: self.votes.iter().filter_map(|table| table.get_vote(peer)).copied().collect(),
             receiver_report: self.reports.get(&peer).copied(),
-            receiver_denial: (self.denials.iter().rev()).find_map(|(&block, signatures)| {
-                Some(Denials { block, signatures: vec![(peer, *signatures.get(&peer)?)] })
-            }),
-            endorsements: self.list_relayed_endorsements().map(|block| get_block_key(&block.hash)).collect(),
-            denials: self
-                .list_relayed_denials()
-                .map(|(block, signatures)| {
-                    (get_block_key(&block.hash), create_signer_bitmap(signatures.keys().copied()))
-                })
+            extension: self.create_summary_extension(),
+            obsolete: Default::default(),
+        }
+    }
+
+    fn create_summary_extension(&self) -> SummaryExtension {
+        if !self.has_witness_votes() {
+            return SummaryExtension::None;
+        }
+        SummaryExtension::Witness {
+            witnessed: self.get_certified(Phase::Witness).into(),
+            report_versions: self.lock_reports.values().map(|signed| (signed.signer, signed.report.version)).collect(),
+            denials: (self.denials.iter())
+                .map(|(log, denials)| (*log, create_signer_bitmap(denials.keys().copied())))
                 .collect(),
-            releases: self.fast_evidence.releases.keys().map(|block| get_block_key(&block.hash)).collect(),
         }
     }
 
@@ -188,33 +191,53 @@ impl Replica {
         if peer.progress.committee_epoch > own.committee_epoch {
             return None;
         }
-        if peer.progress.committee_epoch == own.committee_epoch
-            && peer.progress.view < own.view
-            && let Some(certificate) = &self.view_certificate
+        // The next proposer must know the checkpoint locks when it enters its view. So until the view has a block, what
+        // ends a view follows the blocks, votes and reports that reveal them.
+        let sends_locks_first = self.has_witness_votes();
+        if !(sends_locks_first && self.is_view_empty())
+            && let Some(message) = self.select_view_certificate(peer)
         {
-            return Some(Message::View(Arc::clone(certificate)));
+            return Some(message);
         }
         if (peer.progress.committee_epoch, peer.progress.head) < (own.committee_epoch, own.head) {
             return Some(self.select_head(peer, &own));
         }
+        if let Some(message) = self.select_heartbeat(peer).or_else(|| self.select_equivocation(peer)) {
+            return Some(message);
+        }
         // Byzantine satellites can sign many complaints, so those that need not have an honest signer go last.
-        let committee = self.get_committee();
-        let honest_threshold = committee.members.len() - committee.get_quorum_size() + 1;
-        if let Some(message) = self.select_heartbeat(peer).or_else(|| self.select_complaints(peer, honest_threshold)) {
+        let honest_threshold = self.get_committee().get_fault_count() + 1;
+        if !sends_locks_first && let Some(message) = self.select_complaints(peer, honest_threshold) {
             return Some(message);
         }
         if limits.block_streak.is_multiple_of(MAX_BLOCK_STREAK)
-            && let Some(message) = self.select_endorsement(peer, limits.kind).or_else(|| self.select_votes(peer))
+            && let Some(message) = self.select_votes(peer)
         {
             return Some(message);
         }
         (self.select_block(peer, limits))
-            .or_else(|| self.select_endorsement(peer, limits.kind))
             .or_else(|| self.select_votes(peer))
-            .or_else(|| self.select_release(peer))
+            .or_else(|| self.select_lock_report(peer))
+            .or_else(|| self.select_view_certificate(peer))
+            .or_else(|| self.select_complaints(peer, honest_threshold))
             .or_else(|| self.select_reports(peer))
             .or_else(|| self.select_item(peer, limits))
-            .or_else(|| self.select_complaints(peer, 1).filter(|_| !limits.is_budget_exhausted))
+            .or_else(|| self.select_denial(peer))
+            .or_else(|| if limits.is_budget_exhausted { None } else { self.select_complaints(peer, 1) })
+    }
+
+    fn select_view_certificate(&self, peer: &Knowledge) -> Option<Message> {
+        if peer.progress.committee_epoch != self.get_epoch() || peer.progress.view >= self.view {
+            return None;
+        }
+        self.view_certificate.clone().map(Message::View)
+    }
+
+    fn select_equivocation(&self, peer: &Knowledge) -> Option<Message> {
+        if peer.progress.view > self.view || peer.progress.has_equivocation {
+            return None;
+        }
+        self.equivocation.clone().map(Message::Equivocation)
     }
 
     fn select_head(&self, peer: &mut Knowledge, own: &Progress) -> Message {
@@ -250,9 +273,6 @@ impl Replica {
         if peer.progress.view > self.view {
             return None;
         }
-        if let Some(equivocation) = self.equivocation.as_ref().filter(|_| !peer.progress.has_equivocation) {
-            return Some(Message::Equivocation(Arc::clone(equivocation)));
-        }
         // The highest target goes first, so that the peer skips the dead proposers before it.
         self.complaints.iter().rev().filter(|entry| entry.1.len() >= min_signer_count).find_map(
             |(&complaint, signatures)| {
@@ -263,7 +283,7 @@ impl Replica {
         )
     }
 
-    /// The certified block's chain precedes the tip's, and endorsed branches follow. They differ only around a view change.
+    /// The certified block's chain precedes the tip's. They differ only around a view change.
     fn select_block(&self, peer: &Knowledge, limits: SendLimits) -> Option<Message> {
         let certified = self.get_certified(Phase::Prepare);
         let is_above_head = |id: &BlockId| id.height > peer.progress.head.height && id.view >= peer.progress.head.view;
@@ -272,20 +292,21 @@ impl Replica {
             .then(|| self.tree.list_ancestry(&certified.hash).take_while(|node| is_missing(&node.id)).last())
             .flatten();
         let tip_node = || self.tree.get_tip_chain().iter().rev().take_while(|node| is_missing(&node.id)).last();
-        let branch_node = || {
-            self.list_rival_branches().iter().find_map(|branch| {
-                self.tree.list_ancestry(&branch.endorsed.hash).take_while(|node| is_missing(&node.id)).last()
-            })
-        };
         certified_node
             .or_else(tip_node)
-            .or_else(branch_node)
             .filter(|node| limits.allows_block(node.id))
             .map(|node| Message::Block(Arc::clone(&node.signed)))
     }
 
-    /// Returns the prepare certificate or a batch of votes, for blocks that the peer has.
+    /// Returns the witness or prepare certificate or a batch of votes, for blocks that the peer has.
     fn select_votes(&self, peer: &mut Knowledge) -> Option<Message> {
+        let witnessed = self.get_certified(Phase::Witness);
+        if let Some(certificate) = self.get_witness_certificate()
+            && peer.witnessed < Position::from(witnessed)
+            && peer.has_block(&witnessed)
+        {
+            return Some(Message::Certificate(Arc::new(certificate.clone())));
+        }
         if let Some((block, certificate)) = &self.prepare_certificate
             && peer.progress.certified < Position::from(*block)
             && peer.has_block(block)
@@ -297,7 +318,7 @@ impl Replica {
             return None;
         }
         let phases = [
-            (Phase::Fast, peer.progress.head),
+            (Phase::Witness, peer.witnessed.max(peer.progress.head)),
             (Phase::Commit, peer.progress.head),
             (Phase::Prepare, peer.progress.certified),
         ];

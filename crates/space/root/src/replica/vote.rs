@@ -1,7 +1,7 @@
 //! Signs the votes and reports that the rules allow.
 
 use super::Replica;
-use crate::{Complaint, Report, SignedReport};
+use crate::{CheckpointLock, Complaint, Report, SignedReport, lock::LockCheck};
 use orbital_protocol::*;
 
 /// A peer that has been quiet for this long is not in the middle of a transfer.
@@ -12,14 +12,14 @@ impl Replica {
         self.votes[vote.statement.phase as usize].insert_vote(vote);
         self.vote_count += 1;
         self.needs_certificate_check = true;
+        self.needs_base_check |= vote.statement.phase == Phase::Witness;
         self.revision += 1;
     }
 
     pub(super) fn cast_votes(&mut self) {
         let deadline = self.vote_deadline.take();
         let Some(signer) = self.get_voting_signer() else { return };
-        let statements = Phase::ALL.map(|phase| self.select_vote(phase).or_else(|| self.find_forgotten_vote(phase)));
-        if statements.iter().all(Option::is_none) {
+        if Phase::ALL.into_iter().all(|phase| self.select_vote(phase).is_none()) {
             return;
         }
         // One vote after the last block of a transfer replaces a signature and a sync for each block.
@@ -28,10 +28,16 @@ impl Replica {
             self.vote_deadline = Some(deadline);
             return;
         }
-        for statement in statements.into_iter().flatten() {
+        // A witness vote depends on the prepare and commit votes before it.
+        for phase in Phase::ALL {
+            let Some(statement) = self.select_vote(phase) else { continue };
             assert_eq!(statement.block.view, self.view, "{statement:?} must be of the current view");
             assert!(self.tree.contains_block(&statement.block), "{statement:?} must be for a validated block");
             self.vote_state.record_vote(statement);
+            if phase == Phase::Witness {
+                let block = self.tree.get_parent(&statement.block.hash).expect("the tree contains the block");
+                self.vote_state.witness.insert_locks(CheckpointLock::list_witnessed(block));
+            }
             self.needs_sync = true;
             let signature = self.context.sign_bls(&*signer, &statement);
             self.insert_vote(Vote { statement, voter: self.config.node, signature });
@@ -45,20 +51,35 @@ impl Replica {
             let vote = VoteStatement { phase, block };
             self.vote_state.allows_vote(vote, &self.tree, self.view, certified, self.get_lock_rule()).then_some(vote)
         };
-        match phase {
+        let next_vote = match phase {
             Phase::Prepare if self.vote_state.is_readmitted && !self.respects_readmitted_base() => None,
-            Phase::Prepare => check_vote(self.tree.get_tip().id),
+            Phase::Prepare => match self.find_refused_block() {
+                Some(refused) => self.tree.get_parent_id(&refused).and_then(check_vote),
+                None => check_vote(self.tree.get_tip().id),
+            },
             Phase::Commit => check_vote(certified),
-            Phase::Witness => None,
-            Phase::Fast => {
-                let endorsed = self.fast_evidence.endorsements.keys().rev().copied();
-                let mut unsigned = endorsed.take_while(|&block| Some(block) > self.vote_state.fast.last_vote);
-                unsigned.find_map(check_vote).filter(|_| !self.has_current_complaint())
+            Phase::Witness if self.has_witness_votes() && !self.has_current_complaint() => {
+                let prepared = self.vote_state.last_prepare.iter().flat_map(|last| self.tree.list_ancestry(&last.hash));
+                let is_unsigned =
+                    |block: &BlockId| block.view == self.view && Some(*block) > self.vote_state.witness.last_vote;
+                prepared.map(|node| node.id).take_while(is_unsigned).find_map(check_vote)
             }
-        }
+            Phase::Witness | Phase::Fast => None,
+        };
+        next_vote.or_else(|| self.find_forgotten_vote(phase))
     }
 
-    /// A satellite that complains takes no new fast lock, which the next proposer might not learn of in time.
+    pub(super) fn create_tip_check(&self) -> LockCheck<'_> {
+        self.vote_state.create_tip_check(&self.tree, self.view, self.get_certified(Phase::Prepare))
+    }
+
+    /// Returns the lowest block of the tip's chain for which a checkpoint lock of this satellite forbids a prepare vote.
+    pub(super) fn find_refused_block(&self) -> Option<BlockId> {
+        let refused = self.vote_state.find_refused_block(self.create_tip_check());
+        refused.into_iter().chain(self.find_block_refused_by_adopted_lock()).min()
+    }
+
+    /// A satellite that complains takes no new checkpoint lock, which the next proposer might not learn of in time.
     fn has_current_complaint(&self) -> bool {
         let period = Complaint::compute_period(self.now);
         (self.complaints.iter())
@@ -67,7 +88,7 @@ impl Replica {
 
     /// Returns whether the view waits for a block with a justified base.
     pub(super) fn needs_reports(&self) -> bool {
-        self.get_lock_rule() == LockRule::Reports && self.tree.get_tip().needs_justification(self.view)
+        self.get_lock_rule() == LockRule::Reports && self.tree.get_tip().is_before_view_change(self.view)
     }
 
     /// Lists the reports whose signers have not rejoined since.

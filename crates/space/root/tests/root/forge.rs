@@ -53,10 +53,7 @@ impl Forge {
 
     /// Four satellites, of which number 4 proposes in every view.
     pub fn create_small(lock_rule: LockRule) -> Self {
-        let mut spec = FleetSpec::new(4, 8);
-        spec.proposers = vec![NodeId(4)];
-        spec.parameters = Parameters { lock_rule, has_sequencer: false, ..spec.parameters };
-        Self::new(&spec)
+        Self::new(&FleetSpec { proposers: vec![NodeId(4)], ..crate::network::create_spec(4, 8, lock_rule) })
     }
 
     pub fn create_signer(&self, node: NodeId) -> Arc<dyn Signer> {
@@ -141,24 +138,6 @@ impl Forge {
         gateways.map(|&gateway| (gateway, self.create_signer(gateway).sign_bls(&message))).collect()
     }
 
-    pub fn sign_sequencer_heartbeat(&self, time: MissionTime) -> Message {
-        let heartbeat = Heartbeat { source: Proposer::Sequencer, time, silent_proposers: Vec::new() };
-        let shares = self.sign_as_gateways(self.fleet.context.compute_message(&heartbeat));
-        let authorization = Authorization::aggregate(&self.fleet.context, &self.genesis.registry, &shares).unwrap();
-        Message::Heartbeat(Arc::new(SignedHeartbeat { heartbeat, authorization }))
-    }
-
-    pub fn endorse_block(&self, block: &TestBlock) -> Message {
-        let message = self.fleet.context.compute_message(&EndorsementStatement(block.get_id()));
-        self.aggregate_endorsement(block, &self.sign_as_gateways(message))
-    }
-
-    pub fn aggregate_endorsement(&self, block: &TestBlock, shares: &[(NodeId, BlsSignature)]) -> Message {
-        let signatures: Vec<_> = shares.iter().map(|share| share.1).collect();
-        let signature = self.fleet.context.scheme.aggregate_bls(&signatures).unwrap();
-        Message::Endorsement(Endorsement { block: block.get_id(), signature })
-    }
-
     pub fn sign_as_satellites(
         &self,
         statement: &impl codec::Statement,
@@ -166,21 +145,6 @@ impl Forge {
     ) -> Vec<(NodeId, BlsSignature)> {
         let signers = signers.iter().copied().map(NodeId);
         signers.map(|signer| (signer, self.fleet.context.sign_bls(&*self.create_signer(signer), statement))).collect()
-    }
-
-    pub fn deny_block(&self, block: &TestBlock, signers: &[u16]) -> Message {
-        let block = block.get_id();
-        Message::Denials(Denials { block, signatures: self.sign_as_satellites(&Denial(block), signers) })
-    }
-
-    pub fn release_block(&self, block: &TestBlock, signers: &[u16]) -> Message {
-        self.aggregate_release(block.get_id(), self.sign_as_satellites(&Denial(block.get_id()), signers))
-    }
-
-    pub fn aggregate_release(&self, block: BlockId, denials: Vec<(NodeId, BlsSignature)>) -> Message {
-        let (context, committee) = (&self.fleet.context, &self.genesis.registry.committee);
-        let certificate = ReleaseCertificate::aggregate(context, committee, block, &BTreeMap::from_iter(denials));
-        Message::Release(Arc::new(certificate.unwrap()))
     }
 
     pub fn sign_votes(&self, phase: Phase, block: &TestBlock, voters: &[u16]) -> Vec<Vote> {
@@ -202,7 +166,9 @@ impl Forge {
             header: block.header.clone(),
             certificate: Some(self.certify_block(Phase::Commit, block, voters)),
         };
-        Message::Jump(Arc::new(RootUpdate { head, chain: block.state.chain.clone(), registry: None }))
+        let registry =
+            (block.state.registry != self.genesis.registry).then(|| (block.state.registry.clone(), Vec::new()));
+        Message::Jump(Arc::new(RootUpdate { head, chain: block.state.chain.clone(), registry }))
     }
 
     pub fn sign_complaints(&self, complaint: Complaint, signers: &[u16]) -> Complaints {

@@ -1,9 +1,8 @@
 //! Tests of the root replica through its public interface.
 
+mod branch;
 mod deadlines;
-mod fast_faults;
-mod fast_fleet;
-mod fast_rules;
+mod earlier_release;
 mod forge;
 mod governance;
 mod limits;
@@ -11,11 +10,13 @@ mod model_check;
 mod network;
 mod quotas;
 mod random_faults;
+mod random_forks;
 mod readmission;
 mod recovery;
 mod rules;
 mod transfer;
 mod view_change;
+mod witness_rules;
 
 const MINUTE_MS: u64 = 60_000;
 const HOUR_MS: u64 = 60 * MINUTE_MS;

@@ -9,7 +9,7 @@ use orbital_root::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::{Arc, Mutex},
 };
 
@@ -60,6 +60,8 @@ pub struct Network {
     pub log_sizes: BTreeMap<LogId, u64>,
     /// Every final block that some node has had as its head, by height.
     pub final_hashes: BTreeMap<u64, Hash>,
+    /// Every checkpoint of a final head or a witnessed block of some node.
+    pub root_final_checkpoints: HashSet<Checkpoint>,
     /// The parent of every block that has been sent or injected.
     pub parents: HashMap<Hash, Hash>,
     events: BTreeMap<(MissionTime, u64), Event>,
@@ -109,16 +111,13 @@ pub fn generate_plan(spec: &FleetSpec, hours: u64, seed: u64) -> ContactPlan {
     ContactPlan::new(contacts)
 }
 
-/// A fleet without a sequencer, whose satellites propose in order of number.
+/// A fleet without a sequencer, whose satellites propose in order of number. It has witness votes if `lock_rule`
+/// allows them.
 pub fn create_spec(satellite_count: u16, center_count: u16, lock_rule: LockRule) -> FleetSpec {
     let mut spec = FleetSpec::new(satellite_count, center_count);
     spec.parameters = Parameters { lock_rule, has_sequencer: false, ..spec.parameters };
+    spec.finality = if lock_rule == LockRule::Unlock { FinalityMode::Witness } else { FinalityMode::TwoPhase };
     spec
-}
-
-/// A fleet with a sequencer and `fast_quorum`.
-pub fn create_fast_spec(satellite_count: u16, center_count: u16, fast_quorum: FastQuorum) -> FleetSpec {
-    FleetSpec { finality: fast_quorum.into(), ..FleetSpec::new(satellite_count, center_count) }
 }
 
 pub fn map_in_parallel<T: Sync, R: Send>(inputs: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
@@ -163,6 +162,7 @@ impl Network {
             is_sequencer_stopped: false,
             log_sizes: registry.centers.keys().map(|&center| (LogId { center, epoch: 0 }, 0)).collect(),
             final_hashes: BTreeMap::new(),
+            root_final_checkpoints: HashSet::new(),
             parents: HashMap::new(),
             events: BTreeMap::new(),
             event_count: 0,
@@ -435,6 +435,11 @@ impl Network {
         let Some(replica) = self.replicas.get_mut(&address) else { return };
         if let Some(state) = replica.take_durable_state() {
             let head = Parent::from_snapshot(state.get_snapshot());
+            let witnessed_logs =
+                replica.get_witnessed_block().into_iter().flat_map(|block| block.state.chain.logs.values());
+            let certificates = (witnessed_logs.filter_map(LogState::get_witnessed_certificate))
+                .chain(head.state.chain.logs.values().flat_map(|log| &log.certificate));
+            self.root_final_checkpoints.extend(certificates.map(|certificate| certificate.statement.checkpoint));
             let (id, parent_hash) = (head.id, (head.header.compute_id() == head.id).then_some(head.header.parent_hash));
             self.disks.insert(address, state);
             self.parents.extend(parent_hash.map(|parent_hash| (id.hash, parent_hash)));

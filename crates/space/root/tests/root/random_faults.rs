@@ -45,6 +45,9 @@ fn run_seed(seed: u64) -> (usize, u16) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let satellite_count = *[4, 4, 7].choose(&mut rng).unwrap();
     let mut spec = create_spec(satellite_count, 2, *[LockRule::Reports, LockRule::Unlock].choose(&mut rng).unwrap());
+    if seed.is_multiple_of(4) {
+        spec.finality = FinalityMode::TwoPhase;
+    }
     spec.parameters.has_wan = false;
     spec.parameters.block_window = *[2, 8, 256].choose(&mut rng).unwrap();
     // Byzantine and wiped satellites share the budget of f. The lowest numbers propose first.
@@ -114,74 +117,7 @@ fn run_seed(seed: u64) -> (usize, u16) {
     outcome
 }
 
-/// Gives `satellite` an endorsed child of a random block of its chain, which may conflict with any other.
-fn inject_endorsed_block(network: &mut Network, rng: &mut ChaCha8Rng, satellite: NodeId, log: LogId) {
-    let (forge, replica) = (&network.forge, network.replicas.get_mut(&satellite).unwrap());
-    let mut parents: Vec<_> = replica.list_tip_chain().map(|(block, _)| block).collect();
-    parents.push(Parent::from_snapshot(replica.get_snapshot()));
-    let parent = if rng.random() { replica.get_tip() } else { *parents.choose(rng).unwrap() };
-    let view = View { rank: 0, ..replica.get_view() };
-    if view < parent.id.view {
-        return;
-    }
-    let size = parent.state.chain.logs[&log].get_size();
-    let block = forge.extend_parent(parent, view, vec![forge.create_anchor(log, size, size + rng.random_range(1..4))]);
-    network.parents.insert(block.get_id().hash, block.header.parent_hash);
-    let votes = Phase::ALL.map(|phase| forge.sign_votes(phase, &block, &network.byzantine_voters)).concat();
-    for message in [forge.sign_block(&block, None), forge.endorse_block(&block), Message::Votes(votes)] {
-        replica.handle_message(network.now, NodeId(998), message);
-    }
-}
-
-/// Every gateway equivocates. Returns whether a head had a fast certificate, and whether a fast lock was released.
-fn run_fast_path_seed(seed: u64) -> [bool; 2] {
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let satellite_count = rng.random_range(4..=7);
-    let mut spec = create_fast_spec(satellite_count, 2, FastQuorum::High);
-    spec.parameters.block_window = *[8, 32, 256].choose(&mut rng).unwrap();
-    spec.proposers = vec![PEER, NodeId(satellite_count)];
-    let (mut network, nodes, log) = (Network::start(&spec, 600, seed), list_nodes(&spec), get_log(1));
-    network.log_sizes.remove(&log);
-    let faulty: Vec<u16> = (1..=(satellite_count - 1) / 3).collect();
-    let (byzantine, wiped) = faulty.split_at(rng.random_range(0..=faulty.len()));
-    network.byzantine_voters = byzantine.to_vec();
-    network.replicas.retain(|node, _| !byzantine.contains(&node.0));
-    let (rekeyed, next_signer) = (NodeId(satellite_count), network.forge.create_signer(NodeId(99)));
-    network.extra_signers.insert(rekeyed, next_signer.clone());
-    network.start_nodes(&[rekeyed]);
-    let (rekey_hour, mut coverage) = (rng.random_range(0..200), [false; 2]);
-    for hour in 0..96 {
-        let injection_count = *[0, 0, 0, 0, 0, 0, 0, 0, 1, 3].choose(&mut rng).unwrap();
-        for satellite in (byzantine.len() as u16 + 1..=satellite_count).map(NodeId) {
-            (0..injection_count).for_each(|_| inject_endorsed_block(&mut network, &mut rng, satellite, log));
-        }
-        network.run_for_hours(1);
-        let node = *nodes[byzantine.len()..].choose(&mut rng).unwrap();
-        match rng.random_range(0..6) {
-            0 if node.is_center() || wiped.contains(&node.0) => network.start_node(node, StoredState::Lost),
-            0 | 1 => network.start_nodes(&[node]),
-            _ => {}
-        }
-        if hour == rekey_hour {
-            let action = GovernanceAction::SetSatellite { id: rekeyed, keys: next_signer.get_node_keys() };
-            network.submit_item(PEER, &Item::Governance(network.forge.fleet.sign_governance(0, vec![action]).into()));
-        }
-        let replica = &network.replicas[&rekeyed];
-        coverage[0] |= replica.get_snapshot().head.certificate.as_ref().is_some_and(|head| head.phase == Phase::Fast);
-        coverage[1] |= list_messages(replica).iter().any(|message| matches!(message, Message::Release(_)));
-    }
-    network.byzantine_voters.clear();
-    // A full pool merges anchors. Like the validators, repeat the newest one on top of the final one.
-    let (log, size) = (get_log(0), network.log_sizes[&get_log(0)]);
-    let get_final_size = |network: &Network| network.replicas[&PEER].get_final_state().chain.logs[&log].get_size();
-    while let Some(final_size) = Some(get_final_size(&network)).filter(|final_size| *final_size < size) {
-        network.submit_item(PEER, &network.forge.create_anchor(log, final_size, size));
-        network.wait_until(250, |network| get_final_size(network) > final_size);
-    }
-    coverage
-}
-
-fn run_seeds<T: Send>(default_range: &str, run_seed: fn(u64) -> T) -> Vec<T> {
+pub fn run_seeds<T: Send>(default_range: &str, run_seed: fn(u64) -> T) -> Vec<T> {
     let range = std::env::var("ROOT_SEEDS").unwrap_or_else(|_| default_range.into());
     let (first, end) = range.split_once("..").expect("ROOT_SEEDS has the form FIRST..END");
     let seeds: Vec<u64> = (first.parse().unwrap()..end.parse().unwrap()).collect();
@@ -189,14 +125,6 @@ fn run_seeds<T: Send>(default_range: &str, run_seed: fn(u64) -> T) -> Vec<T> {
         std::panic::catch_unwind(|| run_seed(seed))
             .unwrap_or_else(|_| panic!("replay with ROOT_SEEDS={seed}..{}", seed + 1))
     })
-}
-
-#[test]
-fn stay_safe_under_random_endorsements_and_recover() {
-    let outcomes = run_seeds("0..24", run_fast_path_seed);
-    let counts = [0, 1].map(|index| outcomes.iter().filter(|coverage| coverage[index]).count());
-    println!("of {} seeds, {counts:?} had a fast certificate and a release", outcomes.len());
-    assert!(counts.iter().all(|count| *count >= outcomes.len() / 4), "counts are {counts:?}");
 }
 
 #[test]

@@ -182,8 +182,7 @@ fn plan_from_the_highest_valid_report() {
             prepare_certificate: Some(forge.certify_block(Phase::Prepare, &chain[index], signers)),
             view_certificate: Some(Arc::unwrap_or_clone(certificate)),
             rejoins: rejoins.clone(),
-            denials: Vec::new(),
-            endorsements: Vec::new(),
+            locked_anchors: Vec::new(),
             blocks: Vec::new(),
         }
     };

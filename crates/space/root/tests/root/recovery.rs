@@ -20,10 +20,14 @@ fn wait_for_incarnation(network: &mut Network, satellite: u16) {
 
 #[test]
 fn keep_variant_tags_of_stored_state() {
-    let (network, _) = start_fleet(0);
-    let states =
-        [StoredState::Lost, StoredState::Provisioned, StoredState::Restored(network.disks[&NodeId(1)].clone())];
-    assert_eq!(states.map(|state| codec::encode(&state)[0]), [0, 1, 2]);
+    let [two_phase, witness] = [LockRule::Reports, LockRule::Unlock].map(|lock_rule| {
+        let forge = Forge::create_small(lock_rule);
+        let mut replica = forge.start_voter(StoredState::Provisioned);
+        deliver(&mut replica, forge.sign_block(&forge.build_child(&forge.get_genesis_block(), 1, 0), None));
+        StoredState::Restored(replica.take_durable_state().unwrap())
+    });
+    let states = [StoredState::Lost, StoredState::Provisioned, two_phase, witness];
+    assert_eq!(states.map(|state| codec::encode(&state)[0]), [0, 1, 2, 4]);
 }
 
 #[test]

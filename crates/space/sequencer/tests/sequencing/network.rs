@@ -55,9 +55,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(center_count: u16, twin_count: usize) -> Self {
-        let mut spec = FleetSpec::new(4, center_count);
-        // The tests count blocks, and with a fast quorum each start of a gateway adds an item.
-        spec.finality = orbital_protocol::FinalityMode::TwoPhase;
+        let spec = FleetSpec::new(4, center_count);
         let process_count = usize::from(center_count) + twin_count;
         let mut network = Self {
             fleet: TestFleet::create_stand_in(&spec),

@@ -36,13 +36,6 @@ pub enum Action {
         block: usize,
         signer_count: usize,
     },
-    Endorse {
-        block: usize,
-    },
-    Release {
-        block: usize,
-        signer_count: usize,
-    },
 }
 
 /// Everything that one satellite has ever signed.
@@ -51,7 +44,6 @@ pub struct History {
     pub node: NodeId,
     /// Per phase, a bit for each block that a vote counts for.
     supported_blocks: [u32; 3],
-    denied_blocks: u32,
     reports: BTreeSet<Report>,
     is_wiped: bool,
 }
@@ -94,13 +86,7 @@ impl<'a> Automaton<'a> {
     }
 
     pub fn intern_initial_state(&mut self, node: NodeId) -> u32 {
-        let history = History {
-            node,
-            supported_blocks: Default::default(),
-            denied_blocks: 0,
-            reports: BTreeSet::new(),
-            is_wiped: false,
-        };
+        let history = History { node, supported_blocks: Default::default(), reports: BTreeSet::new(), is_wiped: false };
         self.intern_state(self.tree.forge.start_node(node, StoredState::Provisioned), None, history)
     }
 
@@ -119,10 +105,8 @@ impl<'a> Automaton<'a> {
         }
         let (digest, messages) = summarize_replica(&replica);
         for message in messages {
-            match message {
-                Message::Reports(reports) => history.reports.extend(reports.iter().map(|signed| signed.report)),
-                Message::Denials(denials) => history.denied_blocks |= 1 << tree.find_block(denials.block),
-                _ => {}
+            if let Message::Reports(reports) = message {
+                history.reports.extend(reports.iter().map(|signed| signed.report));
             }
         }
         let mut restart_digest = None;
@@ -183,10 +167,6 @@ impl<'a> Automaton<'a> {
             Action::Finalize { phase, block, signer_count } => {
                 deliver(&mut replica, tree.create_jump(phase, block, node, signer_count))
             }
-            Action::Endorse { block } => deliver(&mut replica, tree.forge.endorse_block(&tree.blocks[block])),
-            Action::Release { block, signer_count } => {
-                deliver(&mut replica, tree.release_block(block, node, signer_count))
-            }
         }
         // A refused message leads back to the interned state, which has not kept it for later.
         let get_status = |replica: &Replica| Status { invalid_message_count: 0, ..replica.get_status() };
@@ -226,7 +206,6 @@ impl<'a> Automaton<'a> {
             honest.count() + 1
         };
         let count_preparers = |block| count_signers(Phase::Prepare, block).min(QUORUM_SIZE);
-        let committee = self.tree.get_committee();
         let (shape, is_wiped) = (&self.tree.shape, histories.iter().any(|history| history.is_wiped));
         let mut actions = vec![Action::Restart, Action::Wipe];
         for (spec, block) in shape.0.iter().zip(1..).filter(|(spec, _)| spec.view_number <= current_view_number) {
@@ -245,15 +224,6 @@ impl<'a> Automaton<'a> {
                 signer_count: count_signers(phase, block).min(quorum_size),
             };
             actions.push(finalize_block(Phase::Commit, QUORUM_SIZE));
-            if let Some((fast_size, release_size)) =
-                committee.get_certificate_size(Phase::Fast).zip(committee.get_release_size())
-            {
-                actions.extend([Phase::Fast, Phase::Prepare].map(|phase| finalize_block(phase, fast_size)));
-                let denial_count = histories.iter().filter(|history| history.denied_blocks >> block & 1 == 1).count();
-                actions.push(Action::Release { block, signer_count: release_size.min(denial_count + 1) });
-                actions.push(Action::Endorse { block });
-                continue;
-            }
             // The Byzantine satellite reports genesis. The lowest honest reports are the easiest to satisfy, but which
             // incarnation of a wiped satellite counts is for the replica to decide.
             let byzantine_report = Report { committee_epoch, view, lock: Position::default(), incarnation: 0 };
@@ -317,6 +287,6 @@ fn summarize_replica(replica: &Replica) -> (Hash, Vec<Message>) {
             Arc::make_mut(signed).block.justification = None;
         }
     }
-    let Status { standing, fast_lock_height, .. } = replica.get_status();
-    (Hash::compute(&codec::encode(&(&messages, standing as u8, fast_lock_height))), messages)
+    let Status { standing, witnessed_height, .. } = replica.get_status();
+    (Hash::compute(&codec::encode(&(&messages, standing as u8, witnessed_height))), messages)
 }

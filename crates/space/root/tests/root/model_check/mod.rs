@@ -2,14 +2,12 @@
 //! hostile network, for every tree of blocks up to a size. It checks two properties in every reachable state.
 //!
 //! - Safety: no two conflicting blocks are final.
-//! - Resumption: once the adversary falls silent, one view of an honest proposer finalizes a new block. After
-//!   conflicting endorsements it may take one view per branch, and below the default quorum an emergency release.
+//! - Resumption: once the adversary falls silent, one view of an honest proposer finalizes a new block.
 //!
 //! The honest satellites and that proposer run the production state machine. The adversary may deliver any block,
 //! restart any replica from its disk, and present any certificate or justification with as many signers as the
 //! signatures so far allow; the replica decides whether that is enough. In a tree with a rejoin request it may also
-//! wipe the disk of one satellite, at any time. With a fast quorum it holds the key of every gateway, and endorses any
-//! block at any time.
+//! wipe the disk of one satellite, at any time.
 
 mod automaton;
 mod resumption;
@@ -17,10 +15,10 @@ mod search;
 mod shape;
 mod tree;
 
-use crate::network::{create_fast_spec, create_spec, map_in_parallel};
-use orbital_protocol::{FastQuorum, FleetSpec, LockRule};
+use crate::network::{create_spec, map_in_parallel};
+use orbital_protocol::{FinalityMode, FleetSpec, LockRule};
 use search::{Model, Properties};
-use shape::{BlockKind, BlockSpec, Shape, list_shapes};
+use shape::{BlockKind, Shape, list_shapes};
 use tree::ModelTree;
 
 /// Each block of a tree, and the block that resumes the root, holds an anchor of another center.
@@ -29,12 +27,7 @@ const REJOIN_KINDS: &[BlockKind] = &[BlockKind::Rejoin, BlockKind::EarlierRejoin
 const COMMITTEE_KINDS: &[BlockKind] = &[BlockKind::CommitteeChange, BlockKind::EpochStart];
 
 fn create_two_phase_fleet(lock_rule: LockRule) -> FleetSpec {
-    create_spec(4, CENTER_COUNT, lock_rule)
-}
-
-/// Of 4 satellites, the high quorum is 4 and the low one is 3. The medium one equals the high one.
-fn list_fast_fleets() -> [FleetSpec; 2] {
-    [FastQuorum::High, FastQuorum::Low].map(|fast_quorum| create_fast_spec(4, CENTER_COUNT, fast_quorum))
+    FleetSpec { finality: FinalityMode::TwoPhase, ..create_spec(4, CENTER_COUNT, lock_rule) }
 }
 
 fn check_model(spec: &FleetSpec, properties: Properties, shapes: Vec<Shape>) {
@@ -45,14 +38,12 @@ fn check_model(spec: &FleetSpec, properties: Properties, shapes: Vec<Shape>) {
         let coverage = Model::new(tree, properties).explore_states();
         let final_count = coverage.final_blocks.len();
         assert_eq!(final_count, tree.blocks.len(), "some block of shape {:?} is final in no execution", tree.shape);
-        [coverage.state_count, coverage.resumption_count, usize::from(coverage.has_fast_head)]
+        [coverage.state_count, coverage.resumption_count]
     });
-    let [state_count, resumption_count, fast_tree_count] =
+    let [state_count, resumption_count] =
         std::array::from_fn(|index| counts.iter().map(|count| count[index]).sum::<usize>());
-    let fast_quorum = forge.genesis.registry.committee.finality.get_fast_quorum();
-    assert_eq!(fast_tree_count > 0, fast_quorum != FastQuorum::Off, "{fast_tree_count} trees had a fast certificate");
     println!(
-        "{:?}, fast quorum {fast_quorum}: {} trees, {state_count} states, {resumption_count} resumptions",
+        "{:?}: {} trees, {state_count} states, {resumption_count} resumptions",
         spec.parameters.lock_rule,
         trees.len()
     );
@@ -69,51 +60,19 @@ fn find_no_conflict_in_three_blocks_under_unlock() {
 }
 
 #[test]
-fn check_fast_path_in_two_blocks() {
-    list_fast_fleets()
-        .iter()
-        .for_each(|spec| check_model(spec, Properties::SafetyAndResumption, list_shapes(2, 2, &[])));
-}
-
-#[test]
-fn check_fast_path_in_three_blocks() {
-    list_fast_fleets().iter().for_each(|spec| check_model(spec, Properties::Safety, list_shapes(3, 3, &[])));
-}
-
-/// These are the smallest trees in which a wrong release rule breaks safety. Each entry is a parent and a view number.
-#[test]
-#[ignore = "takes several CPU-minutes; run after a change to the rules"]
-fn check_releases_in_four_blocks() {
-    let trees = [[(0, 1), (1, 1), (1, 1), (0, 2)], [(0, 1), (0, 2), (2, 2), (2, 3)]];
-    let create_block = |(parent, view_number)| BlockSpec { parent, view_number, kind: BlockKind::Plain };
-    let shapes = trees.map(|blocks| Shape(blocks.map(create_block).into()));
-    check_model(&list_fast_fleets()[0], Properties::Safety, shapes.to_vec());
-}
-
-#[test]
 fn check_rejoin_in_two_blocks() {
-    list_fast_fleets()
-        .iter()
-        .for_each(|spec| check_model(spec, Properties::SafetyAndResumption, list_shapes(2, 2, REJOIN_KINDS)));
+    list_all_fleets()
+        .for_each(|spec| check_model(&spec, Properties::SafetyAndResumption, list_shapes(2, 2, REJOIN_KINDS)));
 }
 
 #[test]
 fn check_committee_change_in_two_blocks() {
-    list_fast_fleets()
-        .iter()
-        .for_each(|spec| check_model(spec, Properties::SafetyAndResumption, list_shapes(2, 2, COMMITTEE_KINDS)));
+    list_all_fleets()
+        .for_each(|spec| check_model(&spec, Properties::SafetyAndResumption, list_shapes(2, 2, COMMITTEE_KINDS)));
 }
 
 fn list_all_fleets() -> impl Iterator<Item = FleetSpec> {
-    list_fast_fleets().into_iter().chain([LockRule::Unlock, LockRule::Reports].map(create_two_phase_fleet))
-}
-
-#[test]
-#[ignore = "takes many CPU-minutes; run after a change to the rules"]
-fn check_resumption_of_fast_path_in_three_blocks() {
-    list_fast_fleets()
-        .iter()
-        .for_each(|spec| check_model(spec, Properties::SafetyAndSampledResumption, list_shapes(3, 3, &[])));
+    [LockRule::Unlock, LockRule::Reports].map(create_two_phase_fleet).into_iter()
 }
 
 #[test]

@@ -51,34 +51,19 @@ pub fn check_resumption(tree: &ModelTree<'_>, mut replicas: Vec<(NodeId, Replica
     resumption.gateway.submit_item(MissionTime::ZERO, tree.forge.create_anchor(log, 0, 8));
     let has_resumed =
         |replica: &Replica| replica.is_voting() && replica.get_final_state().chain.logs[&log].get_size() > 0;
-    for term in (HONEST_TERM..).take(count_allowed_views(tree)) {
-        resumption.submit_emergency_release();
-        let view = View { term, rank: HONEST_RANK };
-        for _ in 0..MAX_EXCHANGE_COUNT {
-            let status = resumption.gateway.get_status();
-            if status.view < view {
-                deliver(&mut resumption.gateway, tree.certify_view(status.committee_epoch, view));
-            }
-            resumption.exchange_messages();
-            if resumption.satellites.iter().all(|satellite| has_resumed(&satellite.replica)) {
-                return Ok(());
-            }
+    let view = View { term: HONEST_TERM, rank: HONEST_RANK };
+    for _ in 0..MAX_EXCHANGE_COUNT {
+        let status = resumption.gateway.get_status();
+        if status.view < view {
+            deliver(&mut resumption.gateway, tree.certify_view(status.committee_epoch, view));
+        }
+        resumption.exchange_messages();
+        if resumption.satellites.iter().all(|satellite| has_resumed(&satellite.replica)) {
+            return Ok(());
         }
     }
     let replicas = resumption.satellites.iter().map(|satellite| &satellite.replica).chain([&resumption.gateway]);
     Err(replicas.map(Replica::get_status).collect())
-}
-
-/// Each block that conflicts with an earlier one of its view can start an endorsed branch, and cost a view.
-fn count_allowed_views(tree: &ModelTree<'_>) -> usize {
-    let starts_branch = |&block: &usize| {
-        let is_rival = |other: usize| {
-            tree.blocks[other].header.view == tree.blocks[block].header.view
-                && tree.shape.list_ancestry(block).all(|ancestor| ancestor != other)
-        };
-        tree.has_fast_quorum() && (1..block).any(is_rival)
-    };
-    1 + (1..tree.blocks.len()).filter(starts_branch).count()
 }
 
 fn start_gateway(forge: &Forge) -> Replica {
@@ -90,29 +75,17 @@ fn start_gateway(forge: &Forge) -> Replica {
 }
 
 impl Resumption<'_> {
-    /// Does what the governors would, if the fleet allows it and the gateway's report calls for it.
-    fn submit_emergency_release(&mut self) {
-        let (fleet, reports) = (&self.tree.forge.fleet, [self.gateway.create_recovery_report()]);
-        if self.tree.get_committee().allows_emergency_release()
-            && let Ok((block, _)) = plan_emergency_release(&fleet.context, self.gateway.get_snapshot(), &reports)
-        {
-            let signed = fleet.sign_queued_governance(0, 0, vec![GovernanceAction::ReleaseFastLock { block }]);
-            self.gateway.submit_item(MissionTime::ZERO, Item::Governance(signed.into()));
-        }
-    }
-
     /// The gateway sends all that it has to each satellite, and receives all that the satellite has.
     fn exchange_messages(&mut self) {
         let gateway_messages = list_messages(&self.gateway);
         for Participant { node, alias, replica } in &mut self.satellites {
             for message in
-                gateway_messages.iter().filter_map(|message| convert_for_satellite(self.tree, *node, *alias, message))
+                gateway_messages.iter().filter_map(|message| convert_for_satellite(self.tree, *node, message))
             {
                 replica.handle_message(MissionTime::ZERO, get_log(HONEST_RANK - 1).center, message);
             }
-            for message in list_messages(replica)
-                .into_iter()
-                .filter_map(|message| convert_for_gateway(self.tree, *node, *alias, message))
+            for message in
+                list_messages(replica).into_iter().filter_map(|message| convert_for_gateway(self.tree, *alias, message))
             {
                 self.gateway.handle_message(MissionTime::ZERO, *alias, message);
             }
@@ -120,16 +93,11 @@ impl Resumption<'_> {
     }
 }
 
-/// Converts a message of the gateway for the satellite `receiver`, which it knows as `alias`.
-fn convert_for_satellite(tree: &ModelTree<'_>, receiver: NodeId, alias: NodeId, message: &Message) -> Option<Message> {
+/// Converts a message of the gateway for the satellite `receiver`.
+fn convert_for_satellite(tree: &ModelTree<'_>, receiver: NodeId, message: &Message) -> Option<Message> {
     let mut message = message.clone();
     let certificate = match &mut message {
         Message::Summary(_) | Message::Votes(_) | Message::Reports(_) | Message::Complaints(_) => return None,
-        Message::Denials(Denials { block, signatures }) => {
-            let other_count = signatures.iter().filter(|(signer, _)| *signer != alias).count();
-            *signatures = tree.sign_denials(*block, list_other_satellites(receiver).take(other_count));
-            return Some(message);
-        }
         Message::Certificate(certificate) => Arc::make_mut(certificate),
         Message::Jump(update) => Arc::make_mut(update).head.certificate.as_mut()?,
         _ => return Some(message),
@@ -139,8 +107,8 @@ fn convert_for_satellite(tree: &ModelTree<'_>, receiver: NodeId, alias: NodeId, 
     Some(message)
 }
 
-/// Converts a message of the satellite `node` for the gateway, which knows it as `alias`.
-fn convert_for_gateway(tree: &ModelTree<'_>, node: NodeId, alias: NodeId, mut message: Message) -> Option<Message> {
+/// Converts a message of a satellite for the gateway, which knows it as `alias`.
+fn convert_for_gateway(tree: &ModelTree<'_>, alias: NodeId, mut message: Message) -> Option<Message> {
     match &mut message {
         Message::Summary(_) | Message::Complaints(_) => return None,
         Message::Votes(votes) => {
@@ -152,10 +120,6 @@ fn convert_for_gateway(tree: &ModelTree<'_>, node: NodeId, alias: NodeId, mut me
             for SignedReport { report, signer, signature } in reports {
                 (*signer, *signature) = (alias, tree.sign_statement(report.committee_epoch, alias, report));
             }
-        }
-        Message::Denials(Denials { block, signatures }) => {
-            let own_signatures = signatures.iter().filter(|(signer, _)| *signer == node);
-            *signatures = tree.sign_denials(*block, own_signatures.map(|_| alias));
         }
         _ => {}
     }

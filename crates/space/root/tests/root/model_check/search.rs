@@ -6,7 +6,7 @@
 //!
 //! - The satellites enter each view together. A vote in one view depends only on votes from that view and earlier
 //!   ones, so the steps of any execution can be sorted by view. Trees with a wipe or a new epoch are searched without
-//!   this reduction, and only they cover a release that reaches a satellite whose view is below that of the denials.
+//!   this reduction.
 //! - A *silent* step, which signs nothing new, is postponed until it enables a signature of the same satellite. Blocks
 //!   and certificates of a view can still be delivered in later ones.
 //! - One *group* holds all states that a satellite can be in after a sequence of signatures (the
@@ -18,7 +18,6 @@ use super::{
     resumption::check_resumption,
     tree::*,
 };
-use orbital_protocol::Phase;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{
@@ -44,7 +43,6 @@ pub enum Properties {
 pub struct Coverage {
     pub state_count: usize,
     pub resumption_count: usize,
-    pub has_fast_head: bool,
     /// The blocks that are the final head in some state.
     pub final_blocks: BTreeSet<usize>,
 }
@@ -125,11 +123,9 @@ impl<'a> Model<'a> {
             state_count = self.visit_states(vec![initial], max_view_number).len();
         }
         let states = &self.automaton.states;
-        let mut certificates = states.iter().flat_map(|state| &state.replica.get_snapshot().head.certificate);
         Coverage {
             state_count,
             resumption_count: self.resumed_states.len(),
-            has_fast_head: certificates.any(|certificate| certificate.phase == Phase::Fast),
             final_blocks: states.iter().map(|state| state.final_block).collect(),
         }
     }

@@ -57,28 +57,9 @@ impl<'a> ModelTree<'a> {
         &self.forge.genesis.registry.committee
     }
 
-    pub fn has_fast_quorum(&self) -> bool {
-        self.get_committee().finality.get_fast_quorum() != FastQuorum::Off
-    }
-
-    /// View 1 is an epoch's first. With a fast quorum every view is the sequencer's: one in which the adversary endorses
-    /// no block stands for a view of a single proposer.
+    /// View 1 is an epoch's first.
     pub fn get_view(&self, view_number: u16) -> View {
-        if self.has_fast_quorum() {
-            View { term: u32::from(view_number) - 1, rank: 0 }
-        } else {
-            create_view(view_number)
-        }
-    }
-
-    pub fn release_block(&self, block: usize, receiver: NodeId, signer_count: usize) -> Message {
-        let block = self.blocks[block].get_id();
-        self.forge
-            .aggregate_release(block, self.sign_denials(block, list_other_satellites(receiver).take(signer_count)))
-    }
-
-    pub fn sign_denials(&self, block: BlockId, signers: impl Iterator<Item = NodeId>) -> Vec<(NodeId, BlsSignature)> {
-        signers.map(|signer| (signer, self.sign_statement(block.committee_epoch, signer, &Denial(block)))).collect()
+        create_view(view_number)
     }
 
     pub fn find_block(&self, id: BlockId) -> usize {
