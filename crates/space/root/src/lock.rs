@@ -48,7 +48,7 @@ impl CheckpointLock {
         }
     }
 
-    pub(crate) fn has_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+    fn has_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
         self.get_certificate().is_some_and(|certificate| certificate.statement.checkpoint == *checkpoint)
     }
 
@@ -117,7 +117,8 @@ impl LockCheck<'_> {
     /// Returns whether a view's first block on `parent` can satisfy the binding `lock`, with claims if need be.
     pub fn allows_parent(&self, lock: &CheckpointLock, parent: Parent<'_>) -> bool {
         let log = lock.get_log();
-        let is_disputable = parent.state.chain.logs.get(&log).is_some_and(|state| !state.is_tail_orphaned());
+        let is_disputable = !parent.changes_committee()
+            && parent.state.chain.logs.get(&log).is_some_and(|state| !state.is_tail_orphaned());
         self.is_covered(lock, &parent.id) || (is_disputable && self.has_certified_checkpoint(parent.state, log))
     }
 

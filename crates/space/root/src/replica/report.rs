@@ -67,11 +67,8 @@ impl Replica {
     /// until a quorum of others has reported in this view, so that it does not make one view after the other fail.
     pub(super) fn has_quorum_for_resolution(&self, log: LogId) -> bool {
         let supporters = self.list_view_reports().filter(|report| !report.has_unknown_lock(log));
-        !self.is_unknown_lock_reported(log) || supporters.count() >= self.get_committee().get_quorum_size()
-    }
-
-    fn is_unknown_lock_reported(&self, log: LogId) -> bool {
-        self.lock_reports.values().any(|signed| signed.report.has_unknown_lock(log))
+        let has_unknown_lock = self.lock_reports.values().any(|signed| signed.report.has_unknown_lock(log));
+        !has_unknown_lock || supporters.count() >= self.get_committee().get_quorum_size()
     }
 
     fn list_view_reports(&self) -> impl Iterator<Item = &LockReport> {
@@ -82,23 +79,13 @@ impl Replica {
         self.lock_reports.get(&signer).is_none_or(|known| known.report.version < version)
     }
 
-    /// Usually the last witness vote and its block, which relays carry with the tip's chain, reveal every lock.
+    /// Usually the last witness vote and its block, which relays carry with the tip's chain, reveal every lock. In a
+    /// dispute all satellites report: the claims may omit a lock, and [`Self::has_quorum_for_resolution`] counts reports.
     fn is_lock_report_due(&self) -> bool {
-        let marks = &self.vote_state.witness;
-        let tip = self.tree.get_tip().state;
-        let is_omitted = |log, state: &LogState| {
-            marks.locks.get(&log).is_some_and(|lock| {
-                let mut claims = state.dispute.get_claims().iter();
-                lock.is_larger_than(tip) && !claims.any(|claim| lock.has_checkpoint(&claim.statement.checkpoint))
-            })
-        };
+        let is_off_chain = |block| self.tree.contains_block(&block) && !self.tree.is_on_tip_chain(&block);
         self.equivocation.is_some()
-            || marks
-                .last_vote
-                .is_some_and(|block| self.tree.contains_block(&block) && !self.tree.is_on_tip_chain(&block))
-            || tip
-                .list_active_disputes()
-                .any(|(log, state)| is_omitted(log, state) || self.is_unknown_lock_reported(log))
+            || self.vote_state.witness.last_vote.is_some_and(is_off_chain)
+            || self.tree.get_tip().state.list_active_disputes().next().is_some()
             || self.find_refused_block().is_some()
     }
 

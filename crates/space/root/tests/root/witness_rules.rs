@@ -428,6 +428,16 @@ mod new_view {
     }
 
     #[test]
+    fn abandon_a_committee_change_that_omits_a_lock() {
+        let genesis = FORGE.get_genesis_block();
+        let (_, block) = propose_after(vec![
+            FORGE.sign_block(&build_item(&genesis, 1, create_committee_change()), None),
+            sign_lock_report(2, 1, vec![create_lock(&build_anchor(&genesis, 1, "a"))]),
+        ]);
+        assert_eq!(block.items, [Item::Claims(create_claims(&["a"]).into())]);
+    }
+
+    #[test]
     fn resolve_an_inherited_dispute_only_after_the_first_block() {
         let (mut proposer, block) = propose_after(vec![
             FORGE.create_jump(&build_dispute(2, &["a"]), &[1, 2, 3]),
