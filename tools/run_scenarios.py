@@ -3,7 +3,7 @@
 
 Without names, every scenario in scenarios/ runs. A name is a directory in scenarios/, a path to a scenario.toml, or
 `generated:SHAPE[:OPTION...]` for `orbital scenario generate`, as in `generated:ring:--no-wan:--seed=2`.
-The exit status is 1 if a run has a violation, a command that never became final, or a wait below the floor.
+The exit status is 1 if a run has a violation, a command that never became final, or a wait below one sweep.
 """
 
 import argparse
@@ -39,10 +39,10 @@ COLUMNS = [
     "Floor p50 / p99 (h)",
     "Wait p50 / p99 (h)",
     "Ratio",
-    "Fast ratio",
+    "Sweep ratio",
     "Accepted ratio",
     "Telemetry p50 / p99 (h)",
-    "Pass p99 (kB)",
+    "Pass p99 / max (kB)",
     "View changes",
     "Executed",
     "Run time (s)",
@@ -119,10 +119,10 @@ def format_row(result: Result) -> list[str]:
         format_pair(result["floor"], "_s", 3600),
         format_pair(result["measured"], "_s", 3600),
         format_pair(result["ratio"]),
-        format_pair(result["fast_ratio"]),
+        format_pair(result["sweep_ratio"]),
         format_pair(result["accepted_ratio"]),
         format_pair(report["telemetry_root_wait_s"], divisor=3600),
-        f"{report['pass_bytes']['p99'] / 1000:.0f}",
+        " / ".join(f"{report['pass_bytes'][key] / 1000:.0f}" for key in ("p99", "max")),
         str(report["view_change_count"]),
         f"{executed_count} of {len(report['commands'])}",
         f"{result['run_time_s']:.0f}",
