@@ -45,6 +45,8 @@ class VerifiedEntry:
     proof: dict[str, Any] = field(repr=False)
     # Tells apart the submissions of processes that share a key.
     stream_tag: int = 0
+    # Whether `head` is a witnessed header, not a final head. The status is final, but the block may be abandoned.
+    is_witnessed: bool = False
 
     if not TYPE_CHECKING:
 

@@ -44,6 +44,7 @@ class Verifier:
             head=(head["committee_epoch"], head["height"]),
             proof=proof,
             stream_tag=leaf.get("stream_tag", 0),
+            is_witnessed=entry["is_witnessed"],
         )
 
     def verify_batch(
@@ -65,7 +66,7 @@ class Verifier:
 
 
 def _list_entries(batch: _native.Batch, is_descending: bool) -> Iterator[VerifiedEntry]:
-    status, center, epoch, committee_epoch, height = json.loads(batch.format_header())
+    status, center, epoch, committee_epoch, height, is_witnessed = json.loads(batch.format_header())
     head, step = (committee_epoch, height), -1 if is_descending else 1
     for offset in range(0, len(batch), DECODED_ROW_COUNT)[::step]:
         rows = json.loads(batch.format_rows(offset, offset + DECODED_ROW_COUNT))
@@ -83,6 +84,7 @@ def _list_entries(batch: _native.Batch, is_descending: bool) -> Iterator[Verifie
                 entry=content,
                 leaf_hash=leaf_hash,
                 head=head,
+                is_witnessed=is_witnessed,
                 _batch=batch,
             )
             yield entry

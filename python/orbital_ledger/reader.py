@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import httpx
 
@@ -18,16 +19,24 @@ PAGING_PARAMETERS = ("cursor", "limit", "order")
 RULED_STATUSES = ("root-final", "orphaned")
 
 
+class RootProgress(NamedTuple):
+    """What the proofs that a reader has accepted show of the root."""
+
+    head: tuple[int, int]
+    # By epoch, the index after the last entry that was ruled on under a witnessed header.
+    witnessed_sizes: dict[int, int]
+
+
 class LogReader:
     def __init__(self, transport: Transport, verifier: Verifier, center: int) -> None:
         self.center = center
         self.path = f"v1/centers/{center}"
         self._transport = transport
         self._verifier = verifier
-        self._newest_head = (0, 0)
+        self._progress = RootProgress((0, 0), {})
 
     def verify_proof(self, proof: Json) -> VerifiedEntry:
-        return self._accept_entry(self._verifier.verify_proof(proof), self._newest_head)
+        return self._accept_entry(self._verifier.verify_proof(proof), self._progress)
 
     def get_entry(self, position: Position, leaf_hash: str | None = None, wait_s: int = 0) -> VerifiedEntry:
         parameters = {"leaf_hash": leaf_hash, "wait_s": wait_s}
@@ -40,7 +49,7 @@ class LogReader:
         (epoch, index), limit = start, FIRST_PAGE_SIZE
         while True:
             page = self._transport.send_request("GET", f"{self.path}/batches/{epoch}:{index}", {"limit": limit})
-            for entry in self._verify_batches(page["items"], {}, self._newest_head):
+            for entry in self._verify_batches(page["items"], {}, self._progress):
                 require(entry.position == (epoch, index), "entries are not consecutive")
                 index += 1
                 yield entry
@@ -58,7 +67,7 @@ class LogReader:
         incomplete_from = None
         while True:
             page = self._transport.send_request("GET", f"{self.path}/batches", {"limit": limit} | parameters)
-            for entry in self._verify_batches(page["items"], parameters, self._newest_head, is_descending):
+            for entry in self._verify_batches(page["items"], parameters, self._progress, is_descending):
                 if previous is not None and entry.position != previous:
                     is_ordered = entry.position < previous if is_descending else entry.position > previous
                     require(is_ordered, "entries are repeated or out of order")
@@ -111,13 +120,13 @@ class LogReader:
 
     def _follow_stream(self, cursor: Position | None, filters: Json) -> Iterator[VerifiedEntry]:
         """Yield the entries of one connection."""
-        min_head, is_filtered = self._newest_head, bool(_select_filters(filters))
+        min_progress, is_filtered = self._progress, bool(_select_filters(filters))
         previous = Position(0, -1) if cursor is None else Position.parse_text(str(cursor))
         for name, data in self._transport.read_events(f"{self.path}/batch-events", filters | {"cursor": cursor}):
             if name == "orphaned":
                 raise OrphanedError(Position.parse_text(data))
             if name == "batch":
-                for entry in self._verify_batches([data], filters, min_head):
+                for entry in self._verify_batches([data], filters, min_progress):
                     epoch, index = entry.position
                     is_next = index == (previous.entry_index + 1 if epoch == previous.epoch else 0)
                     require(entry.position > previous and (is_filtered or is_next), "entries are not consecutive")
@@ -128,18 +137,25 @@ class LogReader:
                 raise ApiError(data["code"], data["message"])
 
     def _verify_batches(
-        self, batches: list[str], parameters: Json, min_head: tuple[int, int], is_descending: bool = False
+        self, batches: list[str], parameters: Json, min_progress: RootProgress, is_descending: bool = False
     ) -> Iterator[VerifiedEntry]:
         for batch in batches:
             for entry in self._verifier.verify_batch(batch, _select_filters(parameters), is_descending=is_descending):
-                yield self._accept_entry(entry, min_head)
+                yield self._accept_entry(entry, min_progress)
 
-    def _accept_entry(self, entry: VerifiedEntry, min_head: tuple[int, int]) -> VerifiedEntry:
-        """min_head is the newest head that this reader had seen when it sent the request."""
+    def _accept_entry(self, entry: VerifiedEntry, min_progress: RootProgress) -> VerifiedEntry:
+        """min_progress is what this reader had seen when it sent the request."""
         require(entry.center == self.center, "proof is for another center")
-        is_current = entry.head >= min_head or entry.status in RULED_STATUSES
-        require(is_current, "status is older than a root head that this client has seen")
-        self._newest_head = max(self._newest_head, entry.head)
+        epoch, index = entry.position
+        if entry.status not in RULED_STATUSES:
+            is_current = entry.head >= min_progress.head and index >= min_progress.witnessed_sizes.get(epoch, 0)
+            require(is_current, "status is older than a root head that this client has seen")
+        head, witnessed_sizes = self._progress
+        if entry.is_witnessed:
+            if index >= witnessed_sizes.get(epoch, 0):
+                self._progress = RootProgress(head, witnessed_sizes | {epoch: index + 1})
+        elif entry.head > head:
+            self._progress = RootProgress(entry.head, witnessed_sizes)
         return entry
 
 

@@ -44,7 +44,9 @@ class Submission:
 
 
 class Submitter:
-    def __init__(self, transport: Transport, reader: LogReader, principal: int, sign_submission: SignSubmission) -> None:
+    def __init__(
+        self, transport: Transport, reader: LogReader, principal: int, sign_submission: SignSubmission
+    ) -> None:
         self._transport = transport
         self._reader = reader
         self._principal = principal

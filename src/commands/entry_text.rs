@@ -10,12 +10,13 @@ use orbital_protocol::{
 
 pub fn format_entry(entry: &VerifiedEntry, context: &TextContext) -> anyhow::Result<String> {
     let (submitter, time) = (format_submitter(entry.leaf.client), context.utc.format_time(entry.leaf.time));
+    let block_label = if entry.is_witnessed { "witnessed" } else { "root head" };
     let lines = [
         entry.status.to_string(),
         format!("  entry      {}, index {}", entry.log, entry.index),
         format!("  submitted  by {submitter} at {time}"),
         format!("  content    {}", format_content(&entry.leaf.entry, context)?),
-        format!("  root head  height {}, hash {}", entry.head.height, entry.head.hash),
+        format!("  {block_label}  height {}, hash {}", entry.head.height, entry.head.hash),
     ];
     Ok(lines.join("\n"))
 }

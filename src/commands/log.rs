@@ -140,7 +140,7 @@ async fn print_branches(session: &ClientSession, start: EntryLocation, mut remai
     if !trees.has_quorum || branches.iter().any(Result::is_err) {
         eprintln!("warning: {} may have further branches, which cannot be read", start.log);
     }
-    let is_contested = client.get_session().is_contested(start.log);
+    let is_contested = client.get_session().get_root_log(start.log).is_some_and(|state| !state.is_tail_orphaned());
     let get_status = |index| if is_contested && index >= trees.anchor.size { "contested" } else { "orphaned" };
     for branch in branches.into_iter().flatten() {
         let mut index = start.index.max(branch.first_index);

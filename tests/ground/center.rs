@@ -37,6 +37,7 @@ impl TestCenter {
     pub fn create_in_fleet(center_count: u16) -> Self {
         orbital_config::initialize_logging();
         let mut options = ClusterOptions::new(4, center_count, Default::default(), true);
+        options.spec.finality = FinalityMode::Witness;
         options.spec.principals.truncate(3);
         for client in CLIENTS {
             assert_eq!(options.spec.add_principal(format!("client-{client}"), vec![Role::Submitter]), client);

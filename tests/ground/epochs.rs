@@ -1,7 +1,7 @@
 //! Validators that follow root heads. The test plays the gateway and the satellites.
 
 use super::{center::*, load::*};
-use orbital_client::{ClientError, EntryLocation};
+use orbital_client::{ClientError, EntryLocation, Refusal};
 use orbital_cluster::ProcessId;
 use orbital_config::{ConfigFile, ValidatorConfig};
 use orbital_net::{Connection, Endpoint, bind_listener};
@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 
 pub struct TestGateway {
     pub heads: watch::Sender<RootSnapshot>,
+    witnessed_anchors: watch::Sender<Vec<RootAnchor>>,
     anchors: mpsc::UnboundedReceiver<Anchor>,
     task: tokio::task::JoinHandle<()>,
 }
@@ -20,9 +21,11 @@ impl TestGateway {
             Endpoint::new(&center.get_secret_keys(KeyOwner::Gateway(CENTER)), center.fleet.context.genesis_hash);
         let listener = bind_listener(center.cluster.get_address(ProcessId::Gateway(CENTER)).unwrap()).unwrap();
         let (heads, head_receiver) = watch::channel(center.head.clone());
+        let (witnessed_anchors, witnessed_receiver) = watch::channel(Vec::new());
         let (anchor_sender, anchors) = mpsc::unbounded_channel();
         let serve_validator = move |Connection { mut reader, mut writer, .. }, ()| {
             let (mut heads, anchor_sender) = (head_receiver.clone(), anchor_sender.clone());
+            let mut witnessed_anchors = witnessed_receiver.clone();
             heads.mark_changed();
             async move {
                 loop {
@@ -30,6 +33,10 @@ impl TestGateway {
                         Ok(()) = heads.changed() => {
                             let update = heads.borrow_and_update().create_update(None);
                             let _closed = writer.write_message(&FromGateway::Head(Box::new(update))).await;
+                        }
+                        Ok(()) = witnessed_anchors.changed() => {
+                            let message = FromGateway::Witnessed(witnessed_anchors.borrow_and_update().clone());
+                            let _closed = writer.write_message(&message).await;
                         }
                         message = reader.read_message() => match message {
                             Ok(ToGateway::Anchor(anchor)) => drop(anchor_sender.send(anchor)),
@@ -42,6 +49,7 @@ impl TestGateway {
         };
         Self {
             heads,
+            witnessed_anchors,
             anchors,
             task: tokio::spawn(endpoint.serve_connections(listener, |_, _| Ok(()), serve_validator)),
         }
@@ -107,6 +115,44 @@ async fn learn_root_head_from_peers_and_keep_it_through_restart() {
     (1..=6).for_each(|number| center.kill_process(number));
     center.start_process(7);
     wait_until_root_final(&center, 7, location).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keep_witnessed_anchor_through_undecided_closing_and_restart() {
+    let mut center = TestCenter::create();
+    let config_path = center.cluster.get_config_path(get_process_id(7));
+    ValidatorConfig::update_file(&config_path, |config| config.gateways.clear()).unwrap();
+    let mut gateway = TestGateway::start(&center);
+    NUMBERS.for_each(|number| center.start_process(number));
+    let mut connection = center.connect_client(CLIENTS[0], 1).await;
+    let [witnessed, undecided] = [0, 1].map(|sequence| center.sign_submission(LOG, CLIENTS[0], sequence, 1, 0));
+    assert_eq!(connection.submit_signed(&witnessed).await, Ok(0));
+    let anchor = tokio::time::timeout(TIMEOUT, gateway.anchors.recv()).await.unwrap().unwrap();
+    let context = center.fleet.context.clone();
+    let block = center.fleet.witness_block(&center.head, |state| state.apply_anchor(&context, &anchor).unwrap());
+    gateway.witnessed_anchors.send_replace(Vec::from_iter(block.get_anchor(LOG)));
+    let location = EntryLocation { log: LOG, index: 0 };
+    wait_until_root_final(&center, 7, location).await;
+
+    assert_eq!(connection.submit_signed(&undecided).await, Ok(1));
+    let claims = Claims::new(LOG, [anchor.certificate]);
+    center.head = center.fleet.finalize_block(&center.head, |state| state.apply_claims(&context, &claims).unwrap());
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    let validators = center.fleet.fleet.create_validator_set(LOG, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    let has_ready_epoch = async || {
+        let status = center.get_status(1).await;
+        status.log.epoch == 1 && status.is_ready
+    };
+    wait_until("validator 1 runs the next epoch", has_ready_epoch).await;
+    assert_eq!(connection.submit_signed(&witnessed).await, Ok(0));
+    assert_eq!(connection.submit_signed(&undecided).await, Err(Refusal::Forked));
+
+    drop(gateway);
+    center.supervisor.stop_process(get_process_id(1), TIMEOUT);
+    (2..=7).for_each(|number| center.kill_process(number));
+    center.start_process(1);
+    wait_until_root_final(&center, 1, location).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

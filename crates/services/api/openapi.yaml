@@ -81,10 +81,9 @@ paths:
                   votes:
                     description: A gateway's unproven account. Null unless the stage is `awaiting-root` and a gateway answers.
                     type: [object, "null"]
-                    required: [gateway, phase, height, voters, fast_voters, missing]
+                    required: [gateway, phase, height, voters, missing]
                     properties:
-                      phase: { enum: [proposal, prepare, commit, final], description: In `proposal` no block holds the command yet. }
-                      fast_voters: { type: [array, "null"], description: Null unless fast votes can finalize the block. }
+                      phase: { enum: [proposal, prepare, commit, witness, final], description: In `proposal` no block holds the command yet. }
                       missing:
                         description: By `next_pass`, which is the `center` and `start_ms` of the next planned downlink without a silent node, or null.
                         type: array
@@ -541,8 +540,9 @@ components:
     BatchProof: { type: string, contentEncoding: base64, description: An encoded BatchProof; docs/http-api.md describes it. }
     ProvenEntry:
       $ref: "#/components/schemas/Entry"
-      required: [proof]
+      required: [proof, is_witnessed]
       properties:
+        is_witnessed: { type: boolean, description: "Whether `proof` is against a witnessed header, not a final head." }
         other_branches:
           type: array
           description: The entries that other branches have at the position. Absent if there is none.
@@ -712,7 +712,7 @@ components:
           properties: { state: { enum: [reachable, at-risk, lost, unknown] } }
     Overview:
       type: object
-      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, fast_quorum_size, age_ms, head_age_ms, blocks_in_flight, centers, forks, health]
+      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, has_witness_votes, age_ms, head_age_ms, blocks_in_flight, centers, forks, health]
       properties:
         health: { $ref: "#/components/schemas/FleetHealth" }
         time_ms: { $ref: "#/components/schemas/Count" }
@@ -721,13 +721,13 @@ components:
         blocks_in_flight:
           type: [array, "null"]
           description: The votes known to the gateway with the newest head. Null if no gateway answers; newer heads may then exist in orbit.
-          items: { type: object, required: [height, prepare_count, commit_count, fast_count] }
+          items: { type: object, required: [height, prepare_count, commit_count, witness_count] }
         clock_speed: { type: number, description: Mission seconds per wall second. }
         genesis_hash: { $ref: "#/components/schemas/Hash" }
         head: { type: object, required: [committee_epoch, view, height, hash] }
         satellites: { type: array, items: { type: object, required: [satellite, incarnation, next_pass] } }
         quorum_size: { $ref: "#/components/schemas/Count" }
-        fast_quorum_size: { type: [integer, "null"], description: The votes that finalize a block in one sweep. Null without the fast path. }
+        has_witness_votes: { type: boolean, description: Whether `quorum_size` witness votes make entries root-final in one sweep. }
         centers:
           type: array
           items:

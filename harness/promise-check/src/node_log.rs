@@ -8,6 +8,7 @@ use std::path::Path;
 #[derive(Clone, Debug, Default)]
 pub struct NodeLog {
     pub heads: Vec<NodeHead>,
+    pub witnessed_headers: Vec<NodeHead>,
     pub executions: Vec<Execution>,
 }
 
@@ -30,17 +31,22 @@ pub struct Execution {
 #[serde(tag = "event", rename_all = "kebab-case")]
 enum NodeEvent {
     Head(NodeHead),
+    Witnessed(NodeHead),
     #[serde(other)]
     Other,
 }
 
 impl NodeLog {
     pub fn read_directory(log_directory: &Path) -> anyhow::Result<Self> {
-        let heads = read_rotated_file(log_directory, "events.jsonl")?.into_iter().filter_map(|event| match event {
-            NodeEvent::Head(head) => Some(head),
-            NodeEvent::Other => None,
-        });
-        Ok(Self { heads: heads.collect(), executions: read_rotated_file(log_directory, "executions.jsonl")? })
+        let mut log = Self { executions: read_rotated_file(log_directory, "executions.jsonl")?, ..Self::default() };
+        for event in read_rotated_file(log_directory, "events.jsonl")? {
+            match event {
+                NodeEvent::Head(head) => log.heads.push(head),
+                NodeEvent::Witnessed(header) => log.witnessed_headers.push(header),
+                NodeEvent::Other => {}
+            }
+        }
+        Ok(log)
     }
 }
 

@@ -167,6 +167,9 @@ pub struct Head {
     pub hash: Hash,
     pub parent_hash: Hash,
     pub anchors: Vec<(Checkpoint, EpochStatus)>,
+    /// The closed logs on whose tails the root has not ruled.
+    #[serde(default)]
+    pub undecided_logs: Vec<LogId>,
     /// The hash of the validator set of each log after epoch 0.
     pub validator_hashes: Vec<(LogId, Hash)>,
 }
@@ -182,8 +185,11 @@ impl Head {
 
     /// Returns whether the entry at `location` is root-final or orphaned under this head.
     pub fn has_ruled(&self, location: Location) -> bool {
-        self.get_anchor(location.log)
-            .is_some_and(|(anchor, status)| location.index < anchor.size || !status.is_active())
+        location.index < self.get_anchor_size(location.log) || self.is_tail_orphaned(location.log)
+    }
+
+    pub fn is_tail_orphaned(&self, log: LogId) -> bool {
+        self.get_anchor(log).is_some_and(|(_, status)| !status.is_active()) && !self.undecided_logs.contains(&log)
     }
 }
 

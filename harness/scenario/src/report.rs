@@ -24,11 +24,9 @@ pub struct Report {
     pub forks: Vec<ForkReport>,
     /// The greatest height of a final root block.
     pub root_height: u64,
-    /// The smallest fast quorum of any committee in the run. It is absent without a fast path.
-    pub fast_quorum_size: Option<usize>,
-    /// How many final heads had a fast certificate.
+    /// How many distinct witnessed headers proved entries root-final.
     #[serde(default)]
-    pub fast_head_count: usize,
+    pub witnessed_header_count: usize,
     /// The greatest size of an honest satellite's stored state, if it was measured.
     pub satellite_storage_max_bytes: Option<u64>,
     /// The greatest resident memory of an honest satellite's process, in cluster mode.
@@ -169,7 +167,7 @@ impl fmt::Display for Report {
         let Distribution { p50, p99, max, .. } = self.pass_bytes;
         writeln!(formatter, "bytes per pass       p50 {p50}, p99 {p99}, max {max}")?;
         writeln!(formatter, "root height          {}", self.root_height)?;
-        writeln!(formatter, "fast certificates    {}", self.fast_head_count)?;
+        writeln!(formatter, "witnessed headers    {}", self.witnessed_header_count)?;
         writeln!(formatter, "view changes         {}", self.view_change_count)?;
         for ForkReport { center, culprits, orphaned_count, .. } in &self.forks {
             let culprits: Vec<u8> = culprits.iter().map(|culprit| culprit.0).collect();

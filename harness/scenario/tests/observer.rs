@@ -22,13 +22,13 @@ struct History {
 impl History {
     /// Four satellites, all in contact with one center from `PASS_START`, and one command for `TARGET`.
     fn new(fault_kind: Option<FaultKind>) -> Self {
-        Self::with_passes(fault_kind, FastQuorum::High, |_| (PASS_START, RUN_END))
+        Self::with_passes(fault_kind, FinalityMode::Witness, |_| (PASS_START, RUN_END))
     }
 
     /// `get_pass` returns the start and end of the only pass of a satellite.
     fn with_passes(
         fault_kind: Option<FaultKind>,
-        fast_quorum: FastQuorum,
+        finality: FinalityMode,
         get_pass: impl Fn(NodeId) -> (MissionTime, MissionTime),
     ) -> Self {
         let size = FleetSize { satellite_count: 4, center_count: 1 };
@@ -48,8 +48,7 @@ impl History {
             ground: GroundNetwork::default(),
             faults: fault_kind.into_iter().map(|kind| Fault { kind, start_s: 0.0, end_s: None }).collect(),
         };
-        let fleet =
-            TestFleet::create_stand_in(&FleetSpec { finality: fast_quorum.into(), ..scenario.create_fleet_spec() });
+        let fleet = TestFleet::create_stand_in(&FleetSpec { finality, ..scenario.create_fleet_spec() });
         Self {
             observer: Observer::new(&scenario, fleet.create_verifier()),
             genesis: fleet.genesis.create_snapshot(),
@@ -87,6 +86,11 @@ impl History {
 
     fn finalize_branch(&self, branch: &FillerLog) -> RootSnapshot {
         self.fleet.finalize_log(&self.genesis, branch, LOG)
+    }
+
+    fn witness_branch(&mut self, branch: &FillerLog) {
+        let anchor = self.fleet.witness_log(&self.genesis, branch, LOG).get_anchor(LOG).unwrap();
+        self.observer.observe_witnessed_anchor(NOW, &anchor);
     }
 
     /// Returns a final head in which the epoch is closed before its first entry.
@@ -275,6 +279,38 @@ fn detect_final_status_after_orphaned_status() {
 }
 
 #[test]
+fn accept_abandoned_block_whose_checkpoint_was_witnessed() {
+    let mut history = History::new(None);
+    let (branch, _) = history.create_probe_branch(1);
+    history.witness_branch(&branch);
+    history.observer.observe_head(NOW, TARGET, &history.fleet.close_disputed_log(&history.genesis, &branch, LOG));
+    assert_eq!(history.observer.get_violations().len(), 0);
+}
+
+#[test]
+fn detect_witnessed_checkpoints_on_two_branches() {
+    for (size, expected) in [(1, "two trees"), (2, "contradicts another final anchor")] {
+        let mut history = History::create_forking();
+        let (first, _) = history.create_probe_branch(1);
+        let (second, _) = history.create_probe_branch(2);
+        for (mut branch, size) in [(first, size), (second, 2 * size - 1)] {
+            branch.fill_to_size(size);
+            history.witness_branch(&branch);
+        }
+        history.assert_violation(Promise::P2, expected);
+    }
+}
+
+#[test]
+fn detect_closing_below_witnessed_checkpoint() {
+    let mut history = History::new(None);
+    let (branch, _) = history.create_probe_branch(1);
+    history.witness_branch(&branch);
+    history.observer.observe_head(NOW, TARGET, &history.close_epoch(EpochStatus::Closed));
+    history.assert_violation(Promise::P2, "is orphaned from index 0");
+}
+
+#[test]
 fn detect_invalid_proof() {
     let mut history = History::new(None);
     let (branch, key) = history.create_probe_branch(1);
@@ -292,15 +328,15 @@ fn detect_execution_before_any_pass() {
 }
 
 #[test]
-fn detect_execution_after_one_sweep_only_before_fast_path_is_enabled() {
+fn detect_execution_after_one_sweep_only_before_witness_votes_are_enabled() {
     for (enabling_time, is_violation_expected) in [(MissionTime::ZERO, false), (RUN_END, true)] {
         // The target has the last of four consecutive passes.
-        let mut history = History::with_passes(None, FastQuorum::Off, |satellite| {
+        let mut history = History::with_passes(None, FinalityMode::TwoPhase, |satellite| {
             let start = PASS_START.add_ms(20_000 * u64::from(4 - satellite.0));
             (start, start.add_ms(10_000))
         });
         let head = history.fleet.finalize_block(&history.genesis, |state| {
-            let actions = vec![GovernanceAction::EnableFastPath { quorum: FastQuorum::High }];
+            let actions = vec![GovernanceAction::EnableWitnessVotes {}];
             state.apply_governance(&history.fleet.context, &history.fleet.sign_governance(0, actions)).unwrap();
         });
         history.observer.observe_head(enabling_time, TARGET, &head);

@@ -217,10 +217,9 @@ impl CenterClient {
         let withholds_branch = self.context.scenario.faults.iter().any(|fault| {
             matches!(&fault.kind, orbital_scenario::FaultKind::CenterByzantine { nodes, .. } if nodes.contains(&self.center))
         });
-        let head = self.get_client().get_session().get_head();
         withholds_branch
             && !self.context.observer.lock().has_root_final_proof(key)
-            && head.state.chain.logs.get(&key.log).is_some_and(|log| key.index < log.get_size())
+            && key.index < self.get_client().get_session().get_root_final_size(key.log)
     }
 
     /// Reports a submission that got no receipt since `start`, unless a fault of the scenario explains it.

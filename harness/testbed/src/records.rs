@@ -65,6 +65,7 @@ pub(crate) fn observe_nodes(
                     current_epoch = committee_epoch;
                     observer.observe_head_hash(time, (committee_epoch, height), hash);
                 }
+                NodeEvent::Witnessed { .. } => {}
                 NodeEvent::View { time, view } => {
                     views.extend(get_honest_time(time, period).map(|_| (current_epoch, view)))
                 }

@@ -56,8 +56,8 @@ impl Session {
 
 impl Client {
     pub async fn collect_certified_trees(&self, log: LogId) -> Result<CertifiedTrees, ClientError> {
-        let head = self.get_session().get_head();
-        let anchor = head.state.chain.logs.get(&log).ok_or(ClientError::UnknownCenter(log.center))?.get_checkpoint(log);
+        let state = self.get_session().get_root_log(log).ok_or(ClientError::UnknownCenter(log.center))?;
+        let anchor = state.get_checkpoint(log);
         let fetch_trees = |slot| async move {
             let result = self.limit_time(self.get_timeouts().failover * 20, self.fetch_trees(log, slot)).await;
             Some((slot.address.center, result?.ok()?))

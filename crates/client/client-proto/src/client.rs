@@ -4,10 +4,10 @@ use crate::channel::{Channel, expect_response};
 use crate::machine::Scheduler;
 use crate::session::ValidatorSlot;
 use crate::submit::Route;
-use crate::trust::TrustStore;
+use crate::trust::{TrustStore, VerifiedRoot};
 use crate::{ClientError, ClientMachine, Session, Timeouts};
 use orbital_protocol::ledger::{Request, ValidatorAddress};
-use orbital_protocol::{Ed25519PublicKey, NodeId, PrincipalId, RootSnapshot, Signer};
+use orbital_protocol::{Ed25519PublicKey, NodeId, PrincipalId, RecordProof, RootSnapshot, Signer};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -116,7 +116,7 @@ impl Client {
         epochs.any(|validators| validators.find_validator(key).is_some())
     }
 
-    /// Takes the validator's root head if it is newer than the session's.
+    /// Takes the validator's root head and witnessed anchors, as far as they are newer than the session's.
     pub(crate) async fn fetch_head(&self, channel: &Channel) -> Result<(), ClientError> {
         let _single_fetch = channel.head_lock.lock().await;
         let known = self.get_session().get_head();
@@ -124,9 +124,46 @@ impl Client {
             known_position: known.head.header.get_position(),
             known_registry_hash: known.state.registry.get_hash(),
         };
-        match expect_response!(channel, request, Head) {
-            Some(update) => self.get_trust().accept_head(update.into_snapshot(&known)),
-            None => Ok(()),
+        if let Some(update) = expect_response!(channel, request, Head) {
+            self.get_trust().accept_head(update.into_snapshot(&known))?;
+        }
+        self.fetch_witnessed_anchors(channel).await
+    }
+
+    /// Sends no request unless a witnessed anchor can exist, since validators of earlier releases do not know it.
+    async fn fetch_witnessed_anchors(&self, channel: &Channel) -> Result<(), ClientError> {
+        let VerifiedRoot { head, witnessed_anchors } = self.get_trust().get_root();
+        let committee = &head.state.registry.committee;
+        let mut known_sizes = Vec::new();
+        for &log in head.state.chain.logs.keys() {
+            if head.state.may_have_witnessed_anchor(log) {
+                known_sizes.push((log, witnessed_anchors.get_root_final_size(&head, log)));
+            }
+        }
+        if known_sizes.is_empty() {
+            return Ok(());
+        }
+        for anchor in expect_response!(channel, Request::GetWitnessedAnchors { known_sizes }, WitnessedAnchors) {
+            // The validator may have learned of a new committee between the two requests.
+            if anchor.proof.head.header.committee_epoch <= committee.epoch {
+                self.get_trust().accept_witnessed_anchor(anchor)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ensures that the session knows the head or the witnessed anchor that `proof` names, so that no later answer can
+    /// fall behind it. It does not verify `proof`.
+    pub(crate) async fn fetch_root_of_record(&self, channel: &Channel, proof: &RecordProof) -> Result<(), ClientError> {
+        let anchor = &proof.record.checkpoint;
+        let is_known = |head: &RootSnapshot| match proof.is_witnessed() {
+            true => self.get_session().get_root_final_size(anchor.log) >= anchor.size,
+            false => head.head.header.get_position() >= proof.head.header.get_position(),
+        };
+        self.fetch_head_unless(channel, is_known).await?;
+        match is_known(&self.get_session().get_head()) {
+            true => Ok(()),
+            false => Err(ClientError::from_invalid_answer("the validator withholds the head that its proof names")),
         }
     }
 

@@ -179,7 +179,7 @@ impl Client {
         let is_complete = |status: &ValidatorStatus| {
             head.state.chain.logs.iter().filter(|(log, _)| log.center == retired_center).all(|(log, state)| {
                 let mut copies = status.mirrors.iter().filter(|copy| copy.log == *log && copy.is_full_copy());
-                !state.status.is_active() && copies.any(|copy| copy.size >= state.get_size())
+                state.is_tail_orphaned() && copies.any(|copy| copy.size >= state.get_size())
             })
         };
         for mirror in self.list_reachable_mirrors(last_log) {

@@ -106,7 +106,7 @@ impl Client {
             audits.iter().map(|(log, audit)| (*log, audit.clone())).collect()
         };
         join_all(audits.into_iter().map(|(log, audit)| {
-            let anchor = head.state.chain.logs.get(&log).and_then(|state| state.certificate.clone());
+            let anchor = self.get_session().get_root_log(log).and_then(|state| state.certificate);
             self.audit_log(log, audit, anchor.map(|anchor| Arc::new(CheckpointCertificate::Anchor(anchor))))
         }))
         .await;

@@ -4,14 +4,14 @@ use crate::channel::{Channel, expect_response};
 use crate::machine::wait_until;
 use crate::query::{Agreement, Query};
 use crate::tree::fetch_prefix_proof;
-use crate::trust::check_same_block;
+use crate::trust::{VerifiedRoot, check_same_block};
 use crate::{Client, ClientError};
 use futures::{FutureExt, select_biased};
 use orbital_merkle::{CompactRange, NodeSource, SourceError, hash_leaf, prove_inclusion};
 use orbital_protocol::ledger::{EntryLocation, Refusal, Request};
 use orbital_protocol::{
-    Checkpoint, CheckpointCertificate, EntryProof, EntryStatus, GroundCertificate, Hash, RootSnapshot, Verdict,
-    VerifiedEntry, WinningLeaf,
+    Checkpoint, CheckpointCertificate, EntryProof, EntryStatus, GroundCertificate, Hash, RecordProof, RootSnapshot,
+    Verdict, VerifiedEntry, WinningLeaf,
 };
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -81,9 +81,9 @@ impl Client {
                 .await;
             answers.map(|mut answers| answers.swap_remove(0))
         };
-        let get_log_state = || self.get_session().get_head().state.chain.logs.get(&log).cloned();
+        let get_log_state = || self.get_session().get_root_log(log);
         let is_cut_off =
-            || get_log_state().is_some_and(|state| !state.status.is_active() && location.index >= state.get_size());
+            || get_log_state().is_some_and(|state| state.is_tail_orphaned() && location.index >= state.get_size());
         let mut result = read_entry(self.is_anchored(location)).await;
         if matches!(result, Err(ClientError::Refused(Refusal::NotFound))) {
             self.refresh_head_from(log.center).await?;
@@ -136,12 +136,12 @@ impl Client {
         }
     }
 
-    /// Waits until the session's head has anchored `location` or closed its epoch. Of all concurrent waiters for a
+    /// Waits until the root has anchored `location` or orphaned its log's tail. Of all concurrent waiters for a
     /// center, one polls its validators in turn.
     async fn wait_for_ruling(&self, EntryLocation { log, index }: EntryLocation) {
         let is_ruled = || {
-            let head = self.get_session().get_head();
-            head.state.chain.logs.get(&log).is_some_and(|state| index < state.get_size() || !state.status.is_active())
+            let state = self.get_session().get_root_log(log);
+            state.is_some_and(|state| index < state.get_size() || state.is_tail_orphaned())
         };
         let poll_heads = async {
             let Some(validators) = self.get_session().0.validators.get(&log.center) else { return };
@@ -177,18 +177,22 @@ impl Client {
                 entry.index, entry.log
             )));
         }
-        let position = proof.root_record.head.header.get_position();
-        let is_known = |head: &RootSnapshot| head.head.header.get_position() >= position;
         // A validator on a losing branch proves a contested entry under an older head than its own.
-        self.fetch_head_unless(&channel, |head| entry.status != EntryStatus::Contested && is_known(head)).await?;
-        let head = trust.get_head();
-        if !is_known(&head) {
-            return Err(ClientError::from_invalid_answer("the validator withholds the head that its proof names"));
+        if entry.status == EntryStatus::Contested {
+            self.fetch_head(&channel).await?;
         }
-        check_same_block(&head, &proof.root_record.head.header)?;
+        self.fetch_root_of_record(&channel, &proof.root_record).await?;
+        let root = trust.get_root();
+        let head = &root.head;
+        if !proof.root_record.is_witnessed() {
+            check_same_block(head, &proof.root_record.head.header)?;
+        } else if let Some(final_proof) = prove_against_head(&channel, &proof, head).await {
+            proof = final_proof;
+            entry = proof.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
+        }
         let ground = match &proof.verdict {
             Verdict::RootFinal {} | Verdict::Orphaned { .. } => return Ok(ProvenEntry { entry, proof }),
-            Verdict::GroundFinal { ground, .. } => ground.clone(),
+            Verdict::GroundFinal { ground, .. } | Verdict::Undecided { ground } => ground.clone(),
             Verdict::Contested { ground, evidence } => {
                 trust.accept_evidence((**evidence).clone())?;
                 ground.clone()
@@ -196,34 +200,42 @@ impl Client {
         };
         trust.sample_certificate(channel.key, &Arc::new(ground.certificate.clone()));
         let has_same_record = head.state.get_record(log).as_ref() == Some(&proof.root_record.record);
-        if !has_same_record || (entry.status == EntryStatus::GroundFinal && trust.get_evidence(log).is_some()) {
-            self.rebase_proof(&channel, &mut proof, ground, &head).await?;
+        let is_anchored = root.witnessed_anchors.get_root_final_size(head, log) > index;
+        let lacks_evidence = entry.status == EntryStatus::GroundFinal && trust.get_evidence(log).is_some();
+        if !has_same_record || is_anchored || lacks_evidence {
+            self.rebase_proof(&channel, &mut proof, ground, &root).await?;
             entry = proof.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
-        } else if head.head.header.get_position() > position {
+        } else if head.head.header.get_position() > proof.root_record.head.header.get_position() {
             // Otherwise a verifier that has seen the newer head in another proof would reject this status as stale.
-            replace_head(&mut proof, &head)?;
+            replace_head(&mut proof, head)?;
             entry = proof.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
         }
         Ok(ProvenEntry { entry, proof })
     }
 
-    /// Rewrites a ground-final or contested proof for what the session knows and the validator does not: a newer
-    /// `head`, or evidence. A validator that was paused or is cut off from the root thus cannot serve a stale status.
+    /// Rewrites a ground-final or contested proof for what the session knows and the validator does not: a newer head, a
+    /// witnessed anchor, or evidence. A validator that was paused or is cut off from the root thus cannot serve a stale
+    /// status.
     async fn rebase_proof(
         &self,
         channel: &Arc<Channel>,
         proof: &mut EntryProof,
         ground: GroundCertificate,
-        head: &RootSnapshot,
+        VerifiedRoot { head, witnessed_anchors }: &VerifiedRoot,
     ) -> Result<(), ClientError> {
         let tree = proof.get_checkpoint();
         replace_head(proof, head)?;
-        let anchor = proof.root_record.record.checkpoint;
         let state = &head.state.chain.logs[&tree.log];
+        if let Some(anchor) = witnessed_anchors.get_anchor(tree.log)
+            && (state.get_size()..anchor.get_size()).contains(&proof.index)
+        {
+            replace_record(proof, (*anchor.proof).clone(), head);
+        }
+        let anchor = proof.root_record.record.checkpoint;
         if proof.index < anchor.size {
-            let (leaf_hash, inclusion) = match proof.verdict {
+            let (leaf_hash, inclusion) = match proof.verdict.get_status() {
                 // The validator may be on the losing branch.
-                Verdict::Contested { .. } => {
+                EntryStatus::Contested => {
                     let index = proof.index;
                     let fetch = |channel: Arc<Channel>| async move { fetch_inclusion(&channel, index, &anchor).await };
                     self.query_any_branch(tree.log.center, fetch).await.ok_or(Refusal::Unavailable)?
@@ -231,15 +243,14 @@ impl Client {
                 _ => fetch_inclusion(channel, proof.index, &anchor).await?,
             };
             if leaf_hash == hash_leaf(&proof.leaf_bytes) {
-                (proof.tree_size, proof.root, proof.inclusion) = (anchor.size, anchor.root, inclusion);
-                proof.verdict = Verdict::RootFinal {};
+                set_root_final(proof, inclusion);
             } else {
                 proof.verdict = Verdict::Orphaned { ground, winner: Some(WinningLeaf { leaf_hash, inclusion }) };
             }
             return Ok(());
         }
         if !state.status.is_active() {
-            proof.verdict = Verdict::Orphaned { ground, winner: None };
+            proof.verdict = Verdict::from_closed_log(&proof.root_record.record, ground);
             return Ok(());
         }
         let (extension, _) = fetch_prefix_proof(channel, anchor.size, &tree).await?;
@@ -259,9 +270,37 @@ impl Client {
 
 fn replace_head(proof: &mut EntryProof, head: &RootSnapshot) -> Result<(), ClientError> {
     let log = proof.get_checkpoint().log;
-    proof.root_record = head.prove_record(log).ok_or(ClientError::UnknownCenter(log.center))?;
-    proof.handovers = head.handovers.clone();
+    replace_record(proof, head.prove_record(log).ok_or(ClientError::UnknownCenter(log.center))?, head);
     Ok(())
+}
+
+/// `head` knows the committee of `record`.
+fn replace_record(proof: &mut EntryProof, record: RecordProof, head: &RootSnapshot) {
+    proof.root_record = record;
+    proof.handovers = head.handovers.clone();
+}
+
+/// `inclusion` is the entry's path to the anchor in the record of `proof`.
+fn set_root_final(proof: &mut EntryProof, inclusion: Vec<Hash>) {
+    let anchor = proof.root_record.record.checkpoint;
+    proof.tree_size = anchor.size;
+    proof.root = anchor.root;
+    proof.inclusion = inclusion;
+    proof.verdict = Verdict::RootFinal {};
+}
+
+/// Rewrites a root-final proof against a witnessed header for `head`. Returns `None` unless the anchor of `head` covers
+/// the entry and the validator holds that anchor.
+async fn prove_against_head(channel: &Channel, witnessed: &EntryProof, head: &RootSnapshot) -> Option<EntryProof> {
+    let anchor = head.state.get_record(witnessed.get_checkpoint().log)?.checkpoint;
+    if witnessed.verdict.get_status() != EntryStatus::RootFinal || witnessed.index >= anchor.size {
+        return None;
+    }
+    let (_, inclusion) = fetch_inclusion(channel, witnessed.index, &anchor).await.ok()?;
+    let mut proof = witnessed.clone();
+    replace_head(&mut proof, head).ok()?;
+    set_root_final(&mut proof, inclusion);
+    Some(proof)
 }
 
 /// Returns the leaf hash at `index` of `tree` and its inclusion proof, from the splits before and after that leaf.

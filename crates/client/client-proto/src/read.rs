@@ -83,8 +83,7 @@ impl Client {
     }
 
     pub(crate) fn is_anchored(&self, location: EntryLocation) -> bool {
-        crate::tree::get_anchor_size(&self.get_session().get_head(), location.log)
-            .is_some_and(|size| location.index < size)
+        self.get_session().get_root_final_size(location.log) > location.index
     }
 
     /// Reads entries from one validator's own store, with no failover. For checking each replica.

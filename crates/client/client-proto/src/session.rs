@@ -158,7 +158,7 @@ impl Session {
         self.0.trust.get_evidence(log)
     }
 
-    /// Returns whether `log` has a known fork on which the root has not ruled. A read then sees only one branch.
+    /// Returns whether `log` is active and has a known fork. A read then sees only one branch.
     pub fn is_contested(&self, log: LogId) -> bool {
         self.get_evidence(log).is_some() && self.get_head().state.get_active_validators(log).is_some()
     }

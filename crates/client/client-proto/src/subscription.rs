@@ -8,6 +8,7 @@ use futures::{FutureExt, select_biased};
 use orbital_merkle::CompactRange;
 use orbital_protocol::ledger::{EntryLocation, MAX_BATCH_ENTRY_COUNT, Refusal};
 use orbital_protocol::{Checkpoint, Entry, LogId};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,11 +26,19 @@ pub struct Subscription {
     frontier: Option<CompactRange>,
     /// The returned entries below this index are root-final.
     root_final_index: u64,
+    /// The first index of each undecided tail in an earlier epoch.
+    skipped_tails: BTreeMap<LogId, u64>,
 }
 
 impl Client {
     pub fn subscribe_entries(&self, start: EntryLocation) -> Subscription {
-        Subscription { client: self.clone(), position: start, frontier: None, root_final_index: start.index }
+        Subscription {
+            client: self.clone(),
+            position: start,
+            frontier: None,
+            root_final_index: start.index,
+            skipped_tails: BTreeMap::new(),
+        }
     }
 }
 
@@ -42,10 +51,13 @@ impl Subscription {
     /// Waits for the next entries. Cancellation safe, and may be called again after an error.
     ///
     /// After [`ClientError::SubscriptionRewound`], discard the entries from that location on: the next call returns what
-    /// the winning branch has there, or the next epoch. [`ClientError::Forked`] repeats until the root has ruled.
+    /// the winning branch has there, or the next epoch. [`ClientError::Forked`] repeats until the root has closed the
+    /// epoch. A tail that the closing leaves undecided is skipped. If some of it becomes root-final later, the
+    /// subscription rewinds into that epoch.
     pub async fn receive_batch(&mut self) -> Result<VerifiedBatch, ClientError> {
         loop {
             let ruling = self.get_ruling();
+            self.revisit_skipped_tails()?;
             self.leave_closed_epoch()?;
             self.compare_with_anchor().await?;
             let result = select_biased! {
@@ -81,8 +93,7 @@ impl Subscription {
     /// Returns the anchor of the current log and whether that log is active, unless it is active and undisputed.
     fn get_ruling(&self) -> Option<(Checkpoint, bool)> {
         let (log, session) = (self.position.log, self.client.get_session());
-        let head = session.get_head();
-        let state = head.state.chain.logs.get(&log)?;
+        let state = session.get_root_log(log)?;
         let is_active = state.status.is_active();
         (!is_active || session.get_evidence(log).is_some()).then(|| (state.get_checkpoint(log), is_active))
     }
@@ -117,16 +128,35 @@ impl Subscription {
 
     fn leave_closed_epoch(&mut self) -> Result<(), ClientError> {
         let EntryLocation { log, index } = self.position;
-        let head = self.client.get_session().get_head();
-        let Some(state) = head.state.chain.logs.get(&log) else { return Ok(()) };
+        let Some(state) = self.client.get_session().get_root_log(log) else { return Ok(()) };
         if state.status.is_active() || index < state.get_size() {
             return Ok(());
         }
         if index > state.get_size() || self.frontier.as_ref().is_some_and(|frontier| *frontier != state.frontier) {
             return Err(self.rewind_position(self.root_final_index.min(state.get_size())));
         }
+        if state.is_tail_undecided() {
+            self.skipped_tails.insert(log, index);
+        }
         self.enter_next_epoch();
         self.leave_closed_epoch()
+    }
+
+    /// Rewinds to the first skipped entry that has become root-final.
+    fn revisit_skipped_tails(&mut self) -> Result<(), ClientError> {
+        for epoch in 0..self.position.log.epoch {
+            let log = LogId { epoch, ..self.position.log };
+            let Some(state) = self.client.get_session().get_root_log(log) else { break };
+            if state.is_tail_undecided() {
+                self.skipped_tails.entry(log).or_insert(state.get_size());
+            }
+            if let Some(&index) = self.skipped_tails.get(&log).filter(|index| **index < state.get_size()) {
+                self.skipped_tails.retain(|skipped_log, _| *skipped_log < log);
+                self.position.log = log;
+                return Err(self.rewind_position(index));
+            }
+        }
+        Ok(())
     }
 
     fn rewind_position(&mut self, index: u64) -> ClientError {

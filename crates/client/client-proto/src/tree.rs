@@ -9,7 +9,7 @@ use orbital_protocol::{Checkpoint, CheckpointCertificate, Hash, LogId, RecordPro
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-/// A tree that a quorum certified and that agrees with the anchor in the session's head.
+/// A tree that a quorum certified and that agrees with the session's largest root-final anchor.
 #[derive(Clone, Debug)]
 pub(crate) struct AcceptedTree {
     pub certificate: Arc<CheckpointCertificate>,
@@ -17,23 +17,19 @@ pub(crate) struct AcceptedTree {
     /// Entries below this index are at least ground-final. It is below the tree's size if the root has closed the
     /// epoch there, or if the log is contested from there on.
     pub final_size: u64,
-    is_active: bool,
+    is_tail_orphaned: bool,
 }
 
 impl AcceptedTree {
     /// Fails unless every entry below `end_index` is final.
     pub fn check_final(&self, end_index: u64) -> Result<(), ClientError> {
         let log = self.certificate.get_checkpoint().log;
-        match (end_index <= self.final_size, self.is_active) {
+        match (end_index <= self.final_size, self.is_tail_orphaned) {
             (true, _) => Ok(()),
-            (false, true) => Err(ClientError::Forked(log)),
-            (false, false) => Err(ClientError::Orphaned(EntryLocation { log, index: end_index - 1 })),
+            (false, false) => Err(ClientError::Forked(log)),
+            (false, true) => Err(ClientError::Orphaned(EntryLocation { log, index: end_index - 1 })),
         }
     }
-}
-
-pub(crate) fn get_anchor_size(head: &RootSnapshot, log: LogId) -> Option<u64> {
-    head.state.chain.logs.get(&log).map(|state| state.get_size())
 }
 
 impl Client {
@@ -49,8 +45,8 @@ impl Client {
         Ok(prefix_root == prefix.root)
     }
 
-    /// Verifies a tree of `log` that arrived on `channel`. It sends a request only if the session's head and the
-    /// validator's have different anchors.
+    /// Verifies a tree of `log` that arrived on `channel`. It sends a request only if the session and the
+    /// validator know different root-final anchors.
     pub(crate) async fn accept_tree(
         &self,
         log: LogId,
@@ -65,14 +61,16 @@ impl Client {
             )));
         }
         let server_anchor_size = tree.extension.as_ref().map_or(0, |proof| proof.prefix.get_end());
-        let is_known = |head: &RootSnapshot| get_anchor_size(head, log).is_some_and(|size| size >= server_anchor_size);
+        let is_known = |head: &RootSnapshot| {
+            head.state.chain.logs.contains_key(&log)
+                && self.get_session().get_root_final_size(log) >= server_anchor_size
+        };
         self.fetch_head_unless(channel, is_known).await?;
         let trust = self.get_trust();
         let verified = trust.verify_certificate(&tree.certificate)?;
         trust.sample_certificate(channel.key, &verified.certificate);
 
-        let head = trust.get_head();
-        let state = head.state.chain.logs.get(&log).ok_or(ClientError::UnknownCenter(log.center))?;
+        let state = self.get_session().get_root_log(log).ok_or(ClientError::UnknownCenter(log.center))?;
         let anchor_size = state.get_size();
         if let Some(anchor) = &state.certificate
             && verified.consistent_anchor_size.load(Ordering::Relaxed) != anchor_size
@@ -82,14 +80,13 @@ impl Client {
             self.compare_certificates(&anchor, &verified.certificate, extension, channel).await?;
             verified.consistent_anchor_size.store(anchor_size, Ordering::Relaxed);
         }
-        let is_active = state.status.is_active();
-        let is_undisputed = is_active && trust.get_evidence(log).is_none();
+        let is_undisputed = state.status.is_active() && trust.get_evidence(log).is_none();
         let final_size = if is_undisputed { checkpoint.size } else { checkpoint.size.min(anchor_size) };
         Ok(AcceptedTree {
             certificate: verified.certificate.clone(),
             root_final_size: anchor_size,
             final_size,
-            is_active,
+            is_tail_orphaned: state.is_tail_orphaned(),
         })
     }
 
@@ -105,12 +102,13 @@ impl Client {
         if *certificate.get_checkpoint() != anchor {
             return Err(ClientError::from_invalid_answer("the root record is for another tree"));
         }
-        let position = root_record.head.header.get_position();
-        self.fetch_head_unless(channel, |head| head.head.header.get_position() >= position).await?;
+        self.fetch_root_of_record(channel, root_record).await?;
         root_record.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
-        crate::trust::check_same_block(&trust.get_head(), &root_record.head.header)?;
+        if !root_record.is_witnessed() {
+            crate::trust::check_same_block(&trust.get_head(), &root_record.head.header)?;
+        }
         let certificate = trust.verify_certificate(certificate)?.certificate.clone();
-        Ok(AcceptedTree { certificate, root_final_size: anchor.size, final_size: anchor.size, is_active: false })
+        Ok(AcceptedTree { certificate, root_final_size: anchor.size, final_size: anchor.size, is_tail_orphaned: false })
     }
 
     /// Checks that the smaller of two verified trees is a prefix of the larger one. If it is not, records the evidence

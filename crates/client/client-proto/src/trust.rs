@@ -1,12 +1,12 @@
-//! What a session has verified: the newest root head, certificates and fork evidence.
+//! What a session has verified: the newest root head, witnessed anchors, certificates and fork evidence.
 
 use crate::{ClientError, Session};
 use borsh::{BorshDeserialize, BorshSerialize};
 use event_listener::Event;
 use orbital_merkle::PrefixProof;
 use orbital_protocol::{
-    Checkpoint, CheckpointCertificate, CryptoContext, Ed25519PublicKey, ForkEvidence, Genesis, Hash, LogId,
-    RegistryHistory, RootSnapshot, RootVerifier, SignatureScheme,
+    Checkpoint, CheckpointCertificate, CryptoContext, Ed25519PublicKey, ForkEvidence, Genesis, Hash, LogId, LogState,
+    RegistryHistory, RootAnchor, RootSnapshot, RootVerifier, SignatureScheme, WitnessedAnchors,
 };
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, VecDeque};
@@ -25,13 +25,27 @@ pub struct SavedState {
     pub head: RootSnapshot,
     pub certificates: Vec<CheckpointCertificate>,
     pub evidence: Vec<ForkEvidence>,
+    pub witnessed_anchors: Vec<RootAnchor>,
 }
 
 impl Session {
+    /// Returns the state of `log` in the newest head, with the largest root-final anchor, which may be a witnessed one.
+    pub fn get_root_log(&self, log: LogId) -> Option<LogState> {
+        let root = self.0.trust.root.read();
+        root.witnessed_anchors.get_log_state(&root.head, log)
+    }
+
+    /// Returns the number of entries of `log` that are known to be root-final.
+    pub fn get_root_final_size(&self, log: LogId) -> u64 {
+        let root = self.0.trust.root.read();
+        root.witnessed_anchors.get_root_final_size(&root.head, log)
+    }
+
     /// Verifies `state` and adds it to what the session knows.
     pub fn merge_state(&self, state: SavedState) -> Result<(), ClientError> {
         let trust = &self.0.trust;
         trust.accept_head(state.head)?;
+        state.witnessed_anchors.into_iter().try_for_each(|anchor| trust.accept_witnessed_anchor(anchor))?;
         for certificate in state.certificates {
             // The file is one more source of samples, and each of its certificates takes its own slot.
             let source = Ed25519PublicKey(certificate.get_checkpoint().root.0);
@@ -46,9 +60,11 @@ impl Session {
         let certificates = audits
             .values()
             .flat_map(|audit| audit.reference.iter().chain(audit.samples.values()).take(MAX_CERTIFICATES_PER_LOG));
+        let root = trust.get_root();
         SavedState {
             genesis_hash: self.get_context().genesis_hash,
-            head: (*self.get_head()).clone(),
+            head: (*root.head).clone(),
+            witnessed_anchors: root.witnessed_anchors.list_anchors().cloned().collect(),
             certificates: certificates.map(|certificate| (**certificate).clone()).collect(),
             evidence: trust.list_pending_evidence().iter().map(|evidence| (**evidence).clone()).collect(),
         }
@@ -75,13 +91,20 @@ pub(crate) struct LogAudit {
     pub samples: BTreeMap<Ed25519PublicKey, Arc<CheckpointCertificate>>,
 }
 
+/// What the root has made final. A new head replaces the witnessed anchors that it covers in one step.
+#[derive(Clone)]
+pub(crate) struct VerifiedRoot {
+    pub head: Arc<RootSnapshot>,
+    pub witnessed_anchors: Arc<WitnessedAnchors>,
+}
+
 pub(crate) struct TrustStore {
     pub genesis: Genesis,
     pub verifier: RootVerifier,
     /// It may end at an older head.
     pub registry_history: Mutex<Arc<RegistryHistory>>,
-    head: RwLock<Arc<RootSnapshot>>,
-    /// It is notified of each new head and of new evidence.
+    root: RwLock<VerifiedRoot>,
+    /// It is notified of each new head, witnessed anchor and piece of evidence.
     pub change: Event,
     certificates: Mutex<VecDeque<(Checkpoint, CertificateSlot)>>,
     pub audits: Mutex<BTreeMap<LogId, LogAudit>>,
@@ -96,7 +119,10 @@ impl TrustStore {
             genesis: genesis.clone(),
             verifier,
             registry_history: Mutex::new(Arc::new(registry_history)),
-            head: RwLock::new(Arc::new(genesis.create_snapshot())),
+            root: RwLock::new(VerifiedRoot {
+                head: Arc::new(genesis.create_snapshot()),
+                witnessed_anchors: Arc::default(),
+            }),
             change: Event::new(),
             certificates: Mutex::default(),
             audits: Mutex::default(),
@@ -109,16 +135,32 @@ impl TrustStore {
     }
 
     pub fn get_head(&self) -> Arc<RootSnapshot> {
-        self.head.read().clone()
+        self.root.read().head.clone()
+    }
+
+    pub fn get_root(&self) -> VerifiedRoot {
+        self.root.read().clone()
+    }
+
+    /// Verifies and keeps `anchor` if it makes further entries root-final.
+    pub fn accept_witnessed_anchor(&self, anchor: RootAnchor) -> Result<(), ClientError> {
+        let root = &mut *self.root.write();
+        let result = Arc::make_mut(&mut root.witnessed_anchors).insert_anchor(&self.verifier, &root.head, anchor);
+        let is_new = result.map_err(ClientError::from_invalid_answer)?;
+        if is_new {
+            self.change.notify(usize::MAX);
+        }
+        Ok(())
     }
 
     /// Verifies `snapshot`, and keeps it if it is newer than the current head.
     pub fn accept_head(&self, snapshot: RootSnapshot) -> Result<(), ClientError> {
         self.verifier.verify_snapshot(&snapshot).map_err(ClientError::from_invalid_answer)?;
-        let mut head = self.head.write();
-        check_same_block(&head, &snapshot.head.header)?;
-        if snapshot.is_newer_than(&head) {
-            *head = Arc::new(snapshot);
+        let mut root = self.root.write();
+        check_same_block(&root.head, &snapshot.head.header)?;
+        if snapshot.is_newer_than(&root.head) {
+            Arc::make_mut(&mut root.witnessed_anchors).prune_anchors(&snapshot);
+            root.head = Arc::new(snapshot);
             self.change.notify(usize::MAX);
         }
         Ok(())
@@ -219,7 +261,7 @@ impl TrustStore {
     }
 }
 
-/// Fails if the verified header `other` has the position of `head` but is another block.
+/// Fails if the final header `other` has the position of `head` but is another block.
 pub(crate) fn check_same_block(head: &RootSnapshot, other: &orbital_protocol::BlockHeader) -> Result<(), ClientError> {
     let known = &head.head.header;
     if known.get_position() == other.get_position() && known != other {

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 const FILE_NAME: &str = "client-state";
 const FORMAT_VERSION: u8 = 2;
-/// One copy without a checksum.
+/// One copy without a checksum or witnessed anchors.
 const UNPROTECTED_VERSION: u8 = 1;
 
 enum FileContent {
@@ -43,7 +43,12 @@ fn read_content(path: &Path) -> Result<FileContent, ClientError> {
         let state = codec::decode_versioned(FORMAT_VERSION, &payload).map_err(|error| create_error(path, error))?;
         return Ok(FileContent::Checked { state, needs_repair: repaired_copy_count > 0 });
     }
-    Ok(codec::decode_versioned(UNPROTECTED_VERSION, &bytes).map_or(FileContent::Damaged, FileContent::Unprotected))
+    Ok(decode_unprotected_state(&bytes).map_or(FileContent::Damaged, FileContent::Unprotected))
+}
+
+fn decode_unprotected_state(bytes: &[u8]) -> Result<SavedState, codec::DecodeError> {
+    let (genesis_hash, head, certificates, evidence) = codec::decode_versioned(UNPROTECTED_VERSION, bytes)?;
+    Ok(SavedState { genesis_hash, head, certificates, evidence, witnessed_anchors: Vec::new() })
 }
 
 /// Returns the hash of the genesis that an earlier run has verified.

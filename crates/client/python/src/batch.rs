@@ -30,10 +30,10 @@ impl Batch {
 
 #[pymethods]
 impl Batch {
-    /// Returns what the entries share: `[status, center, epoch, committee_epoch, height]`.
+    /// Returns what the entries share: `[status, center, epoch, committee_epoch, height, is_witnessed]`.
     fn format_header(&self) -> String {
-        let VerifiedEntry { status, log, head, .. } = self.entries[0];
-        format_json(&(status, log.center, log.epoch, head.committee_epoch, head.height))
+        let VerifiedEntry { status, log, head, is_witnessed, .. } = self.entries[0];
+        format_json(&(status, log.center, log.epoch, head.committee_epoch, head.height, is_witnessed))
     }
 
     /// Returns `[index, time_ms, client, sequence, stream_tag, entry, leaf_hash]` for the entries at offsets `start..end`.

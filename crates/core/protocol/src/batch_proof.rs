@@ -29,9 +29,10 @@ impl EntryProof {
         match self.verdict {
             Verdict::RootFinal {} => 0,
             Verdict::Orphaned { winner: Some(_), .. } => self.index,
-            Verdict::GroundFinal { .. } | Verdict::Contested { .. } | Verdict::Orphaned { winner: None, .. } => {
-                self.root_record.record.checkpoint.size
-            }
+            Verdict::GroundFinal { .. }
+            | Verdict::Contested { .. }
+            | Verdict::Undecided { .. }
+            | Verdict::Orphaned { winner: None, .. } => self.root_record.record.checkpoint.size,
         }
     }
 }
@@ -67,9 +68,10 @@ impl BatchProof {
 
     /// Returns the entries in log order.
     pub fn verify(&self, verifier: &RootVerifier) -> Result<Vec<VerifiedEntry>, ProofError> {
-        let VerifiedEntry { status, log, head, .. } = self.last_entry.verify(verifier)?;
+        let VerifiedEntry { status, log, head, is_witnessed, .. } = self.last_entry.verify(verifier)?;
         self.verify_runs()?;
-        let decode_entry = |(index, bytes)| Ok(VerifiedEntry { status, log, index, head, leaf: codec::decode(bytes)? });
+        let decode_entry =
+            |(index, bytes)| Ok(VerifiedEntry { status, log, index, head, is_witnessed, leaf: codec::decode(bytes)? });
         self.list_leaves().map(decode_entry).collect()
     }
 

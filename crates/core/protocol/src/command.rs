@@ -244,7 +244,7 @@ impl CommandBundle {
         checkpoint.verify_inclusion(self.leaf.compute_hash(), self.index, &self.inclusion)?;
         let class = self.get_command()?.authorize(verifier.get_context(), &state.registry)?;
         match &self.finality {
-            CommandFinality::RootFinal(proof) => proof.verify(verifier)?,
+            CommandFinality::RootFinal(proof) => proof.verify_anchor(verifier)?,
             CommandFinality::GroundFinal(_) if class == CommandClass::Hazardous => {
                 return Err(CommandError::NotRootFinal);
             }

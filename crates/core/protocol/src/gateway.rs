@@ -132,5 +132,5 @@ pub struct BlockVotes {
     pub height: u64,
     pub prepare_count: u32,
     pub commit_count: u32,
-    pub fast_count: u32,
+    pub witness_count: u32,
 }

@@ -86,12 +86,13 @@ pub struct VoteProgress {
     pub height: Option<u64>,
     /// Whether that block has a prepare certificate.
     pub is_prepared: bool,
+    /// Whether a final head or a witnessed block holds the entry.
     pub is_final: bool,
     pub prepare_voters: Vec<NodeId>,
     pub commit_voters: Vec<NodeId>,
-    pub fast_voters: Vec<NodeId>,
-    /// Whether every gateway currently endorses the sequencer's blocks, so that fast votes can finalize the entry.
-    pub is_fast_path_open: bool,
+    pub witness_voters: Vec<NodeId>,
+    /// Whether satellites can cast witness votes in the gateway's view.
+    pub has_witness_votes: bool,
     /// Satellites that have not voted for a long time, and centers that the WAN does not reach.
     pub silent_nodes: Vec<NodeId>,
 }

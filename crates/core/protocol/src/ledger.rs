@@ -5,7 +5,8 @@
 
 use crate::{
     Checkpoint, CheckpointCertificate, CommandId, Ed25519Signature, EntryProof, ForkEvidence, Hash, LogId, MissionTime,
-    NodeId, PrincipalId, Receipt, RecordProof, Registry, RootUpdate, SignedGovernance, SignedSubmission, ValidatorId,
+    NodeId, PrincipalId, Receipt, RecordProof, Registry, RootAnchor, RootUpdate, SignedGovernance, SignedSubmission,
+    ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{PrefixProof, RangeProof};
@@ -70,8 +71,8 @@ pub enum ServerMessage {
 pub struct CertifiedTree {
     /// The newest receipt; for a log that takes no more entries, its anchor's certificate also serves.
     pub certificate: CheckpointCertificate,
-    /// Splits the tree at the size of the log's anchor in the validator's root head. `None` if that size is 0 or not
-    /// below the tree's. A client with another head sends [`Request::GetPrefixProof`] instead.
+    /// Splits the tree at the validator's largest root-final anchor of the log. `None` if that size is 0 or not
+    /// below the tree's. A client with another anchor sends [`Request::GetPrefixProof`] instead.
     pub extension: Option<PrefixProof>,
 }
 
@@ -128,6 +129,8 @@ pub enum Request {
     ListBranches { log: LogId },
     /// Answered by [`Response::BranchEntries`], from any branch that holds `tree`.
     ReadBranchEntries { tree: Checkpoint, start_index: u64, max_count: u32 },
+    /// Answered by [`Response::WitnessedAnchors`]: those of the listed logs that exceed the listed sizes.
+    GetWitnessedAnchors { known_sizes: Vec<(LogId, u64)> },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -147,6 +150,7 @@ pub enum Response {
     Revocations(Vec<SignedGovernance>),
     Branches(Vec<Receipt>),
     BranchEntries(LeafRange),
+    WitnessedAnchors(Vec<RootAnchor>),
 }
 
 /// Consecutive encoded `Leaf` values, and their proof in a tree that the client knows.
@@ -178,7 +182,7 @@ pub struct ValidatorStatus {
     pub leader: ValidatorId,
     /// The size of its committed log.
     pub size: u64,
-    /// The size of the log's anchor in its root head.
+    /// The size of the log's largest anchor in its root head or in a witnessed block.
     pub root_final_size: u64,
     pub root_height: u64,
     /// Since the process started: how often the scrubber found corrupt data, or could not check or repair it.

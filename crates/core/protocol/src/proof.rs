@@ -47,7 +47,7 @@ pub enum ProofError {
     Evidence(#[from] EvidenceError),
 }
 
-/// Proves what a root head says about one log.
+/// Proves what a final head or a witnessed header says about one log.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RecordProof {
@@ -108,14 +108,24 @@ pub enum Verdict {
         ground: GroundCertificate,
         winner: Option<WinningLeaf>,
     },
+    /// The epoch closed below this index during a dispute, so the entry is contested until a [`Ruling`].
+    Undecided {
+        ground: GroundCertificate,
+    },
 }
 
 impl Verdict {
+    /// Returns the verdict on an entry beyond the anchor of a closed log, whose `record` is of a final head.
+    pub fn from_closed_log(record: &EpochRecord, ground: GroundCertificate) -> Self {
+        assert!(!record.status.is_active(), "{} is not closed", record.checkpoint.log);
+        if record.is_tail_orphaned() { Self::Orphaned { ground, winner: None } } else { Self::Undecided { ground } }
+    }
+
     pub fn get_status(&self) -> EntryStatus {
         match self {
             Self::RootFinal {} => EntryStatus::RootFinal,
             Self::GroundFinal { .. } => EntryStatus::GroundFinal,
-            Self::Contested { .. } => EntryStatus::Contested,
+            Self::Contested { .. } | Self::Undecided { .. } => EntryStatus::Contested,
             Self::Orphaned { .. } => EntryStatus::Orphaned,
         }
     }
@@ -123,9 +133,10 @@ impl Verdict {
     pub fn get_ground_certificate(&self) -> Option<&GroundCertificate> {
         match self {
             Self::RootFinal {} => None,
-            Self::GroundFinal { ground, .. } | Self::Contested { ground, .. } | Self::Orphaned { ground, .. } => {
-                Some(ground)
-            }
+            Self::GroundFinal { ground, .. }
+            | Self::Contested { ground, .. }
+            | Self::Orphaned { ground, .. }
+            | Self::Undecided { ground } => Some(ground),
         }
     }
 }
@@ -157,6 +168,8 @@ pub struct VerifiedEntry {
     pub log: LogId,
     pub index: u64,
     pub head: BlockId,
+    /// Whether `head` is a witnessed header, not a final head. The status is final, but the block may be abandoned.
+    pub is_witnessed: bool,
     pub leaf: Leaf,
 }
 
@@ -194,13 +207,20 @@ impl EntryProof {
             return Err(CertificateError::Malformed("handovers do not lead to the head's committee").into());
         }
         verifier.verify_handovers(&self.handovers)?;
-        self.root_record.verify(verifier)?;
+        match self.verdict {
+            Verdict::RootFinal {} | Verdict::Orphaned { winner: Some(_), .. } => {
+                self.root_record.verify_anchor(verifier)?
+            }
+            // These verdicts depend on the log's status, which only a final head proves.
+            _ => self.root_record.verify(verifier)?,
+        }
         self.verify_verdict(context, leaf_hash)?;
         Ok(VerifiedEntry {
             status: self.verdict.get_status(),
             log: checkpoint.log,
             index: self.index,
             head: self.root_record.head.header.compute_id(),
+            is_witnessed: self.root_record.is_witnessed(),
             leaf: codec::decode(&self.leaf_bytes)?,
         })
     }
@@ -231,6 +251,10 @@ impl EntryProof {
             Verdict::Orphaned { winner: None, .. } => require(
                 self.root_record.record.is_tail_orphaned() && !is_anchored,
                 "the epoch did not close below this index",
+            ),
+            Verdict::Undecided { .. } => require(
+                self.root_record.record.is_tail_undecided() && !is_anchored,
+                "the index is not in an undecided tail",
             ),
             Verdict::Orphaned { winner: Some(winner), .. } => {
                 require(winner.leaf_hash != leaf_hash, "the root's anchor holds this entry")?;

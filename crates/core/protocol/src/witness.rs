@@ -5,7 +5,7 @@
 
 use crate::{derive::*, *};
 use orbital_merkle::check_root;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// A block with a witness certificate, and its state.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -23,7 +23,7 @@ impl WitnessedBlock {
     /// Returns `None` if this block makes no entry of `log` root-final.
     pub fn get_anchor(&self, log: LogId) -> Option<RootAnchor> {
         let state = self.get_log_state(log)?.clone();
-        Some(RootAnchor { proof: self.state.prove_record(&self.head, log)?, state })
+        Some(RootAnchor { proof: Arc::new(self.state.prove_record(&self.head, log)?), state })
     }
 
     fn get_log_state(&self, log: LogId) -> Option<&LogState> {
@@ -34,7 +34,7 @@ impl WitnessedBlock {
 /// A root-final anchor of one log, with its proof against a final head or a witnessed header.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RootAnchor {
-    pub proof: RecordProof,
+    pub proof: Arc<RecordProof>,
     /// Under a witnessed header, `status` is not final.
     pub state: LogState,
 }
@@ -42,6 +42,10 @@ pub struct RootAnchor {
 impl RootAnchor {
     pub fn get_checkpoint(&self) -> &Checkpoint {
         &self.proof.record.checkpoint
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.get_checkpoint().size
     }
 
     fn verify(&self, verifier: &RootVerifier, registry: &Registry) -> Result<(), ProofError> {
@@ -75,7 +79,7 @@ impl WitnessedAnchors {
         let state = head.state.chain.logs.get(&log)?;
         match self.0.get(&log) {
             Some(anchor) if anchor.state.get_size() > state.get_size() => Some(anchor.clone()),
-            _ => Some(RootAnchor { proof: head.prove_record(log)?, state: state.clone() }),
+            _ => Some(RootAnchor { proof: Arc::new(head.prove_record(log)?), state: state.clone() }),
         }
     }
 
@@ -85,8 +89,27 @@ impl WitnessedAnchors {
         witnessed_size.max(head.state.get_log_size(log))
     }
 
+    /// Returns the state of `log` in the final `head`, with the largest root-final anchor in place of the head's.
+    pub fn get_log_state(&self, head: &RootSnapshot, log: LogId) -> Option<LogState> {
+        let mut state = head.state.chain.logs.get(&log)?.clone();
+        if let Some(anchor) = self.0.get(&log).filter(|anchor| anchor.get_size() > state.get_size()) {
+            state.frontier = anchor.state.frontier.clone();
+            state.certificate = anchor.state.certificate.clone();
+        }
+        Some(state)
+    }
+
+    pub fn get_anchor(&self, log: LogId) -> Option<&RootAnchor> {
+        self.0.get(&log)
+    }
+
     pub fn list_anchors(&self) -> impl Iterator<Item = &RootAnchor> {
         self.0.values()
+    }
+
+    /// Returns whether `anchor`, if it is valid, makes further entries root-final.
+    pub fn is_new_anchor(&self, head: &RootSnapshot, anchor: &RootAnchor) -> bool {
+        anchor.get_size() > self.get_root_final_size(head, anchor.get_checkpoint().log)
     }
 
     /// Verifies and keeps `anchor` if it makes further entries root-final, and returns whether it does.
@@ -97,12 +120,11 @@ impl WitnessedAnchors {
         head: &RootSnapshot,
         anchor: RootAnchor,
     ) -> Result<bool, ProofError> {
-        let Checkpoint { log, size, .. } = *anchor.get_checkpoint();
-        if size <= self.get_root_final_size(head, log) {
+        if !self.is_new_anchor(head, &anchor) {
             return Ok(false);
         }
         anchor.verify(verifier, &head.state.registry)?;
-        self.0.insert(log, anchor);
+        self.0.insert(anchor.get_checkpoint().log, anchor);
         Ok(true)
     }
 
@@ -118,6 +140,14 @@ impl WitnessedAnchors {
     /// Drops the anchors that the final `head` has reached.
     pub fn prune_anchors(&mut self, head: &RootSnapshot) {
         self.0.retain(|log, anchor| anchor.state.get_size() > head.state.get_log_size(*log));
+    }
+}
+
+impl RootState {
+    /// Returns whether a witnessed anchor of `log` can exceed the one in this final state.
+    pub fn may_have_witnessed_anchor(&self, log: LogId) -> bool {
+        self.registry.committee.has_witness_votes()
+            && self.chain.logs.get(&log).is_some_and(|state| !state.is_tail_orphaned())
     }
 }
 

@@ -309,13 +309,17 @@ impl BundleSource<'_> {
         if class? == CommandClass::Routine && self.prover.is_acknowledging() {
             return self.receipt.filter(|receipt| index < receipt.checkpoint.size).map(|_| EntryStatus::GroundFinal);
         }
-        let record = self.prover.knowledge.matching_record.as_ref()?;
-        // A log that was restored from a backup can be shorter than the stored record.
-        (index + 1..=self.view.get_size()).contains(&record.record.checkpoint.size).then_some(EntryStatus::RootFinal)
+        self.find_root_record(index).map(|_| EntryStatus::RootFinal)
+    }
+
+    fn find_root_record(&self, index: u64) -> Option<&Arc<RecordProof>> {
+        // A log that was restored from a backup can be shorter than a stored record.
+        let sizes = index + 1..=self.view.get_size();
+        self.prover.knowledge.list_matching_records().find(|record| sizes.contains(&record.record.checkpoint.size))
     }
 
     fn read_bundle(&self, index: u64, status: EntryStatus) -> Result<CommandBundle, MerkleError> {
-        let finality = match (status, self.receipt, &self.prover.knowledge.matching_record) {
+        let finality = match (status, self.receipt, self.find_root_record(index)) {
             (EntryStatus::GroundFinal, Some(receipt), _) => CommandFinality::GroundFinal(receipt.clone()),
             (EntryStatus::RootFinal, _, Some(record)) => CommandFinality::RootFinal(Arc::clone(record)),
             _ => unreachable!("select_status returns only a status whose proof exists"),

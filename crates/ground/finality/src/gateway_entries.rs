@@ -1,4 +1,7 @@
 //! Follows the entries of gateways until they are root-final, and proves that to them.
+//!
+//! Gateways and satellites then delete their copies, so the proof is against a final head, whose anchors every later
+//! validator fetches.
 
 use orbital_merkle::{MerkleError, prove_inclusion};
 use orbital_protocol::*;

@@ -10,14 +10,29 @@ use std::sync::Arc;
 pub struct RootKnowledge {
     /// The newest verified head.
     pub snapshot: Arc<RootSnapshot>,
-    /// The newest record whose anchor the local log holds.
+    /// The newest record of a final head whose anchor the local log holds.
     pub matching_record: Option<Arc<RecordProof>>,
     pub evidence: Option<Arc<ForkEvidence>>,
+    /// The largest witnessed anchor, while it exceeds the anchor in `snapshot`.
+    pub witnessed_anchor: Option<RootAnchor>,
+    /// The largest witnessed anchor that the local log holds, while it exceeds that of `matching_record`.
+    pub matching_witnessed_anchor: Option<RootAnchor>,
 }
 
 impl RootKnowledge {
     pub fn from_snapshot(snapshot: Arc<RootSnapshot>) -> Self {
-        Self { snapshot, matching_record: None, evidence: None }
+        Self {
+            snapshot,
+            matching_record: None,
+            evidence: None,
+            witnessed_anchor: None,
+            matching_witnessed_anchor: None,
+        }
+    }
+
+    /// Lists the records whose anchors the local log holds, that of a final head first.
+    pub(crate) fn list_matching_records(&self) -> impl Iterator<Item = &Arc<RecordProof>> {
+        self.matching_record.iter().chain(self.matching_witnessed_anchor.as_ref().map(|anchor| &anchor.proof))
     }
 }
 
@@ -73,6 +88,12 @@ impl Prover {
         &self.record
     }
 
+    /// Returns the number of entries that the newest head or a witnessed block has made root-final.
+    pub fn get_root_final_size(&self) -> u64 {
+        let witnessed_size = self.knowledge.witnessed_anchor.as_ref().map_or(0, |anchor| anchor.get_size());
+        witnessed_size.max(self.log_state.get_size())
+    }
+
     /// Returns whether new entries may be acknowledged: the epoch is active and no fork is known.
     pub fn is_acknowledging(&self) -> bool {
         self.log_state.status.is_active() && self.knowledge.evidence.is_none()
@@ -97,12 +118,12 @@ impl Prover {
         winner: Option<&dyn LogView>,
         index: u64,
     ) -> Result<EntryProof, ReadError> {
-        if index < self.log_state.get_size() {
+        if index < self.get_root_final_size() {
             return self.prove_anchored_entry(view, certificate, winner, index);
         }
         let (inclusion, ground) = self.read_ground_final(view, certificate, index)?;
         let verdict = if !self.log_state.status.is_active() {
-            Verdict::Orphaned { ground, winner: None }
+            Verdict::from_closed_log(&self.record.record, ground)
         } else if let Some(evidence) = &self.knowledge.evidence {
             Verdict::Contested { ground, evidence: Box::new((**evidence).clone()) }
         } else {
@@ -119,8 +140,12 @@ impl Prover {
         winner: Option<&dyn LogView>,
         index: u64,
     ) -> Result<EntryProof, ReadError> {
-        // A validator that lags behind the newest head still proves what an older head made final.
-        for record in std::iter::once(&self.record).chain(&self.knowledge.matching_record) {
+        // A validator that lags behind the newest head still proves what an older head made final. A witnessed header
+        // serves only if no final head does.
+        let witnessed_record = self.knowledge.witnessed_anchor.as_ref().map(|anchor| &anchor.proof);
+        for record in
+            std::iter::once(&self.record).chain(self.knowledge.list_matching_records()).chain(witnessed_record)
+        {
             let Some(anchored) = read_inclusion(winner.unwrap_or(view), record.record.checkpoint, index)? else {
                 continue;
             };
@@ -143,21 +168,20 @@ impl Prover {
         certificate: Option<&CheckpointCertificate>,
         index: u64,
     ) -> Result<Option<EntryProof>, MerkleError> {
-        let is_unruled =
-            |record: &&Arc<RecordProof>| self.log_state.status.is_active() && index >= record.record.checkpoint.size;
-        let (Some(record), Some(evidence)) =
-            (self.knowledge.matching_record.as_ref().filter(is_unruled), &self.knowledge.evidence)
-        else {
-            return Ok(None);
+        let mut records = std::iter::once(&self.record).chain(&self.knowledge.matching_record);
+        let record = records.find(|record| index >= record.record.checkpoint.size);
+        let (Some(record), false) = (record, self.log_state.is_tail_orphaned()) else { return Ok(None) };
+        let (inclusion, ground) = match self.read_ground_final(view, certificate, index) {
+            Ok(certified) => certified,
+            Err(ReadError::Storage(error)) => return Err(error),
+            Err(_) => return Ok(None),
         };
-        match self.read_ground_final(view, certificate, index) {
-            Ok((inclusion, ground)) => {
-                let verdict = Verdict::Contested { ground, evidence: Box::new((**evidence).clone()) };
-                Ok(Some(self.assemble_proof(inclusion, verdict, record)))
-            }
-            Err(ReadError::Storage(error)) => Err(error),
-            Err(_) => Ok(None),
-        }
+        let verdict = match &self.knowledge.evidence {
+            _ if record.record.is_tail_undecided() => Verdict::Undecided { ground },
+            Some(evidence) => Verdict::Contested { ground, evidence: Box::new((**evidence).clone()) },
+            None => return Ok(None),
+        };
+        Ok(Some(self.assemble_proof(inclusion, verdict, record)))
     }
 
     fn read_ground_final(

@@ -2,7 +2,7 @@
 //!
 //! A proof shows that an entry is in the log, but none shows that a list of entries is complete. So the log's
 //! validators are asked in turn, and a range counts as complete once more of them than can be faulty have listed it.
-//! An entry is stored as soon as one of them proves it, and is proven again under newer anchors until the root has ruled.
+//! An entry is stored as soon as one of them proves it, and is proven again under newer anchors until a final head has ruled.
 //!
 //! The driver contract is that of [`crate::Replicator`].
 
@@ -48,11 +48,13 @@ pub struct ControlFollower {
     verifier: RootVerifier,
     head: Arc<RootSnapshot>,
     record: EpochRecord,
+    /// The size of the largest anchor in the head or in a witnessed block.
+    root_final_size: u64,
     /// The complete, root-final size at the start.
     stored_size: u64,
     /// By validator key: the index below which every entry that the validator listed is stored.
     listed_sizes: BTreeMap<Ed25519PublicKey, u64>,
-    /// The entries above the final size that need no new proof now, with whether the root has ruled on each.
+    /// The entries above the final size that need no new proof now, with whether a final head has ruled on each.
     proven_indexes: BTreeMap<u64, bool>,
     /// Whether `record` has changed since the last renewal.
     has_outdated_proofs: bool,
@@ -80,6 +82,7 @@ impl ControlFollower {
             verifier,
             record: head.state.get_record(log).expect("the head names the log"),
             head,
+            root_final_size: 0,
             stored_size,
             listed_sizes: BTreeMap::new(),
             proven_indexes: BTreeMap::new(),
@@ -100,6 +103,16 @@ impl ControlFollower {
         if record != self.record {
             self.discard_unruled_proofs(if record.status.is_active() { record.checkpoint.size } else { u64::MAX });
             (self.record, self.has_outdated_proofs) = (record, true);
+        }
+    }
+
+    /// Causes new requests for the entries that a witnessed anchor has made root-final.
+    pub fn handle_root_final_size(&mut self, size: u64) {
+        let new_indexes = self.root_final_size.max(self.record.checkpoint.size)..size;
+        if !new_indexes.is_empty() {
+            self.root_final_size = size;
+            self.listed_sizes.values_mut().for_each(|size| *size = new_indexes.start.min(*size));
+            self.proven_indexes.retain(|index, is_ruled| *is_ruled || !new_indexes.contains(index));
         }
     }
 
@@ -137,7 +150,7 @@ impl ControlFollower {
     pub fn get_deadline(&self) -> Option<Duration> {
         let has_honest_list = self.listed_sizes.len() > self.get_fault_count();
         let is_complete = has_honest_list && self.get_final_size() >= self.record.checkpoint.size;
-        (self.record.status.is_active() || !is_complete).then_some(self.poll_at)
+        (!self.record.is_tail_orphaned() || !is_complete).then_some(self.poll_at)
     }
 
     /// Returns the index below which every control entry is stored.
@@ -257,9 +270,13 @@ impl ControlFollower {
         if (entry.log, entry.index) != (self.get_log(), index) || !entry.leaf.entry.is_control() || has_lost {
             return Err(SourceFault::UnexpectedResponse);
         }
-        let is_ruled = matches!(entry.status, EntryStatus::RootFinal | EntryStatus::Orphaned);
-        if !is_ruled && proof.root_record.record != self.record {
-            // One of the two validators has not received the newest head yet.
+        let is_ruled = matches!(entry.status, EntryStatus::RootFinal | EntryStatus::Orphaned) && !entry.is_witnessed;
+        let is_current = match entry.is_witnessed {
+            true => index >= self.record.checkpoint.size,
+            false => proof.root_record.record == self.record && index >= self.root_final_size,
+        };
+        if !is_ruled && !is_current {
+            // One of the two validators has not received the newest head or witnessed anchor yet.
             return Err(SourceFault::Unavailable);
         }
         if self.proven_indexes.get(&index).is_none_or(|was_ruled| is_ruled && !was_ruled) {

@@ -4,6 +4,7 @@ use crate::{
     Clocks, ControlStore, CopyKind, Effects, EpochLog, Job, LogEffect, NodeConfig,
     epoch::log_source_fault,
     job::{Origin, Stage, StageResult, StageSlot, Work},
+    root::RootOutput,
 };
 use orbital_protocol::{LogId, RootSnapshot};
 use orbital_transfer::{ControlEffects, ControlFollower, LogRequest, SourceId, SourceReply};
@@ -32,9 +33,13 @@ impl ControlCopy {
         self.stage.push_input(Origin::Local, input);
     }
 
-    pub fn poll_job<Log: EpochLog>(&mut self, clocks: Clocks, head: &Arc<RootSnapshot>) -> Option<Job<Log>> {
+    pub fn poll_job<Log: EpochLog>(&mut self, clocks: Clocks, root: &RootOutput) -> Option<Job<Log>> {
         let is_due = self.stage.is_job_due() || self.get_deadline().is_some_and(|time| time <= clocks.monotonic_time);
-        is_due.then(|| Job(Work::Control(self.log, self.stage.start_job(clocks, head.clone()))))
+        if !is_due {
+            return None;
+        }
+        let root_final_size = root.witnessed_anchors.get_root_final_size(&root.snapshot, self.log);
+        Some(Job(Work::Control(self.log, self.stage.start_job(clocks, (root.snapshot.clone(), root_final_size)))))
     }
 
     pub fn finish_job<Log: EpochLog, Ticket>(
@@ -86,6 +91,7 @@ impl ControlStage {
         &mut self,
         now: Duration,
         head: Arc<RootSnapshot>,
+        root_final_size: u64,
         inputs: Vec<ControlInput>,
     ) -> io::Result<Vec<(SourceId, LogRequest)>> {
         if matches!(self.state, StoreState::Damaged { reload_at } if reload_at <= now && self.unanswered_count == 0) {
@@ -101,6 +107,7 @@ impl ControlStage {
         }
         let StoreState::Following(follower) = &mut self.state else { return Ok(Vec::new()) };
         follower.handle_head(head.clone());
+        follower.handle_root_final_size(root_final_size);
         for input in inputs {
             match input {
                 ControlInput::Reply(source, reply) => follower.handle_reply(now, source, reply),
@@ -116,14 +123,20 @@ impl ControlStage {
 }
 
 impl Stage for ControlStage {
-    type Context = Arc<RootSnapshot>;
+    /// The head, and the number of the log's root-final entries.
+    type Context = (Arc<RootSnapshot>, u64);
     type Input = ControlInput;
     type Output = ControlOutput;
 
-    fn process_inputs(&mut self, clocks: Clocks, head: Self::Context, inputs: Vec<ControlInput>) -> ControlOutput {
+    fn process_inputs(
+        &mut self,
+        clocks: Clocks,
+        (head, root_final_size): Self::Context,
+        inputs: Vec<ControlInput>,
+    ) -> ControlOutput {
         let now = clocks.monotonic_time;
         self.unanswered_count -= inputs.iter().filter(|input| matches!(input, ControlInput::Reply(..))).count();
-        let requests = self.follow_log(now, head, inputs).unwrap_or_else(|error| {
+        let requests = self.follow_log(now, head, root_final_size, inputs).unwrap_or_else(|error| {
             tracing::error!(log = %self.log, "cannot mirror control entries: {error}");
             self.state = StoreState::Damaged { reload_at: now + RELOAD_DELAY };
             Vec::new()

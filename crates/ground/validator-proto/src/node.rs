@@ -76,6 +76,9 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     pub fn handle_log_opened(&mut self, opened: OpenedLog<Log>) {
         let epoch = Epoch::new(self.config.clone(), self.clocks, &self.root.snapshot, opened);
         self.root_stage.push_input(Origin::Local, RootInput::Snapshot(epoch.view.get_head().clone()));
+        if let Some(anchor) = &epoch.view.prover.get_knowledge().witnessed_anchor {
+            self.root_stage.push_input(Origin::Local, RootInput::WitnessedAnchors(vec![anchor.clone()]));
+        }
         let previous = self.epochs.insert(epoch.view.log, epoch);
         assert!(previous.is_none(), "a log was opened twice");
         self.has_root_changed = true;
@@ -194,7 +197,15 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
                 (None, FinalityInput::Revocation(signed))
             }
             FromGateway::ValidatorAddresses(_) => return,
-            FromGateway::Witnessed(_) | FromGateway::Claims(_) => return,
+            FromGateway::Witnessed(anchors) => {
+                return self.root_stage.push_input(origin, RootInput::WitnessedAnchors(anchors));
+            }
+            FromGateway::Claims(request) => {
+                if let Some(copy) = self.epochs.get_mut(&request.claims.log) {
+                    copy.finality.push_input(origin, FinalityInput::Claims(gateway, request));
+                }
+                return;
+            }
             FromGateway::RepeatCommands => {
                 return epochs.for_each(|epoch| epoch.finality.push_input(origin, FinalityInput::GatewayUp(gateway)));
             }
@@ -212,6 +223,11 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     pub fn is_head_relevant(&self, gateway: NodeId, position: (u32, u64)) -> bool {
         let own_position = self.root.snapshot.head.header.get_position();
         position > own_position || (position < own_position) != self.lagging_gateways.contains(&gateway)
+    }
+
+    /// Returns whether `anchor` would have any effect.
+    pub fn is_anchor_relevant(&self, anchor: &RootAnchor) -> bool {
+        self.root.witnessed_anchors.is_new_anchor(&self.root.snapshot, anchor)
     }
 
     pub fn has_gateway_backlog(&self, gateway: NodeId) -> bool {
@@ -268,8 +284,9 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             }
             FinishedWork::Root(result) => {
                 let root = self.root_stage.finish_job(result);
-                self.has_root_changed |=
-                    !Arc::ptr_eq(&root.snapshot, &self.root.snapshot) || root.revocations != self.root.revocations;
+                self.has_root_changed |= !Arc::ptr_eq(&root.snapshot, &self.root.snapshot)
+                    || !Arc::ptr_eq(&root.witnessed_anchors, &self.root.witnessed_anchors)
+                    || root.revocations != self.root.revocations;
                 self.root = root;
             }
             FinishedWork::Finality(log, result) => {
@@ -323,8 +340,13 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             PeerMessage::Ledger(message) => consensus.ledger.handle_message(peer, message),
             PeerMessage::Finality(message) => epoch.queue_finality_input(origin, FinalityInput::Peer(peer, message))?,
             PeerMessage::Heartbeat(heartbeat) => consensus.handle_heartbeat(peer, heartbeat, &mut self.effects),
-            PeerMessage::Head(_) if self.root_stage.count_inputs(origin) > 0 => return Err(InputRejection::PeerBusy),
+            PeerMessage::Head(_) | PeerMessage::WitnessedAnchor(_) if self.root_stage.count_inputs(origin) > 0 => {
+                return Err(InputRejection::PeerBusy);
+            }
             PeerMessage::Head(update) => self.root_stage.push_input(origin, RootInput::Update(update)),
+            PeerMessage::WitnessedAnchor(anchor) => {
+                self.root_stage.push_input(origin, RootInput::WitnessedAnchors(vec![*anchor]))
+            }
             PeerMessage::Superseded => consensus.handle_superseded(peer, &mut self.effects),
         }
         Ok(())
@@ -384,10 +406,10 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
                 epoch.finality.request_job();
             }
             epoch.advance_survey(self.gateway_survey.phase);
-            epoch.poll_effects(self.clocks, &self.root.snapshot, &mut self.effects);
+            epoch.poll_effects(self.clocks, &self.root, &mut self.effects);
         }
         for copy in self.control_copies.values_mut() {
-            self.effects.jobs.extend(copy.poll_job(self.clocks, &self.root.snapshot));
+            self.effects.jobs.extend(copy.poll_job(self.clocks, &self.root));
         }
         let is_current = |view: &NodeView<_>| {
             self.epochs.values().zip(view.copies.values()).all(|(epoch, published)| Arc::ptr_eq(&epoch.view, published))
@@ -396,6 +418,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             self.view = Some(Arc::new(NodeView {
                 config: self.config.clone(),
                 snapshot: self.root.snapshot.clone(),
+                witnessed_anchors: self.root.witnessed_anchors.clone(),
                 client_registry: self.root.client_registry.clone(),
                 revocations: self.root.revocations.clone(),
                 copies: self.epochs.iter().map(|(log, epoch)| (*log, epoch.view.clone())).collect(),

@@ -1,19 +1,21 @@
-//! Verifies root heads and pending revocations, from any source, for all logs of a validator.
+//! Verifies root heads, witnessed anchors and pending revocations, from any source, for all logs of a validator.
 
 use crate::{Clocks, job::Stage};
 use orbital_finality::{FinalityError, PendingOperations};
-use orbital_protocol::{Hashed, Registry, RootSnapshot, RootUpdate, RootVerifier, SignedGovernance};
+use orbital_protocol::*;
 use std::sync::Arc;
 
 pub(crate) enum RootInput {
     Update(Box<RootUpdate>),
     Snapshot(Arc<RootSnapshot>),
+    WitnessedAnchors(Vec<RootAnchor>),
     Revocation(SignedGovernance),
 }
 
 /// The fields of [`crate::NodeView`] with the same names.
 pub(crate) struct RootOutput {
     pub snapshot: Arc<RootSnapshot>,
+    pub witnessed_anchors: Arc<WitnessedAnchors>,
     pub client_registry: Hashed<Registry>,
     pub revocations: Arc<[SignedGovernance]>,
 }
@@ -21,6 +23,7 @@ pub(crate) struct RootOutput {
 pub(crate) struct RootStage {
     verifier: RootVerifier,
     snapshot: Arc<RootSnapshot>,
+    witnessed_anchors: Arc<WitnessedAnchors>,
     /// A revocation outlives the epoch in which it was learned.
     revocations: PendingOperations,
 }
@@ -31,12 +34,14 @@ impl RootStage {
             revocations: PendingOperations::new(verifier.get_context().clone(), snapshot.clone()),
             verifier,
             snapshot,
+            witnessed_anchors: Arc::default(),
         }
     }
 
     pub fn get_output(&self) -> RootOutput {
         RootOutput {
             snapshot: self.snapshot.clone(),
+            witnessed_anchors: self.witnessed_anchors.clone(),
             client_registry: self.revocations.get_client_registry().clone(),
             revocations: self.revocations.list_revocations().cloned().collect(),
         }
@@ -46,6 +51,9 @@ impl RootStage {
         let snapshot = match input {
             RootInput::Update(update) => Arc::new(update.into_snapshot(&self.snapshot)),
             RootInput::Snapshot(snapshot) => snapshot,
+            RootInput::WitnessedAnchors(anchors) => {
+                return anchors.into_iter().try_for_each(|anchor| self.add_witnessed_anchor(anchor));
+            }
             RootInput::Revocation(signed) => {
                 let is_new = self.revocations.insert_operation(&signed)?;
                 if is_new {
@@ -58,7 +66,16 @@ impl RootStage {
         if snapshot.is_newer_than(&self.snapshot) {
             self.verifier.verify_snapshot(&snapshot)?;
             self.revocations.set_head(snapshot.clone());
+            Arc::make_mut(&mut self.witnessed_anchors).prune_anchors(&snapshot);
             self.snapshot = snapshot;
+        }
+        Ok(())
+    }
+
+    fn add_witnessed_anchor(&mut self, anchor: RootAnchor) -> Result<(), FinalityError> {
+        // The node compares pointers, so a known anchor must not cause a copy.
+        if self.witnessed_anchors.is_new_anchor(&self.snapshot, &anchor) {
+            Arc::make_mut(&mut self.witnessed_anchors).insert_anchor(&self.verifier, &self.snapshot, anchor)?;
         }
         Ok(())
     }
@@ -72,7 +89,7 @@ impl Stage for RootStage {
     fn process_inputs(&mut self, _: Clocks, (): (), inputs: Vec<RootInput>) -> RootOutput {
         for input in inputs {
             if let Err(error) = self.handle_input(input) {
-                tracing::debug!(%error, "rejected a root head or a revocation");
+                tracing::debug!(%error, "rejected a root head, a witnessed anchor or a revocation");
             }
         }
         self.get_output()

@@ -60,6 +60,28 @@ pub struct EpochState {
     pub receipts: Vec<Arc<Receipt>>,
 }
 
+impl EpochState {
+    const FORMAT_VERSION: u8 = 2;
+    /// It has no witnessed anchors.
+    const FIRST_FORMAT_VERSION: u8 = 1;
+
+    pub fn encode_state(&self) -> Vec<u8> {
+        codec::encode_versioned(Self::FORMAT_VERSION, self)
+    }
+
+    pub fn decode_state(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
+        if bytes.first() != Some(&Self::FIRST_FORMAT_VERSION) {
+            return codec::decode_versioned(Self::FORMAT_VERSION, bytes);
+        }
+        let (snapshot, matching_record, evidence, receipts) =
+            codec::decode_versioned(Self::FIRST_FORMAT_VERSION, bytes)?;
+        Ok(Self {
+            knowledge: RootKnowledge { matching_record, evidence, ..RootKnowledge::from_snapshot(snapshot) },
+            receipts,
+        })
+    }
+}
+
 /// A stored log whose root heads are verified.
 pub struct OpenedLog<Log: EpochLog> {
     pub(crate) log: LogId,

@@ -81,7 +81,7 @@ impl<Reader: BranchReader> EpochView<Reader> {
         self.matching_prover.as_ref().filter(|_| lacks_anchor).map(|prover| &prover.get_knowledge().snapshot)
     }
 
-    /// Returns the number of entries that this validator can prove as root-final.
+    /// Returns the number of entries that this validator can prove against a final head.
     pub fn get_matching_size(&self) -> u64 {
         self.matching_prover.as_ref().map_or(0, |prover| prover.get_record().record.checkpoint.size)
     }
@@ -109,6 +109,7 @@ pub struct NodeView<Reader> {
     pub config: Arc<NodeConfig>,
     /// The newest verified root head.
     pub snapshot: Arc<RootSnapshot>,
+    pub witnessed_anchors: Arc<WitnessedAnchors>,
     /// The registry that authorizes clients: that of the head, without the principals whose revocation is pending.
     pub client_registry: Hashed<Registry>,
     pub(crate) revocations: Arc<[SignedGovernance]>,

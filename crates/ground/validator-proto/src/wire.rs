@@ -2,7 +2,7 @@
 //! the lower number dials. The dialer sends a [`Hello`]; every later frame, in both directions, is a [`PeerMessage`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{Hash, RootUpdate};
+use orbital_protocol::{Hash, RootAnchor, RootUpdate};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
@@ -20,6 +20,8 @@ pub enum PeerMessage {
     Head(Box<RootUpdate>),
     /// Another process has connected with the recipient's key since the recipient first did.
     Superseded,
+    /// For a peer whose heartbeats show fewer root-final entries.
+    WitnessedAnchor(Box<RootAnchor>),
 }
 
 /// The sender's state at some time after it received the heartbeat that it echoes.
@@ -35,4 +37,6 @@ pub struct Heartbeat {
     /// `BlockHeader::get_position` of the sender's root head.
     pub head_position: (u32, u64),
     pub registry_hash: Hash,
+    /// The number of entries that the sender knows to be root-final.
+    pub root_final_size: u64,
 }

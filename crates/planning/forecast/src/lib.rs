@@ -233,12 +233,12 @@ impl ForecastInput<'_> {
 
     /// Returns when the center can hold a fast certificate for a block of `proposal_time`.
     fn compute_fast_end(&self, topology: &Topology, proposal_time: MissionTime) -> Option<MissionTime> {
-        let quorum_size = self.registry.get_fast_quorum_size().filter(|_| self.progress.is_fast_path_open)?;
+        let quorum_size = self.registry.get_fast_quorum_size().filter(|_| self.progress.has_witness_votes)?;
         let end = topology.compute_quorum_time(self.get_proposer(), self.center, proposal_time, quorum_size, 1)?;
         if end > self.now {
             return Some(end);
         }
-        self.compute_collection_end(topology, &self.progress.fast_voters, quorum_size)
+        self.compute_collection_end(topology, &self.progress.witness_voters, quorum_size)
     }
 
     /// Returns when round trips from now on can have raised the votes of `known_voters` to `quorum_size`.
@@ -326,7 +326,7 @@ mod tests {
 
     #[test]
     fn forecast_one_sweep_while_fast_path_is_open() {
-        let mut progress = VoteProgress { is_fast_path_open: true, ..VoteProgress::default() };
+        let mut progress = VoteProgress { has_witness_votes: true, ..VoteProgress::default() };
         assert_eq!(forecast_command(|_| {}, &progress).root_final.expected, Some(convert_hours(4)));
         // The fast quorum is all four. Without satellite 4, satellites 3, 1 and 2 commit.
         progress.silent_nodes = vec![NodeId(4)];

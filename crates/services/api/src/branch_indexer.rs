@@ -66,7 +66,7 @@ impl BranchIndexer {
         if !client.get_session().may_have_branches(self.log) {
             return IndexState::Current;
         }
-        let anchor = client.get_session().get_head().state.chain.logs[&self.log].get_checkpoint(self.log);
+        let anchor = client.get_session().get_root_log(self.log).unwrap_or_default().get_checkpoint(self.log);
         let known = self.known.lock();
         let unfinished = known.indexes.iter().find(|index| index.get_end_index() < index.branch.tree.size);
         match unfinished {

@@ -56,8 +56,7 @@ pub(crate) enum IndexState {
 
 /// Returns the number of entries that were ground-final or root-final before the call, or `known_size` if that is more.
 pub(crate) async fn fetch_log_size(client: &Client, log: LogId, known_size: u64) -> Result<u64, ClientError> {
-    let head = client.get_session().get_head();
-    let state = head.state.chain.logs.get(&log).ok_or(ClientError::UnknownCenter(log.center))?;
+    let state = client.get_session().get_root_log(log).ok_or(ClientError::UnknownCenter(log.center))?;
     let known_size = known_size.max(state.get_size());
     if !state.status.is_active() || client.get_session().get_evidence(log).is_some() {
         return Ok(known_size);
@@ -134,8 +133,8 @@ impl Indexer {
 
     /// Returns the number of indexed entries, without those that may belong to a branch that lost.
     fn get_valid_size(&self, client: &Client) -> u64 {
-        match client.get_session().get_head().state.chain.logs.get(&self.log) {
-            Some(state) if !self.may_hold_lost_branch(client, state) => self.index.get_size(),
+        match client.get_session().get_root_log(self.log) {
+            Some(state) if !self.may_hold_lost_branch(client, &state) => self.index.get_size(),
             _ => self.index.get_final_size(),
         }
     }
@@ -161,9 +160,8 @@ impl Indexer {
 
     /// Returns how long to wait before the next batch.
     async fn index_next_batch(&self, client: &Client) -> Result<Duration, IndexerError> {
-        let head = client.get_session().get_head();
-        let state = head.state.chain.logs.get(&self.log).ok_or(ClientError::UnknownCenter(self.log.center))?;
-        if !state.status.is_active() && self.may_hold_lost_branch(client, state) {
+        let state = client.get_session().get_root_log(self.log).ok_or(ClientError::UnknownCenter(self.log.center))?;
+        if !state.status.is_active() && self.may_hold_lost_branch(client, &state) {
             self.index.truncate_entries(self.index.get_final_size())?;
             let path = self.fork_marker_path.clone();
             fs::write(&path, []).map_err(|cause| SearchError::Io { path, cause })?;

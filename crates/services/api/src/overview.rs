@@ -25,8 +25,7 @@ pub(crate) struct Overview {
     pub head: BlockId,
     pub satellites: Vec<SatelliteOverview>,
     pub quorum_size: usize,
-    /// `None` in a fleet without the fast path.
-    pub fast_quorum_size: Option<usize>,
+    pub has_witness_votes: bool,
     /// The wall time since validators last confirmed `head`.
     pub head_age_ms: Option<u64>,
     /// The wall time since the collection of `report` began.
@@ -73,7 +72,7 @@ impl Overview {
             head: head.head.header.compute_id(),
             satellites: committee.members.iter().map(describe_satellite).collect(),
             quorum_size: committee.get_quorum_size(),
-            fast_quorum_size: head.state.registry.get_fast_quorum_size(),
+            has_witness_votes: head.state.registry.committee.has_witness_votes(),
             head_age_ms: state.heads.get_head_age().map(|age| age.as_millis() as u64),
             age_ms: report.start_time.elapsed().as_millis() as u64,
             blocks_in_flight: gateways
@@ -202,7 +201,8 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
     let validators: Vec<_> = statuses.ok()?.into_iter().filter_map(|(_, status)| status.ok()).collect();
     let head = client.get_session().get_head();
     let log = head.state.registry.get_current_log(center)?;
-    let (validator_set, log_state) = (head.state.registry.get_validators(log)?, head.state.chain.logs.get(&log)?);
+    let (validator_set, log_state) =
+        (head.state.registry.get_validators(log)?, client.get_session().get_root_log(log)?);
     let indexers: Vec<_> =
         (0..=log.epoch).filter_map(|epoch| state.get_indexer(LogId { center, epoch }).ok()).collect();
 
@@ -239,7 +239,7 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
         size,
         root_final_size,
         indexed_size: indexers.last().map_or(0, |indexer| indexer.index.get_size()),
-        unavailable_count: join_all(indexers.iter().map(|indexer| count_unavailable(client, &head, indexer)))
+        unavailable_count: join_all(indexers.iter().map(|indexer| count_unavailable(client, indexer)))
             .await
             .into_iter()
             .sum(),
@@ -253,8 +253,8 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
     })
 }
 
-async fn count_unavailable(client: &Client, head: &RootSnapshot, indexer: &Indexer) -> Option<u64> {
-    let final_size = head.state.chain.logs.get(&indexer.log).map_or(0, LogState::get_size);
+async fn count_unavailable(client: &Client, indexer: &Indexer) -> Option<u64> {
+    let final_size = client.get_session().get_root_final_size(indexer.log);
     let missing_count = final_size.saturating_sub(indexer.index.get_final_size());
     if missing_count == 0 {
         return Some(0);
@@ -269,11 +269,11 @@ async fn count_unavailable(client: &Client, head: &RootSnapshot, indexer: &Index
 }
 
 async fn collect_fork(client: &Client, head: &RootSnapshot, log: LogId) -> Option<ForkOverview> {
-    let (log_state, validators) = (head.state.chain.logs.get(&log)?, head.state.registry.get_validators(log)?);
+    let (log_state, validators) = (client.get_session().get_root_log(log)?, head.state.registry.get_validators(log)?);
     let context = client.get_session().get_context();
     let evidence = client.get_session().get_evidence(log);
     let (is_ruled, culprits) = match &log_state.status {
-        EpochStatus::Forked { culprits } => (true, culprits.clone()),
+        EpochStatus::Forked { culprits } => (log_state.is_tail_orphaned(), culprits.clone()),
         _ => (false, evidence.as_ref()?.verify(context, validators).ok()?),
     };
     let root_final_size = log_state.get_size();

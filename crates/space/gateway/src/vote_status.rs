@@ -25,6 +25,7 @@ fn list_voters(replica: &Replica, phase: Phase, height: u64) -> impl Iterator<It
 pub fn list_blocks_in_flight(replica: &Replica) -> Vec<BlockVotes> {
     let status = replica.get_status();
     let quorum_size = replica.get_final_state().registry.committee.get_quorum_size() as u32;
+    let witnessed_height = replica.get_witnessed_block().map_or(0, |block| block.head.header.height);
     let count_votes = |phase, height| list_voters(replica, phase, height).count() as u32;
     let summarize_block = |height| BlockVotes {
         height,
@@ -34,7 +35,11 @@ pub fn list_blocks_in_flight(replica: &Replica) -> Vec<BlockVotes> {
             0
         }),
         commit_count: count_votes(Phase::Commit, height),
-        fast_count: count_votes(Phase::Witness, height),
+        witness_count: count_votes(Phase::Witness, height).max(if height <= witnessed_height {
+            quorum_size
+        } else {
+            0
+        }),
     };
     (status.final_height + 1..=status.tip_height).map(summarize_block).collect()
 }
@@ -52,7 +57,8 @@ pub fn list_last_vote_heights(replica: &Replica) -> Vec<(NodeId, u64)> {
 pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u64) -> VoteProgress {
     let (replica, status) = (relay.get_replica(), relay.get_replica().get_status());
     let holds_entry = |state: &RootState| state.chain.logs.get(&log).is_some_and(|log| index < log.get_size());
-    let is_final = holds_entry(replica.get_final_state());
+    let is_final = holds_entry(replica.get_final_state())
+        || replica.get_witnessed_block().is_some_and(|block| index < block.get_anchored_size(log));
     let block = replica.list_tip_chain().find(|(block, _)| !is_final && holds_entry(block.state));
     let height = block.map(|(block, _)| block.id.height);
     let collect_voters = |phase| height.into_iter().flat_map(|height| list_voters(replica, phase, height)).collect();
@@ -72,8 +78,8 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
         is_final,
         prepare_voters: collect_voters(Phase::Prepare),
         commit_voters: collect_voters(Phase::Commit),
-        fast_voters: collect_voters(Phase::Witness),
-        is_fast_path_open: replica.is_view_witnessable(),
+        witness_voters: collect_voters(Phase::Witness),
+        has_witness_votes: replica.is_view_witnessable(),
         silent_nodes: list_non_voting_satellites(replica, now)
             .into_iter()
             .chain(registry.list_active_centers().filter(is_cut_off))

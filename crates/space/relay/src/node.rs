@@ -95,6 +95,8 @@ pub trait RadioNode {
 pub enum NodeEvent {
     /// The node has a newer final head. It may skip heights.
     Head { time: MissionTime, committee_epoch: u32, height: u64, view: View, hash: Hash },
+    /// The node holds a witness certificate for a block above its final head.
+    Witnessed { time: MissionTime, committee_epoch: u32, height: u64, hash: Hash },
     /// The node has entered a root view.
     View { time: MissionTime, view: View },
     /// A decision of this satellite's gate.

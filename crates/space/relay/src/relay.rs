@@ -32,6 +32,8 @@ pub struct Relay {
     verifier: RootVerifier,
     radio: Radio,
     protocols: Protocols,
+    /// That of the last [`NodeEvent::Witnessed`].
+    witnessed_block: Option<Arc<WitnessedBlock>>,
     /// The final head that the courier and the radio know, and its state.
     snapshot: Arc<RootSnapshot>,
     root: Arc<RootState>,
@@ -67,6 +69,7 @@ impl Relay {
             records.take_record(RecordName::PlanChanges).unwrap_or_default(),
         );
         Self {
+            witnessed_block: None,
             radio: Radio::from_head(&setup, replica.get_snapshot()),
             snapshot: replica.get_snapshot().clone(),
             protocols: Protocols {
@@ -323,6 +326,13 @@ impl Relay {
 
     fn follow_head(&mut self, now: MissionTime) {
         let replica = &self.protocols.replica;
+        if let Some(block) = replica.get_witnessed_block()
+            && self.witnessed_block.as_ref().is_none_or(|known| !Arc::ptr_eq(known, block))
+        {
+            self.witnessed_block = Some(block.clone());
+            let BlockId { committee_epoch, height, hash, .. } = block.head.header.compute_id();
+            self.events.push(NodeEvent::Witnessed { time: now, committee_epoch, height, hash });
+        }
         if Arc::ptr_eq(&self.snapshot, replica.get_snapshot()) {
             return;
         }

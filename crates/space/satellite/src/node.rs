@@ -85,6 +85,7 @@ pub struct SatelliteNode {
 struct InputRevision {
     courier_revision: u64,
     head_position: (u32, u64),
+    witnessed_state_hash: Option<Hash>,
     is_suspended: bool,
     has_returned_outcomes: bool,
 }
@@ -154,6 +155,7 @@ impl SatelliteNode {
         let revision = InputRevision {
             courier_revision: courier.get_revision(),
             head_position: replica.get_snapshot().head.header.get_position(),
+            witnessed_state_hash: replica.get_witnessed_block().map(|block| block.head.header.state.state_hash),
             is_suspended: !matches!(replica.get_standing(), Standing::Starting | Standing::Voting),
             has_returned_outcomes: courier.has_returned_outcomes(),
         };
@@ -165,7 +167,15 @@ impl SatelliteNode {
         let (courier, root) = (self.relay.get_courier(), self.relay.get_root_state());
         let InputRevision { head_position, is_suspended, has_returned_outcomes, .. } = revision;
         let read_image = &|image| courier.read_blob(image);
-        self.gate.poll_request(&GateInputs { root, head_position, is_suspended, has_returned_outcomes, read_image })
+        let witnessed_state = self.relay.get_replica().get_witnessed_block().map(|block| &block.state);
+        self.gate.poll_request(&GateInputs {
+            root,
+            head_position,
+            witnessed_state,
+            is_suspended,
+            has_returned_outcomes,
+            read_image,
+        })
     }
 
     /// A command stays in the courier while the outcome chain has no capacity for it.

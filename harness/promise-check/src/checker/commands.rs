@@ -242,11 +242,12 @@ impl Checker<'_> {
         }
     }
 
-    /// Returns the first mission time at which any node held a head above the last one known not to anchor `location`.
+    /// Returns the first mission time at which any node held a head or a witnessed header above the last head that is
+    /// known not to anchor `location`.
     fn find_earliest_finality_ms(&self, Location { log, index }: Location) -> Option<u64> {
         let heads = self.heads.values().filter(|head| head.get_anchor_size(log) <= index);
         let position = heads.map(|head| head.position).max().unwrap_or_default();
-        let node_heads = self.run.nodes.values().flat_map(|log| &log.heads);
+        let node_heads = self.run.nodes.values().flat_map(|log| log.heads.iter().chain(&log.witnessed_headers));
         node_heads.filter(|head| (head.committee_epoch, head.height) > position).map(|head| head.time.0).min()
     }
 

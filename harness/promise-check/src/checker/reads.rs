@@ -3,7 +3,7 @@
 use super::{Checker, Rule, find_known_head};
 use crate::record::{Answer, Event, Read, Record};
 use crate::tree::{compute_path_root, hash_leaf_bytes};
-use orbital_protocol::{EntryProof, EntryStatus, Phase, RootVerifier, StandardScheme, ValidatorId};
+use orbital_protocol::{EntryProof, EntryStatus, RootVerifier, StandardScheme, ValidatorId};
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -46,31 +46,25 @@ impl Checker<'_> {
             let describe_read =
                 || format!("{name}: {location:?} read as {status} at {} us; is_http = {}", timed.time_us, read.is_http);
             self.add_count(format!("reads, {status}"), 1);
-            self.add_count(
-                "reads under a fast certificate",
-                proof
-                    .root_record
-                    .head
-                    .certificate
-                    .as_ref()
-                    .is_some_and(|certificate| certificate.phase == Phase::Fast)
-                    .into(),
-            );
+            self.add_count("reads under a witnessed header", proof.root_record.is_witnessed().into());
             self.require(Rule::AcknowledgedIsReadable, true, describe_read);
             self.require(Rule::ProofVerifies, is_proof_valid(read, proof, &verifier), describe_read);
 
             let is_stored = self.get_leaf_hashes(location, 1) == Some(&[read.leaf_hash]);
             let is_winner = is_stored && self.is_anchored(location);
+            let is_undecided = self.final_head.undecided_logs.contains(&location.log) && !self.is_anchored(location);
+            let is_witnessed = proof.root_record.is_witnessed();
             let (is_true, is_ruling) = match status {
-                EntryStatus::RootFinal => (is_winner, true),
-                EntryStatus::Orphaned => (may_have_orphans && !is_winner, true),
+                EntryStatus::RootFinal => (is_winner || (is_undecided && is_witnessed), true),
+                EntryStatus::Orphaned => (may_have_orphans && !is_winner && (is_witnessed || !is_undecided), true),
                 EntryStatus::Contested => (has_forked, false),
                 _ => (has_forked || is_stored || (may_have_orphans && !self.is_anchored(location)), false),
             };
             self.require(Rule::StatusMatchesRoot, is_true, describe_read);
             let was_ruled =
                 !read.is_http && find_known_head(&heads, read.start_us).is_some_and(|head| head.has_ruled(location));
-            self.require(Rule::StatusIsCurrent, is_ruling || !(was_ruled || read.is_last), describe_read);
+            let must_settle = read.is_last && !is_undecided;
+            self.require(Rule::StatusIsCurrent, is_ruling || !(was_ruled || must_settle), describe_read);
 
             let history = histories.entry((location, read.leaf_hash, read.is_http)).or_default();
             let is_regression = history.iter().any(|&(end_us, earlier)| {

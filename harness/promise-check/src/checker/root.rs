@@ -44,6 +44,10 @@ impl Checker<'_> {
                     Event::Head(head) => (head.position, head.hash, head.parent_hash),
                     Event::Read(read) => {
                         let Answer::Proof(proof) = &read.answer else { continue };
+                        // A witnessed block may be abandoned.
+                        if proof.root_record.is_witnessed() {
+                            continue;
+                        }
                         let header = &proof.root_record.head.header;
                         (header.get_position(), header.compute_id().hash, header.parent_hash)
                     }
@@ -62,11 +66,12 @@ impl Checker<'_> {
     }
 
     fn check_successor(&self, earlier: &Head, later: &Head) {
-        for (anchor, status) in &earlier.anchors {
-            let is_kept = later.get_anchor(anchor.log).is_some_and(|(next, next_status)| match status.is_active() {
-                true => next.size >= anchor.size,
-                false => next == anchor && !next_status.is_active(),
-            });
+        for (anchor, _) in &earlier.anchors {
+            let is_kept =
+                later.get_anchor(anchor.log).is_some_and(|(next, _)| match !earlier.is_tail_orphaned(anchor.log) {
+                    true => next.size >= anchor.size,
+                    false => next == anchor && later.is_tail_orphaned(anchor.log),
+                });
             self.require(Rule::HeadsAdvance, is_kept, || format!("{anchor:?} is reverted at {:?}", later.position));
         }
     }

@@ -130,6 +130,7 @@ pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Out
     join_all(interfaces.iter().map(|interface| reads::read_all_samples(&recorder, interface))).await;
     reads::record_histories(&recorder, &reader).await;
     tasks.shutdown().await;
+    let _ = timeout(Duration::from_secs(options.settle_timeout_s), recorder.wait_for_final_head()).await;
     recorder.write_head();
     for ((center, validator), (_, reason)) in recorder.session.get_statistics().invalid_answers {
         recorder.write_event(Event::InvalidAnswers { center, validator: validator.0, reason });
@@ -198,12 +199,24 @@ impl Recorder {
             hash: header.compute_id().hash,
             parent_hash: header.parent_hash,
             anchors: logs.iter().map(|(log, state)| (state.get_checkpoint(*log), state.status.clone())).collect(),
+            undecided_logs: logs.iter().filter(|(_, state)| state.is_tail_undecided()).map(|(log, _)| *log).collect(),
             validator_hashes: logs.keys().filter(|log| log.epoch > 0).filter_map(find_hash).collect(),
         }
     }
 
     fn write_head(&self) {
         self.write_event(Event::Head(self.get_head()));
+    }
+
+    /// Waits until the session's head holds every entry that witnessed headers have proven so far.
+    async fn wait_for_final_head(&self) {
+        let logs = self.get_head().anchors.into_iter().map(|(anchor, _)| anchor.log);
+        let sizes: Vec<_> = logs.map(|log| (log, self.session.get_root_final_size(log))).collect();
+        for (log, size) in sizes {
+            while self.get_head().get_anchor_size(log) < size && !self.get_head().undecided_logs.contains(&log) {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
     }
 
     /// Waits until every submission has a result and a ruling, and the subscription has passed all of them.

@@ -201,13 +201,12 @@ impl Observer {
             });
             let quorum_size = self.root.quorum_sizes.iter().copied().fold(scenario.fleet.get_root_quorum(), usize::min);
             let start = MissionTime(command.submit_time.0.saturating_sub(FLOOR_TOLERANCE_MS));
-            let has_fast_path = self.root.fast_path_start.is_some_and(|time| time <= accepted_time);
-            let fast_size = self.root.fast_quorum_sizes.first().copied().filter(|_| has_fast_path);
+            let phase_count = if self.root.one_sweep_start.is_some_and(|time| time <= accepted_time) { 1 } else { 2 };
             let floor =
-                topology.compute_finality_time(command.center, command.satellite, start, quorum_size, fast_size);
+                topology.compute_quorum_time(command.center, command.satellite, start, quorum_size, phase_count);
             if floor.is_none_or(|floor| floor > accepted_time.add_ms(FLOOR_TOLERANCE_MS)) {
                 let description = format!(
-                    "command {index} was accepted before {quorum_size} satellites could have voted twice, or a fast quorum once"
+                    "command {index} was accepted before {quorum_size} satellites could have voted; phase_count is {phase_count}"
                 );
                 self.record_violation(accepted_time, Promise::P5, description);
             }

@@ -99,8 +99,7 @@ impl Observer {
                 return None;
             }
         };
-        self.check_header(now, &proof.root_record.head.header);
-        self.check_record(now, &proof.root_record.record);
+        self.check_record_proof(now, &proof.root_record);
         if verified.leaf.compute_hash() != key.leaf_hash {
             self.observe_missing_entry(now, key);
             return None;

@@ -4,7 +4,8 @@ use super::Observer;
 use crate::{ForkReport, Promise};
 use orbital_merkle::{hash_children, hash_leaf};
 use orbital_protocol::{
-    BlockHeader, EpochRecord, EpochStatus, Hash, LogId, MissionTime, NodeId, Phase, RootSnapshot, ValidatorId, View,
+    BlockHeader, Checkpoint, EpochRecord, EpochStatus, FinalityMode, Hash, LogId, MissionTime, NodeId, RecordProof,
+    RootAnchor, RootSnapshot, ValidatorId, View,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -25,11 +26,13 @@ pub(super) struct RootRecords {
     pub height: u64,
     /// The quorum sizes of the committees in final heads.
     pub quorum_sizes: BTreeSet<usize>,
-    pub fast_quorum_sizes: BTreeSet<usize>,
-    /// When the first head with a fast quorum was seen, or zero if genesis has one.
-    pub fast_path_start: Option<MissionTime>,
-    /// How many distinct heads were first seen with a fast certificate.
-    pub fast_head_count: usize,
+    /// When the first head was seen whose committee can finalize in one sweep, or zero if that of genesis can.
+    pub one_sweep_start: Option<MissionTime>,
+    pub witnessed_headers: HashSet<Hash>,
+    /// By size, the root of each checkpoint that a final head or a witnessed header has made root-final.
+    final_roots: BTreeMap<LogId, BTreeMap<u64, Hash>>,
+    /// The size beyond which a final head has orphaned each log.
+    closed_sizes: BTreeMap<LogId, u64>,
 }
 
 /// The known hashes of one Merkle tree. Nodes skip blocks, so two heads are compared through the subtrees that their
@@ -77,12 +80,9 @@ impl Observer {
         self.check_header(now, header);
         let committee = &snapshot.state.registry.committee;
         self.root.quorum_sizes.insert(committee.get_quorum_size());
-        self.root.fast_quorum_sizes.extend(committee.get_certificate_size(Phase::Fast));
-        if !self.root.fast_quorum_sizes.is_empty() {
-            self.root.fast_path_start.get_or_insert(if committee.epoch == 0 { MissionTime::ZERO } else { now });
+        if committee.finality != FinalityMode::TwoPhase {
+            self.root.one_sweep_start.get_or_insert(if committee.epoch == 0 { MissionTime::ZERO } else { now });
         }
-        let phase = snapshot.head.certificate.as_ref().map(|certificate| certificate.phase);
-        self.root.fast_head_count += usize::from(phase == Some(Phase::Fast));
         self.check_ancestry(now, snapshot);
         for &log in snapshot.state.chain.logs.keys() {
             self.check_anchor(now, log, snapshot);
@@ -90,6 +90,22 @@ impl Observer {
                 self.check_record(now, &record);
             }
         }
+    }
+
+    /// Checks a witnessed anchor that an honest node holds.
+    pub fn observe_witnessed_anchor(&mut self, now: MissionTime, anchor: &RootAnchor) {
+        let Checkpoint { log, size, .. } = *anchor.get_checkpoint();
+        self.check_record_proof(now, &anchor.proof);
+        if !self.root.logs.entry(log).or_default().insert_subtrees(anchor.state.frontier.list_subtrees()) {
+            let description =
+                format!("the witnessed anchor of {log} with size {size} contradicts another final anchor");
+            self.record_violation(now, Promise::P2, description);
+        }
+    }
+
+    /// Returns the size of the largest checkpoint of `log` that was observed to be root-final.
+    pub fn get_root_final_size(&self, log: LogId) -> u64 {
+        self.root.final_roots.get(&log).and_then(BTreeMap::last_key_value).map_or(0, |(size, _)| *size)
     }
 
     /// Allows the next head of `node` to be older than its last, because it restarts from what it stored.
@@ -140,14 +156,43 @@ impl Observer {
         }
     }
 
-    pub(super) fn check_header(&mut self, now: MissionTime, header: &BlockHeader) {
+    /// A witnessed block may be abandoned, so only its checkpoint must agree with the other final ones.
+    pub(super) fn check_record_proof(&mut self, now: MissionTime, proof: &RecordProof) {
+        if proof.is_witnessed() {
+            self.root.witnessed_headers.insert(proof.head.header.compute_id().hash);
+            self.check_checkpoint(now, proof.record.checkpoint);
+        } else {
+            self.check_header(now, &proof.head.header);
+            self.check_record(now, &proof.record);
+        }
+    }
+
+    fn check_checkpoint(&mut self, now: MissionTime, Checkpoint { log, size, root }: Checkpoint) {
+        let known_root = *self.root.final_roots.entry(log).or_default().entry(size).or_insert(root);
+        let final_size = self.get_root_final_size(log);
+        if known_root != root {
+            self.record_violation(now, Promise::P2, format!("two trees of {log} with size {size} are root-final"));
+        }
+        if let Some(closed_size) = self.root.closed_sizes.get(&log).filter(|closed_size| **closed_size < final_size) {
+            let description = format!("{log} is orphaned from index {closed_size}, but root-final up to {final_size}");
+            self.record_violation(now, Promise::P2, description);
+        }
+    }
+
+    fn check_header(&mut self, now: MissionTime, header: &BlockHeader) {
         self.observe_head_hash(now, header.get_position(), header.compute_id().hash);
     }
 
-    pub(super) fn check_record(&mut self, now: MissionTime, record: &EpochRecord) {
+    fn check_record(&mut self, now: MissionTime, record: &EpochRecord) {
+        if record.is_tail_orphaned() {
+            self.root.closed_sizes.entry(record.checkpoint.log).or_insert(record.checkpoint.size);
+        }
+        self.check_checkpoint(now, record.checkpoint);
         if let EpochStatus::Forked { culprits } = &record.status {
             self.observe_evidence(now, record.checkpoint.log, culprits);
-            self.get_fork(record.checkpoint.log).resolved_s.get_or_insert(now.to_fractional_seconds());
+            if record.is_tail_orphaned() {
+                self.get_fork(record.checkpoint.log).resolved_s.get_or_insert(now.to_fractional_seconds());
+            }
         }
     }
 

@@ -162,8 +162,7 @@ impl Observer {
             pass_bytes: self.pass_bytes.into_iter().collect(),
             forks: self.root.forks.into_values().collect(),
             root_height: self.root.height,
-            fast_quorum_size: self.root.fast_quorum_sizes.first().copied(),
-            fast_head_count: self.root.fast_head_count,
+            witnessed_header_count: self.root.witnessed_headers.len(),
             satellite_storage_max_bytes: self.satellite_storage_max_bytes,
             workload: self.workload,
             ..Report::default()

@@ -176,7 +176,7 @@ impl Ground {
     pub(super) fn count_orphaned_entries(&self, context: &mut Context) {
         for (&log, fork) in &self.forks {
             let state = &self.client_heads[&log.center].state.chain.logs[&log];
-            if state.status.is_active() || fork.receipts.len() < 2 {
+            if !state.is_tail_orphaned() || fork.receipts.len() < 2 {
                 continue;
             }
             let find_log = |receipt: &Receipt| {

@@ -100,18 +100,17 @@ impl Ground {
         if !context.are_centers_linked(gateway, center) {
             return Ok(());
         }
-        let mut position = None;
         if let FromGateway::Head(update) = message {
-            position = Some(update.head.header.get_position());
             self.update_client_head(context, center, update)?;
         }
         let logs = (0..=self.get_current_log(center).epoch).map(|epoch| LogId { center, epoch });
         let recipients = logs.flat_map(|log| self.list_validators(log)).filter(|validator| {
             // Every gateway sends every head. Copying one that the validator would ignore dominated large runs.
-            validator
-                .get_node()
-                .is_some_and(|node| position.is_none_or(|position| node.is_head_relevant(gateway, position)))
-                && self.gateway_connections.contains(&(validator.id, gateway))
+            validator.get_node().is_some_and(|node| match message {
+                FromGateway::Head(update) => node.is_head_relevant(gateway, update.head.header.get_position()),
+                FromGateway::Witnessed(anchors) => anchors.iter().any(|anchor| node.is_anchor_relevant(anchor)),
+                _ => true,
+            }) && self.gateway_connections.contains(&(validator.id, gateway))
         });
         for id in recipients.map(|validator| validator.id).collect::<Vec<_>>() {
             self.deliver_input(context, id, Input::Gateway(gateway, message.clone()))?;

@@ -107,7 +107,7 @@ impl Ground {
     ) {
         // Governance may close a log at its last anchor, which gives up the entries above it.
         let state = &self.client_heads[&log.center].state.chain.logs[&log];
-        let is_final = state.status.is_active() || end_index <= state.get_size();
+        let is_final = !state.is_tail_orphaned() || end_index <= state.get_size();
         let is_denial = matches!(
             answer,
             ServerMessage::Response { result: Ok(Response::Location(None)), .. }

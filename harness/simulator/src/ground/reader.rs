@@ -31,7 +31,10 @@ impl Ground {
         if let Some(evidence) = prover.get_knowledge().evidence.as_ref().filter(|_| !validator.is_faulty) {
             context.observe_evidence(&self.client_heads[&id.log.center].state.registry, evidence);
         }
-        let anchored_size = prover.get_record().record.checkpoint.size;
+        if let Some(anchor) = &prover.get_knowledge().witnessed_anchor {
+            context.observer.observe_witnessed_anchor(context.now, anchor);
+        }
+        let anchored_size = prover.get_root_final_size();
         for key in context.observer.list_unsettled_entries(id.log.center) {
             if key.log == id.log
                 && (key.index < anchored_size || !prover.is_acknowledging())
@@ -47,7 +50,9 @@ impl Ground {
         let Some(Ok(proof)) = prove_entry(&self.validators[&id], key) else { return };
         let newest_position = self.client_heads[&id.log.center].head.header.get_position();
         let is_settled = matches!(proof.verdict.get_status(), EntryStatus::RootFinal | EntryStatus::Orphaned);
-        if is_settled || proof.root_record.head.header.get_position() >= newest_position {
+        let is_current = proof.root_record.head.header.get_position() >= newest_position
+            && key.index >= context.observer.get_root_final_size(key.log);
+        if is_settled || is_current {
             context.observer.observe_read(context.now, key, &proof);
         }
     }

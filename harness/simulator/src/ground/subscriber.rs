@@ -48,6 +48,7 @@ async fn run_subscriber(client: Client, state: Arc<Mutex<SubscriberState>>) {
                 .extend(batch.leaves.iter().map(Leaf::compute_hash)),
             Some(Err(ClientError::SubscriptionRewound(location))) => {
                 tracing::debug!(?location, "a subscription was rewound");
+                state.lock().leaf_hashes.retain(|log, _| *log <= location.log);
                 state.lock().leaf_hashes.entry(location.log).or_default().truncate(location.index as usize)
             }
             _ => client.sleep_for(IDLE_INTERVAL).await,
@@ -68,7 +69,7 @@ impl Ground {
                 subscriber.leaf_hashes.get(log).into_iter().flatten().for_each(|hash| frontier.append_leaf(*hash));
                 let is_correct = match *log == position.log {
                     true => frontier.get_end() == position.index,
-                    false => state.status.is_active() || frontier == state.frontier,
+                    false => !state.is_tail_orphaned() || frontier == state.frontier,
                 };
                 if !is_correct {
                     let description = format!(

@@ -115,6 +115,7 @@ impl Space {
         for event in events {
             tracing::debug!(now = %context.now, node = %id.node, ?event);
             match event {
+                NodeEvent::Witnessed { .. } => {}
                 NodeEvent::Head { .. } => {
                     context.observer.observe_head(context.now, id.node, relay.get_replica().get_snapshot())
                 }

@@ -40,9 +40,9 @@ struct LogProgress {
     next_index: u64,
     /// Those below this index were root-final when they were read.
     final_index: u64,
-    /// The root's record and whether a fork was known, before the other entries were read. Their status holds until
+    /// The log's root state and whether a fork was known, before the other entries were read. Their status holds until
     /// either changes.
-    ruling: Option<(EpochRecord, bool)>,
+    ruling: Option<(LogState, bool)>,
 }
 
 impl Client {
@@ -161,8 +161,7 @@ impl CommandFollower {
     /// Returns the location from which `log` must be read.
     fn rewind_to_stale_entries(&self, log: LogId) -> EntryLocation {
         let session = self.client.get_session();
-        let ruling =
-            session.get_head().state.get_record(log).map(|record| (record, session.get_evidence(log).is_some()));
+        let ruling = session.get_root_log(log).map(|state| (state, session.get_evidence(log).is_some()));
         let mut logs = self.logs.lock();
         let progress = logs.entry(log).or_default();
         if progress.ruling != ruling {

@@ -75,7 +75,7 @@ impl Client {
     }
 
     async fn read_evidence(&self, log: LogId, query: HistoryQuery, start_time: MissionTime) -> LogEvidence {
-        let anchor_size = crate::tree::get_anchor_size(&self.get_session().get_head(), log).unwrap_or(0);
+        let anchor_size = self.get_session().get_root_final_size(log);
         let mut start = EntryLocation { log, index: self.find_start_index(log, anchor_size, start_time).await };
         let mut evidence = Vec::new();
         while start.index < anchor_size {

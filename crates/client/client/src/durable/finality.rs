@@ -2,6 +2,9 @@
 //!
 //! An entry is released only with a proof that the root's anchor holds it. It becomes pending again once no such proof
 //! can be expected. A wrong guess of that kind logs an entry twice, and loses nothing.
+//!
+//! Only the anchor of a final head counts. A witnessed one can end up in an undecided tail, which later validators do not
+//! fetch, so the entries of such a tail are logged again.
 
 use super::outbox::{ReceiptSpan, Stage, StoredBatch};
 use super::route::fetch_sequence_bound;

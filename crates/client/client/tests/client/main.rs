@@ -8,3 +8,4 @@ mod mirror_reports;
 mod mock;
 mod reads;
 mod submissions;
+mod witnessed;

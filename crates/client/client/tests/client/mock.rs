@@ -23,7 +23,9 @@ pub const OPERATOR: PrincipalId = FleetSpec::FIRST_OPERATOR;
 /// The validator at which `OPERATOR` starts.
 pub const HOME: u8 = 2;
 
-pub static FLEET: LazyLock<TestFleet> = LazyLock::new(|| TestFleet::create_standard(&FleetSpec::new(4, 2)));
+pub static FLEET: LazyLock<TestFleet> = LazyLock::new(|| {
+    TestFleet::create_standard(&FleetSpec { finality: FinalityMode::Witness, ..FleetSpec::new(4, 2) })
+});
 
 /// Replaces a validator's handling of a message. The last argument does what an honest validator would.
 pub type Behavior =
@@ -32,6 +34,7 @@ pub type Behavior =
 #[derive(Clone)]
 pub struct MockValidator {
     pub head: Arc<RootSnapshot>,
+    pub witnessed_anchor: Option<RootAnchor>,
     /// Which copy of the center's logs it serves. Validators on different branches have forked.
     pub branch: u8,
     /// The epoch of its key, and of the log that it appends to.
@@ -108,7 +111,14 @@ impl MockFleet {
         for (center, number) in
             [CENTER, OTHER_CENTER].into_iter().flat_map(|center| (1..=7).map(move |number| (center, number)))
         {
-            let validator = MockValidator { head: head.clone(), branch: 0, epoch: 0, behavior: None, fork: None };
+            let validator = MockValidator {
+                head: head.clone(),
+                witnessed_anchor: None,
+                branch: 0,
+                epoch: 0,
+                behavior: None,
+                fork: None,
+            };
             world.lock().validators.insert((center, number), validator);
             let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
             addresses.push(ValidatorAddress {
@@ -297,7 +307,12 @@ impl World {
             ),
             Request::GetEntry { log, index, .. } => {
                 let (evidence, matching_record) = validator.fork.clone().unzip();
-                let knowledge = RootKnowledge { snapshot: validator.head.clone(), matching_record, evidence };
+                let knowledge = RootKnowledge {
+                    matching_record,
+                    evidence,
+                    witnessed_anchor: validator.witnessed_anchor.clone(),
+                    ..RootKnowledge::from_snapshot(validator.head.clone())
+                };
                 let prover = Prover::new(FLEET.context.genesis_hash, *log, knowledge).ok_or(Refusal::NotFound)?;
                 let certificate = certify_tree(validator, *log, get_view(log)).certificate;
                 match prover.prove_entry(get_view(log), Some(&certificate), None, *index) {
@@ -333,6 +348,9 @@ impl World {
                 Response::Locations(list_control_entries(*log, *start_index).collect())
             }
             Request::FindGovernance { log, .. } => Response::Locations(list_control_entries(*log, 0).collect()),
+            Request::GetWitnessedAnchors { .. } => {
+                Response::WitnessedAnchors(Vec::from_iter(validator.witnessed_anchor.clone()))
+            }
             Request::GetRevocations => Response::Revocations(Vec::new()),
             Request::GetSubmissionSignature(location) => Response::SubmissionSignature(
                 *self.signatures.get(&(*location, validator.branch)).ok_or(Refusal::Pending)?,

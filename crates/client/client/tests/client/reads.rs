@@ -229,7 +229,8 @@ async fn repair_saved_state_after_a_bit_flip_without_forgetting_the_head() {
         assert_eq!(std::fs::read(&path).unwrap(), intact);
     }
 
-    let unprotected = codec::encode_versioned(1, &informed.get_session().collect_state());
+    let state = informed.get_session().collect_state();
+    let unprotected = codec::encode_versioned(1, &(state.genesis_hash, state.head, state.certificates, state.evidence));
     assert_eq!(load_height(&unprotected, None), 1);
     assert_eq!(std::fs::read(&path).unwrap(), intact);
     assert_eq!(load_height(&unprotected, Some(5)), 1);

@@ -59,7 +59,8 @@ pub struct HistoryDraft {
 }
 
 impl HistoryDraft {
-    /// Selects the evidence for `query` from control entries of any logs. Entries that the head has not anchored are ignored.
+    /// Selects the evidence for `query` from control entries of any logs. An entry that the head has not anchored is ignored,
+    /// unless a witnessed block can have done so.
     pub fn from_entries(
         basis: HistoryBasis<'_>,
         query: HistoryQuery,
@@ -67,7 +68,9 @@ impl HistoryDraft {
     ) -> Result<Self, HistoryError> {
         let is_anchored = |entry: &&LoggedEntry| {
             let state = basis.head.state.chain.logs.get(&entry.location.log);
-            entry.status == EntryStatus::RootFinal && state.is_some_and(|state| entry.location.index < state.get_size())
+            entry.status == EntryStatus::RootFinal
+                && (state.is_some_and(|state| entry.location.index < state.get_size())
+                    || basis.head.state.may_have_witnessed_anchor(entry.location.log))
         };
         Selection::derive_draft(basis, query, entries.iter().filter(is_anchored).collect())
     }
@@ -183,7 +186,7 @@ impl HistoryProof {
             let record = self.root_records.get(position).filter(|record| {
                 position == used_count
                     && !self.root_records[..position].contains(record)
-                    && record.head.header.get_position() <= head.head.header.get_position()
+                    && is_verifiable_under(record, head)
             });
             record.ok_or(HistoryError::UnexpectedRecord(position))?.verify(verifier)?;
             used_count += 1;
@@ -202,5 +205,13 @@ impl HistoryProof {
             Ok(LoggedEntry { location, status: EntryStatus::RootFinal, leaf: codec::decode(&entry.leaf_bytes)? })
         };
         self.entries.iter().map(verify_entry).collect()
+    }
+}
+
+/// A witnessed header may be higher than `head`, but its committee must be one that `head` proves.
+fn is_verifiable_under(record: &RecordProof, head: &RootSnapshot) -> bool {
+    match record.is_witnessed() {
+        true => record.head.header.committee_epoch <= head.state.registry.committee.epoch,
+        false => record.head.header.get_position() <= head.head.header.get_position(),
     }
 }

@@ -77,7 +77,10 @@ impl Finality {
         }
         if self.is_local_checkpoint(view, &record.record.checkpoint)? {
             self.branch_status = BranchStatus::Matching;
-            self.set_knowledge(RootKnowledge { matching_record: Some(record), ..self.prover.knowledge.clone() })?;
+            let mut knowledge = self.prover.knowledge.clone();
+            knowledge.matching_witnessed_anchor.take_if(|anchor| anchor.get_size() <= record.record.checkpoint.size);
+            knowledge.matching_record = Some(record);
+            self.set_knowledge(knowledge)?;
             self.release_commands(view, now)?;
             return self.prove_gateway_entries(view);
         }

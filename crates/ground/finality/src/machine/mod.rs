@@ -4,6 +4,7 @@ mod anchoring;
 mod branches;
 mod governance;
 mod plan_changes;
+mod witnessed;
 
 pub use anchoring::AnchorLimit;
 
@@ -56,6 +57,8 @@ pub enum FinalityError {
     UnknownLog(LogId),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
     #[error(transparent)]
     Evidence(#[from] EvidenceError),
     #[error(transparent)]
@@ -165,7 +168,7 @@ impl Finality {
     /// Returns the size of the root's anchor, or of a larger verified certificate that the log has not confirmed.
     pub fn get_certified_size(&self) -> u64 {
         let held_size = self.detector.get_largest().map_or(0, |certificate| certificate.get_checkpoint().size);
-        held_size.max(self.prover.log_state.get_size())
+        held_size.max(self.prover.get_root_final_size())
     }
 
     pub fn get_command_history(&self, command: &CommandId) -> io::Result<Option<CommandHistory>> {
@@ -207,11 +210,12 @@ impl Finality {
         }
         if self.branch_status == BranchStatus::Behind {
             self.compare_with_root(view, now)?;
-        } else if control_leaves.first().is_some_and(|(index, _)| *index < prover.log_state.get_size())
+        } else if control_leaves.first().is_some_and(|(index, _)| *index < prover.get_root_final_size())
             || self.commands.has_premature_expiry(now)
         {
             self.release_commands(view, now)?;
         }
+        self.match_witnessed_anchor(view, now)?;
         if !control_leaves.is_empty() {
             let previous_index = self.commands.get_first_awaiting_index();
             self.resume_deferred_commands(view, now);
@@ -283,7 +287,10 @@ impl Finality {
         let registry = snapshot.state.registry.clone();
         let has_new_registry = registry != self.get_snapshot().state.registry;
         let previous_size = self.prover.log_state.get_size();
-        self.set_knowledge(RootKnowledge { snapshot, ..self.prover.knowledge.clone() })?;
+        let anchor_size = snapshot.state.chain.logs.get(&self.log).map_or(0, LogState::get_size);
+        let mut knowledge = RootKnowledge { snapshot, ..self.prover.knowledge.clone() };
+        knowledge.witnessed_anchor.take_if(|anchor| anchor.get_size() <= anchor_size);
+        self.set_knowledge(knowledge)?;
         let has_new_anchor = self.prover.log_state.get_size() > previous_size;
         self.branch_status = BranchStatus::Behind;
         let is_new_boundary = self.anchors.set_final_size(self.prover.log_state.get_size());

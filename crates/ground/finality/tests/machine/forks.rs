@@ -4,7 +4,7 @@ use orbital_protocol::*;
 use serde_json::Value;
 
 /// Validators 1 to 3 sign both branches. Returns the branches and the first index at which they differ.
-fn create_fork() -> (Branch, Branch, u64) {
+pub fn create_fork() -> (Branch, Branch, u64) {
     let fleet = create_fleet();
     let mut branches = [Branch::new(&fleet, &[1, 2, 3, 4, 5]), Branch::new(&fleet, &[1, 2, 3, 6, 7])];
     let mut fork_index = 0;
@@ -17,7 +17,7 @@ fn create_fork() -> (Branch, Branch, u64) {
     (winner, loser, fork_index)
 }
 
-fn find_evidence(branch: &Branch) -> ForkEvidence {
+pub fn find_evidence(branch: &Branch) -> ForkEvidence {
     let select = |message: &ToGateway| {
         if let ToGateway::Evidence(evidence) = message { Some((**evidence).clone()) } else { None }
     };

@@ -9,3 +9,4 @@ mod forks;
 mod governance;
 mod mirror_limit;
 mod spill;
+mod witnessed;

@@ -10,6 +10,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 struct ControlNetwork {
     fleet: TestFleet,
     head: Arc<RootSnapshot>,
+    witnessed_anchor: Option<RootAnchor>,
     log: FillerLog,
     follower: ControlFollower,
     now: Duration,
@@ -23,12 +24,23 @@ struct ControlNetwork {
 
 impl ControlNetwork {
     fn new(alter_response: fn(&mut LogResponse)) -> Self {
-        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
+        let fleet = TestFleet::create_stand_in(&FleetSpec { finality: FinalityMode::Witness, ..FleetSpec::new(4, 2) });
         let head = Arc::new(fleet.genesis.create_snapshot());
         let own_id = SourceId { center: NodeId(1002), number: ValidatorId(1) };
         let follower = ControlFollower::new(fleet.create_verifier(), head.clone(), LOG, 0, own_id);
         let (log, now, statuses, faulty_delay, replies) = Default::default();
-        Self { fleet, head, log, follower, now, statuses, alter_response, faulty_delay, replies }
+        Self {
+            fleet,
+            head,
+            witnessed_anchor: None,
+            log,
+            follower,
+            now,
+            statuses,
+            alter_response,
+            faulty_delay,
+            replies,
+        }
     }
 
     fn append_commands(&mut self, command_count: u64) {
@@ -49,7 +61,10 @@ impl ControlNetwork {
                 LogResponse::ControlIndexes(ControlPage { indexes, end_index })
             }
             LogRequest::Proofs(indexes) => {
-                let knowledge = RootKnowledge::from_snapshot(self.head.clone());
+                let knowledge = RootKnowledge {
+                    witnessed_anchor: self.witnessed_anchor.clone(),
+                    ..RootKnowledge::from_snapshot(self.head.clone())
+                };
                 let prover = Prover::new(self.fleet.context.genesis_hash, LOG, knowledge).unwrap();
                 let checkpoint = Checkpoint::read(&self.log, LOG, self.log.get_size()).unwrap();
                 let receipt = CheckpointCertificate::Receipt(self.fleet.sign_receipt(checkpoint, 1..=5));
@@ -126,6 +141,23 @@ fn store_every_control_entry_and_its_root_proof_despite_two_faulty_sources() {
             (10, 2_100)
         );
     }
+}
+
+#[test]
+fn renew_proof_under_witnessed_header_and_again_under_final_head() {
+    let mut network = ControlNetwork::new(|_| {});
+    network.append_commands(1);
+    network.run_for(Duration::from_secs(10));
+    network.witnessed_anchor = network.fleet.witness_log(&network.head, &network.log, LOG).get_anchor(LOG);
+    network.follower.handle_root_final_size(10);
+    network.run_for(Duration::from_secs(10));
+    assert_eq!((network.statuses.remove(&9), network.follower.get_final_size()), (Some(EntryStatus::RootFinal), 0));
+    network.head = Arc::new(network.fleet.finalize_log(&network.head, &network.log, LOG));
+    network.follower.handle_head(network.head.clone());
+    // A new proof overwrites this value.
+    network.statuses.insert(9, EntryStatus::Contested);
+    network.run_for(Duration::from_secs(10));
+    assert_eq!((network.statuses[&9], network.follower.get_final_size()), (EntryStatus::RootFinal, 10));
 }
 
 #[test]

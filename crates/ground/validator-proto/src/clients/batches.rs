@@ -9,7 +9,7 @@ use orbital_merkle::RangeProof;
 use orbital_protocol::ledger::{
     CertifiedTree, EntryBatch, LeafRange, MAX_BATCH_BYTES, MAX_BATCH_ENTRY_COUNT, Refusal, Response,
 };
-use orbital_protocol::{CheckpointCertificate, RecordProof, codec};
+use orbital_protocol::{AnchorCertificate, CheckpointCertificate, RecordProof, codec};
 use std::{sync::Arc, time::Duration};
 
 impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
@@ -47,20 +47,35 @@ fn read_final_entries(
     start_index: u64,
     max_count: u32,
 ) -> Result<Response, Refusal> {
-    let (reader, anchor_size) = (&epoch.active_branch.reader, epoch.get_root_log().get_size());
+    let (reader, anchor_size) = (&epoch.active_branch.reader, epoch.prover.get_root_final_size());
     if start_index < anchor_size && reader.get_size() < anchor_size {
-        let prover = epoch.matching_prover.as_ref().ok_or(Refusal::Unavailable)?;
-        let older_log = &prover.get_knowledge().snapshot.state.chain.logs[&epoch.log];
-        let anchor = older_log.certificate.clone().filter(|_| start_index < older_log.get_size());
-        let certificate = CheckpointCertificate::Anchor(anchor.ok_or(Refusal::Unavailable)?);
-        let (tree, root_record) = (CertifiedTree { certificate, extension: None }, Some(prover.get_record().clone()));
-        return read_batch(reader, start_index, max_count, tree, root_record);
+        let (anchor, root_record) = find_matching_anchor(epoch, start_index).ok_or(Refusal::Unavailable)?;
+        let tree = CertifiedTree { certificate: CheckpointCertificate::Anchor(anchor.clone()), extension: None };
+        return read_batch(reader, start_index, max_count, tree, Some(root_record.clone()));
     }
     // A validator that has signed an entry's checkpoint must not deny the entry.
     let is_pending = start_index < reader.get_size() && epoch.prover.is_acknowledging();
     let tree = get_tree(epoch)?.filter(|tree| start_index < tree.get_checkpoint().size);
     let tree = tree.ok_or(if is_pending { Refusal::Pending } else { Refusal::NotFound })?;
     read_batch(reader, start_index, max_count, tree.certified.clone(), None)
+}
+
+/// Returns a root-final anchor that the log holds and that covers `index`, with its proof.
+fn find_matching_anchor(
+    epoch: &EpochView<impl BranchReader>,
+    index: u64,
+) -> Option<(&AnchorCertificate, &Arc<RecordProof>)> {
+    let final_anchor = epoch.matching_prover.as_ref().and_then(|prover| {
+        let state = &prover.get_knowledge().snapshot.state.chain.logs[&epoch.log];
+        Some((state.certificate.as_ref()?, prover.get_record()))
+    });
+    let witnessed_anchor = epoch.prover.get_knowledge().matching_witnessed_anchor.as_ref();
+    let mut anchors = final_anchor
+        .into_iter()
+        .chain(witnessed_anchor.and_then(|anchor| Some((anchor.state.certificate.as_ref()?, &anchor.proof))));
+    // A log that was restored from a backup can be shorter than a stored anchor.
+    let sizes = index + 1..=epoch.active_branch.reader.get_size();
+    anchors.find(|(_, proof)| sizes.contains(&proof.record.checkpoint.size))
 }
 
 fn read_batch(

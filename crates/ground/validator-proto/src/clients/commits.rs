@@ -193,6 +193,8 @@ fn look_up_submission(epoch: &EpochView<impl BranchReader>, signed: &SignedSubmi
             )));
         }
         _ if root_log.status.is_active() => record.is_none() && has_closing_entry && prover.is_acknowledging(),
+        // A branch that this validator lacks may hold the submission, and may be root-final.
+        _ if root_log.is_tail_undecided() => return Err(Refusal::Forked),
         _ => final_size == root_log.get_size(),
     };
     let current_log = prover.get_knowledge().snapshot.state.registry.get_current_log(epoch.log.center);

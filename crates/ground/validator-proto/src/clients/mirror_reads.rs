@@ -5,7 +5,7 @@ use orbital_protocol::ledger::MAX_LOCATION_COUNT;
 
 impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
     pub(super) fn plan_mirror_read(&mut self, log: LogId, request: &Request) -> Plan {
-        if matches!(request, Request::GetHead { .. }) {
+        if matches!(request, Request::GetHead { .. } | Request::GetWitnessedAnchors { .. }) {
             return self.plan_read(request);
         }
         if !self.view.copies.contains_key(&log) {

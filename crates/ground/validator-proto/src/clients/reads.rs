@@ -8,7 +8,7 @@ use crate::{Branch, EpochView};
 use orbital_finality::ReadError;
 use orbital_merkle::{PrefixProof, hash_leaf};
 use orbital_protocol::ledger::{EntryLocation, MAX_LOCATION_COUNT, MAX_WAIT_MS};
-use orbital_protocol::{EntryProof, EntryStatus, Hash, LogView, PrincipalId};
+use orbital_protocol::{EntryProof, EntryStatus, Hash, LogView, PrincipalId, RootAnchor};
 use std::{ops::Range, sync::Arc};
 
 /// How long a request waits for an entry that another validator may have certified a moment ago.
@@ -30,6 +30,16 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Request::GetHead { known_position, known_registry_hash } => {
                 let is_newer = view.snapshot.head.header.get_position() > known_position;
                 Ok(Response::Head(is_newer.then(|| Box::new(view.snapshot.create_update(Some(known_registry_hash))))))
+            }
+            Request::GetWitnessedAnchors { ref known_sizes } => {
+                let is_requested = |anchor: &&RootAnchor| {
+                    known_sizes
+                        .iter()
+                        .any(|&(log, size)| log == anchor.get_checkpoint().log && size < anchor.get_size())
+                };
+                Ok(Response::WitnessedAnchors(
+                    view.witnessed_anchors.list_anchors().filter(is_requested).cloned().collect(),
+                ))
             }
             Request::FindSubmission { log, client, sequence } => {
                 self.find_submission(&*get_epoch(log)?, client, sequence)
@@ -92,7 +102,7 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
     }
 
     pub(super) fn get_entry(&mut self, epoch: Arc<EpochView<Reader>>, index: u64, leaf_hash: Option<Hash>) -> Plan {
-        if index >= epoch.get_root_log().get_size() {
+        if index >= epoch.prover.get_root_final_size() {
             self.require_current_head(&epoch)?;
             self.wait_for_receipt(&epoch, index.saturating_add(1), RECEIPT_TIMEOUT)?;
         }

@@ -29,7 +29,7 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
         view: epoch.consensus.map_or(0, |status| status.view),
         leader: epoch.consensus.and_then(|status| status.leader).unwrap_or(ValidatorId(0)),
         size: epoch.active_branch.reader.get_size(),
-        root_final_size: root_log.get_size(),
+        root_final_size: prover.get_root_final_size(),
         root_height: epoch.get_head().head.header.height,
         scrub_error_count: 0,
         anchored_size: epoch.anchored_size,

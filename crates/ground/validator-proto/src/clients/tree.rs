@@ -32,9 +32,13 @@ pub(super) fn get_tree(epoch: &EpochView<impl BranchReader>) -> Result<Option<Ar
     let mut cached = epoch.tree_cache.0.lock();
     let (prover, branch) = (&epoch.prover, &epoch.active_branch);
     let root_log = epoch.get_root_log();
-    let anchor_size = root_log.get_size();
+    let LogState { frontier, certificate: anchor, .. } = match &prover.get_knowledge().matching_witnessed_anchor {
+        Some(anchor) if anchor.get_size() > root_log.get_size() => &anchor.state,
+        _ => root_log,
+    };
+    let anchor_size = frontier.get_end();
     let receipt = branch.receipt.as_deref().filter(|_| prover.is_acknowledging());
-    let anchor = root_log.certificate.as_ref().filter(|_| anchor_size <= branch.reader.get_size());
+    let anchor = if anchor_size <= branch.reader.get_size() { anchor.as_ref() } else { None };
     let checkpoint = match (receipt, anchor) {
         (Some(receipt), _) if anchor.is_none() || receipt.checkpoint.size >= anchor_size => receipt.checkpoint,
         (_, Some(anchor)) => anchor.statement.checkpoint,
@@ -52,7 +56,7 @@ pub(super) fn get_tree(epoch: &EpochView<impl BranchReader>) -> Result<Option<Ar
         None => CheckpointCertificate::Anchor(anchor.expect("the checkpoint is the receipt's or the anchor's").clone()),
     };
     let extension = match anchor {
-        Some(_) => prove_extension(&branch.reader, root_log, &checkpoint, previous.as_deref())?,
+        Some(_) => prove_extension(&branch.reader, frontier, &checkpoint, previous.as_deref())?,
         None => None,
     };
     let certified = CertifiedTree { certificate, extension };
@@ -64,17 +68,17 @@ pub(super) fn get_tree(epoch: &EpochView<impl BranchReader>) -> Result<Option<Ar
 /// The anchor can be hours old. Extending the `previous` proof reads only recent nodes, which are in memory.
 fn prove_extension(
     reader: &impl BranchReader,
-    root_log: &LogState,
+    frontier: &CompactRange,
     checkpoint: &Checkpoint,
     previous: Option<&Tree>,
 ) -> Result<Option<PrefixProof>, Refusal> {
-    let anchor_size = root_log.get_size();
+    let anchor_size = frontier.get_end();
     let known = previous.and_then(|tree| tree.certified.extension.as_ref()).map(|proof| proof.suffix.clone());
     let known = known.filter(|suffix| suffix.get_end() <= checkpoint.size);
     let mut suffix = known.unwrap_or_else(|| CompactRange::create_empty(anchor_size));
     let build_proof = || {
         suffix.append_range(&CompactRange::read(reader, suffix.get_end(), checkpoint.size)?)?;
-        let proof = PrefixProof { prefix: root_log.frontier.clone(), suffix };
+        let proof = PrefixProof { prefix: frontier.clone(), suffix };
         if checkpoint.size == anchor_size {
             orbital_merkle::check_root(orbital_merkle::compute_root(reader, anchor_size)?, checkpoint.root)?;
         }

@@ -8,8 +8,9 @@ use crate::{
     Clocks, Effects, EpochLog, Heartbeat, InputRejection, LogEffect, NodeFailure, PeerMessage, root::RootOutput,
     view::ConsensusStatus,
 };
+use orbital_finality::Prover;
 use orbital_ledger::{Ledger, Mode};
-use orbital_protocol::{EpochStatus, LogId, RootSnapshot, ValidatorId, compute_quorum_size};
+use orbital_protocol::{EpochStatus, LogId, RootSnapshot, ValidatorId, WitnessedAnchors, compute_quorum_size};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// A connection without heartbeats for this many intervals is closed, because its peer's host may be gone.
@@ -40,6 +41,7 @@ pub(crate) struct Consensus<Log, ReplyAddress> {
     log: LogId,
     clocks: Clocks,
     snapshot: Arc<RootSnapshot>,
+    witnessed_anchors: Arc<WitnessedAnchors>,
     lease: Lease,
     disk_check: DiskCheck,
     heartbeat_interval: Option<Duration>,
@@ -64,6 +66,7 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
             log,
             clocks,
             snapshot: root.snapshot.clone(),
+            witnessed_anchors: root.witnessed_anchors.clone(),
             lease: Lease::new(members.len()),
             disk_check: DiskCheck::Pending,
             heartbeat_interval,
@@ -83,6 +86,7 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
 
     pub fn follow_root(&mut self, root: &RootOutput) {
         self.snapshot = root.snapshot.clone();
+        self.witnessed_anchors = root.witnessed_anchors.clone();
         self.ledger.set_registry(root.client_registry.clone());
         if self.snapshot.state.chain.logs[&self.log].status == EpochStatus::Closing {
             self.ledger.begin_closing();
@@ -183,6 +187,12 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
         if is_unchanged && heartbeat.head_position < self.snapshot.head.header.get_position() {
             let update = Box::new(self.snapshot.create_update(Some(heartbeat.registry_hash)));
             effects.log_effects.push((self.log, LogEffect::Send(Some(peer), PeerMessage::Head(update))));
+        } else if let Some(anchor) = self.witnessed_anchors.get_anchor(self.log)
+            && previous.is_some_and(|previous| previous.root_final_size == heartbeat.root_final_size)
+            && heartbeat.root_final_size < anchor.get_size()
+        {
+            let message = PeerMessage::WitnessedAnchor(Box::new(anchor.clone()));
+            effects.log_effects.push((self.log, LogEffect::Send(Some(peer), message)));
         }
     }
 
@@ -219,15 +229,16 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
         self.ledger.get_deadline().into_iter().chain(heartbeat_at).chain(self.get_disk_check_time()).min()
     }
 
-    /// `read_head` is the head that reads use, which can lag behind the node's.
-    pub fn update_status(&mut self, read_head: &RootSnapshot) -> ConsensusStatus {
+    /// Reads use `prover`, whose root head and witnessed anchor can lag behind the node's.
+    pub fn update_status(&mut self, prover: &Prover) -> ConsensusStatus {
         let status = self.ledger.get_status();
         if self.logged_status != Some((status.view, status.mode)) {
             self.logged_status = Some((status.view, status.mode));
             let leader = status.leader.map(|leader| leader.0);
             tracing::info!(log = %self.log, mode = ?status.mode, view = status.view, leader, size = status.size, "consensus");
         }
-        let lease_end = self.lease.compute_end(status.size, read_head.head.header.get_position());
+        let head_position = prover.get_knowledge().snapshot.head.header.get_position();
+        let lease_end = self.lease.compute_end(status.size, head_position, prover.get_root_final_size());
         let lease_end = if status.is_ready() && self.may_sign() { lease_end } else { None };
         ConsensusStatus { view: status.view, leader: status.leader, lease_end }
     }
@@ -255,6 +266,7 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
             log_size: self.ledger.get_status().size,
             head_position: self.snapshot.head.header.get_position(),
             registry_hash: self.snapshot.state.registry.get_hash(),
+            root_final_size: self.witnessed_anchors.get_root_final_size(&self.snapshot, self.log),
         };
         effects.log_effects.push((self.log, LogEffect::Send(Some(peer), PeerMessage::Heartbeat(heartbeat))));
     }

@@ -26,7 +26,15 @@ pub(crate) enum FinalityInput {
     Certificate(CheckpointCertificate),
     Evidence(Box<ForkEvidence>),
     Revocation(SignedGovernance),
+    Claims(NodeId, ResolutionRequest),
     Query(u64, IndexQuery),
+}
+
+pub(crate) struct FinalityContext<Reader> {
+    pub head: Arc<RootSnapshot>,
+    pub witnessed_anchors: Arc<WitnessedAnchors>,
+    pub progress: Progress<Reader>,
+    pub anchor_limit: AnchorLimit,
 }
 
 /// The changes to the log that the stage has not seen yet. Its size is bounded.
@@ -162,6 +170,10 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
                 let messages = self.machine.list_head_dependent_messages(&self.reader)?.into_iter();
                 self.output.gateway_messages.extend(messages.map(|message| (Some(center), message)));
             }
+            FinalityInput::Claims(center, request) => {
+                let messages = self.machine.answer_claims(&self.reader, &request)?.into_iter();
+                self.output.gateway_messages.extend(messages.map(|message| (Some(center), message)));
+            }
             FinalityInput::Certificate(certificate) => self.machine.handle_certificate(&self.reader, certificate)?,
             FinalityInput::Evidence(evidence) => self.machine.handle_evidence(*evidence)?,
             FinalityInput::Revocation(signed) => self.machine.handle_revocation(&signed)?,
@@ -218,7 +230,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
 }
 
 impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
-    type Context = (Arc<RootSnapshot>, Progress<Reader>, AnchorLimit);
+    type Context = FinalityContext<Reader>;
     type Input = FinalityInput;
     type Output = FinalityOutput;
 
@@ -226,7 +238,7 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
     fn process_inputs(
         &mut self,
         clocks: Clocks,
-        (head, progress, anchor_limit): Self::Context,
+        FinalityContext { head, witnessed_anchors, progress, anchor_limit }: Self::Context,
         inputs: Vec<FinalityInput>,
     ) -> FinalityOutput {
         let now = clocks.mission_time;
@@ -237,6 +249,9 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
             self.report_progress(now),
             self.machine.handle_timeout(&self.reader, now),
         ];
+        if let Some(anchor) = witnessed_anchors.get_anchor(self.log) {
+            results.push(self.machine.handle_witnessed_anchor(&self.reader, now, anchor.clone()));
+        }
         for input in inputs {
             results.push(self.handle_input(now, input));
         }

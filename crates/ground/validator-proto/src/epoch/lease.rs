@@ -37,10 +37,13 @@ impl Lease {
     }
 
     /// Returns the end of the lease, given this validator's own state.
-    pub fn compute_end(&mut self, log_size: u64, head_position: (u32, u64)) -> Option<Duration> {
+    pub fn compute_end(&mut self, log_size: u64, head_position: (u32, u64), root_final_size: u64) -> Option<Duration> {
         for peer in &mut self.peers {
-            let is_reached =
-                |report: &mut Heartbeat| report.log_size <= log_size && report.head_position <= head_position;
+            let is_reached = |report: &mut Heartbeat| {
+                report.log_size <= log_size
+                    && report.head_position <= head_position
+                    && report.root_final_size <= root_final_size
+            };
             let confirmed_at = peer.unreached.take_if(is_reached).as_ref().and_then(get_echoed_time);
             peer.confirmed_at = peer.confirmed_at.max(confirmed_at);
         }
@@ -60,6 +63,7 @@ mod tests {
     use orbital_protocol::Hash;
 
     const HEAD: (u32, u64) = (0, 5);
+    const ROOT_FINAL_SIZE: u64 = 3;
 
     fn record_heartbeats(
         lease: &mut Lease,
@@ -76,6 +80,7 @@ mod tests {
             log_size,
             head_position: HEAD,
             registry_hash: Hash::default(),
+            root_final_size: ROOT_FINAL_SIZE,
         };
         senders
             .for_each(|sender| lease.record_heartbeat(Duration::from_millis(now_ms), ValidatorId(sender), heartbeat));
@@ -85,9 +90,9 @@ mod tests {
     fn require_four_confirming_peers() {
         let mut lease = Lease::new(7);
         record_heartbeats(&mut lease, 100, 2..=4, 90, 10);
-        assert_eq!(lease.compute_end(10, HEAD), None);
+        assert_eq!(lease.compute_end(10, HEAD, ROOT_FINAL_SIZE), None);
         record_heartbeats(&mut lease, 100, 5..=5, 40, 10);
-        assert_eq!(lease.compute_end(10, HEAD), Some(Duration::from_millis(540)));
+        assert_eq!(lease.compute_end(10, HEAD, ROOT_FINAL_SIZE), Some(Duration::from_millis(540)));
     }
 
     #[test]
@@ -95,16 +100,17 @@ mod tests {
         let mut lease = Lease::new(7);
         record_heartbeats(&mut lease, 100, 2..=7, 90, 10);
         record_heartbeats(&mut lease, 200, 2..=7, 190, 20);
-        assert_eq!(lease.compute_end(9, HEAD), None);
-        assert_eq!(lease.compute_end(10, (0, 4)), None);
-        assert_eq!(lease.compute_end(10, HEAD), Some(Duration::from_millis(590)));
+        assert_eq!(lease.compute_end(9, HEAD, ROOT_FINAL_SIZE), None);
+        assert_eq!(lease.compute_end(10, (0, 4), ROOT_FINAL_SIZE), None);
+        assert_eq!(lease.compute_end(10, HEAD, ROOT_FINAL_SIZE - 1), None);
+        assert_eq!(lease.compute_end(10, HEAD, ROOT_FINAL_SIZE), Some(Duration::from_millis(590)));
     }
 
     #[test]
     fn ignore_heartbeats_buffered_during_pause() {
         let mut lease = Lease::new(7);
         record_heartbeats(&mut lease, 5_000, 2..=7, 90, 10);
-        assert_eq!(lease.compute_end(10, HEAD), None);
+        assert_eq!(lease.compute_end(10, HEAD, ROOT_FINAL_SIZE), None);
     }
 
     #[test]
@@ -112,6 +118,6 @@ mod tests {
         let mut lease = Lease::new(7);
         record_heartbeats(&mut lease, 100, 2..=3, 90, u64::MAX);
         record_heartbeats(&mut lease, 100, 4..=7, 90, 10);
-        assert_eq!(lease.compute_end(10, HEAD), Some(Duration::from_millis(590)));
+        assert_eq!(lease.compute_end(10, HEAD, ROOT_FINAL_SIZE), Some(Duration::from_millis(590)));
     }
 }

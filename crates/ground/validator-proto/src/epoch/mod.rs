@@ -19,7 +19,7 @@ use crate::{
 };
 use consensus::Consensus;
 use disk_check::SurveyResult;
-use finality::Progress;
+use finality::{FinalityContext, Progress};
 use orbital_finality::{AnchorLimit, Prover, RootKnowledge};
 use orbital_ledger::{AppendedBatch, Effect, Ledger, LedgerConfig, LedgerError, SharedSubmission, WalRecord};
 use orbital_protocol::{ledger::Refusal, *};
@@ -312,7 +312,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             [gateway_survey, self.mirror_survey] == [SurveyPhase::Finished; 2] && !has_unread_receipt;
     }
 
-    pub fn poll_effects(&mut self, clocks: Clocks, head: &Arc<RootSnapshot>, effects: &mut Effects<Log, ReplyAddress>) {
+    pub fn poll_effects(&mut self, clocks: Clocks, root: &RootOutput, effects: &mut Effects<Log, ReplyAddress>) {
         let log = self.view.log;
         if !self.transfer.is_idle() || self.get_fetched_end() >= self.catch_up_target.map(|target| target.size) {
             self.append_fetched_records();
@@ -324,7 +324,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             self.stop_consensus(effects);
         }
         if let WriterState::Consensus(consensus) = &mut self.writer {
-            let anchor_size = head.state.chain.logs.get(&log).map_or(0, LogState::get_size);
+            let anchor_size = root.witnessed_anchors.get_root_final_size(&root.snapshot, log);
             let certified_size = self.survey_result.certified_size.max(anchor_size);
             consensus.check_disk(SurveyResult { certified_size, ..self.survey_result }, effects);
         }
@@ -339,8 +339,13 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         }
         if self.finality.is_job_due() {
             self.finality_deadline = Deadline { monotonic_time: None, mission_time: None };
-            let job =
-                self.finality.start_job(clocks, (head.clone(), std::mem::take(&mut self.progress), self.anchor_limit));
+            let context = FinalityContext {
+                head: root.snapshot.clone(),
+                witnessed_anchors: root.witnessed_anchors.clone(),
+                progress: std::mem::take(&mut self.progress),
+                anchor_limit: self.anchor_limit,
+            };
+            let job = self.finality.start_job(clocks, context);
             effects.jobs.push(Job(Work::Finality(log, job)));
         }
         let target = self.get_consensus().ok().and_then(|consensus| consensus.ledger.get_catch_up_target());
@@ -422,7 +427,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             effects.log_effects.push((log, LogEffect::ReplaceWal { records, log_size }));
         }
         consensus.send_due_heartbeats(effects);
-        let status = Some(consensus.update_status(self.view.get_head()));
+        let status = Some(consensus.update_status(&self.view.prover));
         if self.view.consensus != status {
             self.edit_view().consensus = status;
         }

@@ -1,6 +1,6 @@
 //! Makes the entry log and the epoch's root head durable, in the background. No acknowledgement waits for it.
 
-use super::{Epoch, MATCHING_HEAD_FORMAT_VERSION, STATE_FORMAT_VERSION};
+use super::{Epoch, MATCHING_HEAD_FORMAT_VERSION};
 use crate::node::Node;
 use crossbeam_channel::{Receiver, Sender};
 use orbital_protocol::{LogId, codec};
@@ -94,7 +94,7 @@ impl LogSync {
         }
         let state = epoch.get_state();
         if stores.written_state.as_ref() != Some(&state) {
-            stores.state_store.write_state(&codec::encode_versioned(STATE_FORMAT_VERSION, &state))?;
+            stores.state_store.write_state(&state.encode_state())?;
             stores.written_state = Some(state);
         }
         Ok(())

@@ -18,7 +18,7 @@ use log_sync::LogSync;
 use orbital_protocol::{LogId, codec};
 use orbital_storage::archive::ObjectStore;
 use orbital_storage::{Directory, EntryLog, LogOptions, StateStore, StoredState};
-use orbital_validator_proto::OpenedLog;
+use orbital_validator_proto::{EpochState, OpenedLog};
 use parking_lot::Mutex;
 use std::{
     path::{Path, PathBuf},
@@ -26,7 +26,6 @@ use std::{
     thread::JoinHandle,
 };
 
-const STATE_FORMAT_VERSION: u8 = 1;
 const STATE_NAME: &str = "root";
 const MATCHING_HEAD_FORMAT_VERSION: u8 = 1;
 const MATCHING_HEAD_NAME: &str = "matching-head";
@@ -78,7 +77,10 @@ impl Epoch {
         }
         let (state_store, stored) = StateStore::open(&directory, STATE_NAME)?;
         let (head_store, stored_head) = StateStore::open(&directory, MATCHING_HEAD_NAME)?;
-        let state = decode_stored(STATE_FORMAT_VERSION, stored)?;
+        let state = match stored {
+            StoredState::Intact { payload, .. } => Some(EpochState::decode_state(&payload)?),
+            StoredState::Empty | StoredState::Corrupt => None,
+        };
         let matching_head = decode_stored(MATCHING_HEAD_FORMAT_VERSION, stored_head)?;
         let ((log_sync, sync_requests), syncer) =
             (LogSync::new(log, &writer, state_store, head_store), writer.get_syncer());

@@ -1,9 +1,6 @@
 //! The root head in an epoch's directory, for tools that work on a validator's data.
 
-use super::{
-    MATCHING_HEAD_FORMAT_VERSION, MATCHING_HEAD_NAME, STATE_FORMAT_VERSION, STATE_NAME, decode_stored,
-    get_epoch_directory_name,
-};
+use super::{MATCHING_HEAD_FORMAT_VERSION, MATCHING_HEAD_NAME, STATE_NAME, decode_stored, get_epoch_directory_name};
 use orbital_finality::RootKnowledge;
 use orbital_protocol::{LogId, Receipt, RootSnapshot, codec};
 use orbital_storage::{Directory, StateStore, StoredState};
@@ -26,7 +23,7 @@ pub fn read_stored_state(data_directory: &Path, log: LogId) -> anyhow::Result<Op
         StoredState::Empty => return Ok(None),
         StoredState::Corrupt => anyhow::bail!("every copy of the root head in {} is corrupt", path.display()),
     };
-    let state: EpochState = codec::decode_versioned(STATE_FORMAT_VERSION, &payload)?;
+    let state = EpochState::decode_state(&payload)?;
     Ok(Some((
         Arc::unwrap_or_clone(state.knowledge.snapshot),
         state.receipts.into_iter().map(Arc::unwrap_or_clone).collect(),
@@ -48,9 +45,7 @@ pub fn write_stored_state(
     let receipts = Vec::from_iter(receipt.cloned().map(Arc::new));
     let state = EpochState { knowledge: RootKnowledge::from_snapshot(Arc::new(snapshot)), receipts };
     let directory = Directory::open(data_directory.join(get_epoch_directory_name(log)))?;
-    Ok(StateStore::open(&directory, STATE_NAME)?
-        .0
-        .write_state(&codec::encode_versioned(STATE_FORMAT_VERSION, &state))?)
+    Ok(StateStore::open(&directory, STATE_NAME)?.0.write_state(&state.encode_state())?)
 }
 
 /// Returns an unverified head whose anchor the log held when it lacked the anchor of a newer one. Without such a head,

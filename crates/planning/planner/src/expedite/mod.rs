@@ -85,14 +85,15 @@ impl WaitingCommand {
         let nodes = registry.committee.members.iter().map(|member| member.id).chain(registry.centers.keys().copied());
         let quorums = Quorums {
             two_phase: registry.committee.get_quorum_size(),
-            fast: registry.get_fast_quorum_size().filter(|_| progress.is_fast_path_open),
+            fast: registry.get_fast_quorum_size().filter(|_| progress.has_witness_votes),
         };
         let mut fleet = Fleet::new(&nodes.collect(), quorums, registry.parameters.has_wan);
         fleet.set_clock_speed(clock_speed);
         let proposer = progress.proposer.filter(|proposer| !excluded_nodes.contains(proposer));
         let pending_proposer = if progress.height.is_none() { proposer } else { None };
         fleet.set_silent_nodes(excluded_nodes);
-        let VoteProgress { fast_voters, prepare_voters, commit_voters, is_prepared, is_final, .. } = progress;
+        let VoteProgress { witness_voters: fast_voters, prepare_voters, commit_voters, is_prepared, is_final, .. } =
+            progress;
         let votes = CastVotes { pending_proposer, fast_voters, prepare_voters, commit_voters, is_prepared, is_final };
         Ok(Self { fleet, now, center, target, votes, availability: probability })
     }

@@ -20,8 +20,8 @@ export interface Overview {
   head: { height: number; hash: string; view: { term: number; rank: number } };
   satellites: { satellite: number; incarnation: number; next_pass: Downlink | null }[];
   quorum_size: number;
-  fast_quorum_size: number | null;
-  blocks_in_flight: { height: number; prepare_count: number; commit_count: number; fast_count: number }[] | null;
+  has_witness_votes: boolean;
+  blocks_in_flight: { height: number; prepare_count: number; commit_count: number; witness_count: number }[] | null;
   centers: Center[];
   forks: Fork[];
   health: FleetHealth;
@@ -198,10 +198,9 @@ export interface CommandDetail extends Command {
 
 export interface PendingVotes {
   gateway: number;
-  phase: "proposal" | "prepare" | "commit" | "final";
+  phase: "proposal" | "prepare" | "commit" | "witness" | "final";
   height: number | null;
   voters: number[];
-  fast_voters: number[] | null;
   missing: { satellite: number; is_silent: boolean; next_pass: Downlink | null }[];
 }
 

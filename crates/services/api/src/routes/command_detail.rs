@@ -35,6 +35,7 @@ enum VotePhase {
     Proposal,
     Prepare,
     Commit,
+    Witness,
     Final,
 }
 
@@ -45,8 +46,6 @@ struct PendingVotes {
     phase: VotePhase,
     height: Option<u64>,
     voters: Vec<NodeId>,
-    /// `None` unless fast votes can finalize the block.
-    fast_voters: Option<Vec<NodeId>>,
     /// The missing votes, in the order of their next passes.
     missing: Vec<MissingVote>,
 }
@@ -125,11 +124,17 @@ fn summarize_votes(
     health: &FleetHealth,
     next_passes: &BTreeMap<NodeId, Downlink>,
 ) -> PendingVotes {
+    let (block_phase, block_voters) = match progress.is_prepared {
+        true => (VotePhase::Commit, progress.commit_voters),
+        false => (VotePhase::Prepare, progress.prepare_voters),
+    };
     let (phase, voters) = match progress.height {
         _ if progress.is_final => (VotePhase::Final, Vec::new()),
         None => (VotePhase::Proposal, Vec::new()),
-        Some(_) if progress.is_prepared => (VotePhase::Commit, progress.commit_voters),
-        Some(_) => (VotePhase::Prepare, progress.prepare_voters),
+        Some(_) if progress.has_witness_votes && progress.witness_voters.len() >= block_voters.len() => {
+            (VotePhase::Witness, progress.witness_voters)
+        }
+        Some(_) => (block_phase, block_voters),
     };
     let mut missing: Vec<_> = health
         .satellites
@@ -142,9 +147,7 @@ fn summarize_votes(
         })
         .collect();
     missing.sort_by_key(|vote| vote.next_pass.map_or(MissionTime::MAX, |pass| pass.start_ms));
-    let has_fast_path = progress.height.is_some() && (progress.is_fast_path_open || !progress.fast_voters.is_empty());
-    let fast_voters = has_fast_path.then_some(progress.fast_voters);
-    PendingVotes { gateway, phase, height: progress.height, voters, fast_voters, missing }
+    PendingVotes { gateway, phase, height: progress.height, voters, missing }
 }
 
 #[cfg(test)]
@@ -174,5 +177,20 @@ mod tests {
             MissingVote { satellite: NodeId(5), is_silent: true, next_pass: None },
         ];
         assert_eq!((votes.phase, votes.missing), (VotePhase::Commit, expected));
+    }
+
+    #[test]
+    fn show_witness_votes_unless_block_votes_lead() {
+        let get_phase = |witness_count| {
+            let progress = VoteProgress {
+                height: Some(7),
+                has_witness_votes: true,
+                prepare_voters: (1..=2).map(NodeId).collect(),
+                witness_voters: (1..=witness_count).map(NodeId).collect(),
+                ..VoteProgress::default()
+            };
+            summarize_votes(NodeId(1001), progress, &FleetHealth::default(), &BTreeMap::new()).phase
+        };
+        assert_eq!([0, 2].map(get_phase), [VotePhase::Prepare, VotePhase::Witness]);
     }
 }

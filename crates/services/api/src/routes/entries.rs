@@ -65,6 +65,8 @@ pub(super) struct ProvenEntryBody {
     #[serde(flatten)]
     entry: EntryBody,
     proof: EntryProof,
+    /// Whether `proof` is against a witnessed header, not a final head.
+    is_witnessed: bool,
     /// The entries that other branches have at the position.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     other_branches: Vec<ProvenEntryBody>,
@@ -72,10 +74,11 @@ pub(super) struct ProvenEntryBody {
 
 impl ProvenEntryBody {
     pub fn new(ProvenEntry { entry, proof }: ProvenEntry) -> Self {
-        let VerifiedEntry { status, log, index, leaf, .. } = entry;
+        let VerifiedEntry { status, log, index, leaf, is_witnessed, .. } = entry;
         Self {
             entry: EntryBody::new(log.center, Position { epoch: log.epoch, index }, status, leaf),
             proof,
+            is_witnessed,
             other_branches: Vec::new(),
         }
     }

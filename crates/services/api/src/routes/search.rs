@@ -161,7 +161,7 @@ fn find_positions(
     let session = server.client.get_session();
     let mut final_indexes = indexes.clone();
     if session.may_have_branches(indexer.log) {
-        final_indexes.end = indexes.end.min(session.get_head().state.chain.logs[&indexer.log].get_size());
+        final_indexes.end = indexes.end.min(session.get_root_final_size(indexer.log));
     }
     let filter = parameters.create_filter();
     let locate_entry = |index, tree| BranchPosition { position: Position { epoch: indexer.log.epoch, index }, tree };
@@ -216,7 +216,7 @@ pub(super) async fn read_range(
         return Ok(Json(RangeBody { items: Vec::new(), next_position: None }));
     }
     let log = start.to_location(center).log;
-    let anchor_size = state.client.get_session().get_head().state.chain.logs.get(&log).map_or(0, LogState::get_size);
+    let anchor_size = state.client.get_session().get_root_final_size(log);
     // Root-final entries need no quorum, so they remain readable from a mirror.
     let is_anchored = start.index < anchor_size;
     let end_index = if is_anchored { anchor_size } else { fetch_log_size(&state.client, log, start.index).await? };

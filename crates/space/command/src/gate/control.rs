@@ -50,7 +50,7 @@ impl Gate {
             (Some(Decision::Refuse(kind)), _) => Some(kind),
             (None, CommandAction::Cancel { .. }) if is_due => self.apply_cancellation(inputs.root, command, bundle),
             (None, CommandAction::Confirm { boot, .. }) if *boot != self.config.boot => Some(OutcomeKind::WrongBoot),
-            (None, CommandAction::Confirm { .. }) if is_due => self.apply_confirmation(inputs.root, bundle),
+            (None, CommandAction::Confirm { .. }) if is_due => self.apply_confirmation(inputs, bundle),
             _ => None,
         };
         let has_expired = self.clock.has_peer_time() && bounds.earliest > order.not_after;
@@ -106,12 +106,14 @@ impl Gate {
         (self.clock.get_time() >= deadline).then_some(OutcomeKind::EffectUnknown)
     }
 
-    fn apply_confirmation(&mut self, root: &RootState, confirmation: &CommandBundle) -> Option<OutcomeKind> {
+    fn apply_confirmation(&mut self, inputs: &GateInputs<'_>, confirmation: &CommandBundle) -> Option<OutcomeKind> {
         let target = get_order(confirmation).compute_confirmed_id()?;
-        if self.state.records.get(&target)?.get_pending_bundle().is_none() {
+        let Some(target_bundle) = self.state.records.get(&target)?.get_pending_bundle() else {
             return Some(OutcomeKind::Expired);
-        }
-        if self.check_authority(root, confirmation) != Authority::Sufficient {
+        };
+        if self.check_authority(inputs.root, confirmation) != Authority::Sufficient
+            || self.awaits_root_block(inputs, target, target_bundle)
+        {
             return None;
         }
         self.holds.insert(target, Hold::Released);

@@ -10,7 +10,8 @@ use orbital_protocol::*;
 pub(super) enum Decision {
     /// Wait, and report the command as accepted.
     Wait,
-    /// Wait, and report nothing: peers may yet return an earlier outcome of the command, or a new incarnation.
+    /// Wait, and report nothing: peers may yet return an earlier outcome of the command, a new incarnation, or
+    /// the root block that it depends on.
     Defer,
     /// Wait for a confirmation, and report that.
     Hold,
@@ -36,8 +37,10 @@ impl Gate {
         } else {
             self.check_boot_and_window(inputs, command, bundle)
         };
-        if let Some(decision) = obstacle.or_else(|| self.check_predecessor(order)) {
-            return decision;
+        match obstacle.or_else(|| self.check_predecessor(order)) {
+            None | Some(Decision::Wait) if self.awaits_root_block(inputs, command, bundle) => return Decision::Defer,
+            Some(decision) => return decision,
+            None => {}
         }
         let image = match order.action {
             CommandAction::SoftwareLoad { image } => {
@@ -50,6 +53,10 @@ impl Gate {
         };
         if !self.is_still_authorized(inputs.root, bundle) {
             return Decision::Refuse(OutcomeKind::Unauthorized);
+        }
+        // The block's governance may never become final, so it causes no refusal.
+        if !self.is_authorized_by_witnessed_state(inputs, bundle) {
+            return Decision::Wait;
         }
         let max_delay_ms = if is_recovery { u64::MAX } else { order.get_start_deadline().get_ms_since(bounds.latest) };
         Decision::Start { image, max_delay_ms }
@@ -72,6 +79,30 @@ impl Gate {
                 .is_some_and(|state| state.status == EpochStatus::Closed && bundle.index < state.get_size()),
             result => result.is_ok(),
         }
+    }
+
+    fn is_authorized_by_witnessed_state(&self, inputs: &GateInputs<'_>, bundle: &CommandBundle) -> bool {
+        inputs
+            .witnessed_state
+            .is_none_or(|state| state.registry == inputs.root.registry || self.is_still_authorized(state, bundle))
+    }
+
+    /// Returns whether a command with a proof against a witnessed header must not be accepted yet. Only a block that
+    /// covers the command shows every revocation that the root has ordered before it. The acceptance is stored, so the
+    /// command needs no such block again after a restart.
+    pub(super) fn awaits_root_block(
+        &self,
+        inputs: &GateInputs<'_>,
+        command: CommandId,
+        bundle: &CommandBundle,
+    ) -> bool {
+        let is_witnessed = matches!(&bundle.finality, CommandFinality::RootFinal(proof) if proof.is_witnessed());
+        if !is_witnessed || self.state.records[&command].get_acceptance_time().is_some() {
+            return false;
+        }
+        let covers_command = |state: &RootState| bundle.index < state.get_log_size(bundle.get_checkpoint().log);
+        let is_covered = covers_command(inputs.root) || inputs.witnessed_state.is_some_and(covers_command);
+        !is_covered || !self.is_authorized_by_witnessed_state(inputs, bundle)
     }
 
     /// Returns the time after which no start or cancellation can be missing from the records, once that is known.

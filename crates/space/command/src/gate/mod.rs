@@ -76,6 +76,8 @@ pub struct GateInputs<'a> {
     pub root: &'a RootState,
     /// [`BlockHeader::get_position`] of the head with that state.
     pub head_position: (u32, u64),
+    /// The state of the newest witnessed block above that head.
+    pub witnessed_state: Option<&'a RootState>,
     /// The satellite is rejoining or lacks its registered key. Only recovery commands start.
     pub is_suspended: bool,
     /// A live peer has returned this satellite's own outcomes since the boot.

@@ -22,7 +22,11 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new() -> Self {
-        let keys = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
+        Self::from_spec(&FleetSpec::new(4, 2))
+    }
+
+    pub fn from_spec(spec: &FleetSpec) -> Self {
+        let keys = TestFleet::create_stand_in(spec);
         Self { head: keys.genesis.create_snapshot(), keys, log: FillerLog::default(), time: MissionTime::ZERO }
     }
 

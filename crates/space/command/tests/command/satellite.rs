@@ -19,6 +19,7 @@ pub struct TestSatellite {
     /// The true time.
     pub now: MissionTime,
     pub clock_offset_ms: i64,
+    pub witnessed_state: Option<RootState>,
     pub is_suspended: bool,
     pub has_returned_outcomes: bool,
     pub image: Option<Vec<u8>>,
@@ -36,7 +37,11 @@ impl TestSatellite {
     }
 
     pub fn with_counter(counter: Option<u64>) -> Self {
-        let (ledger, boot, now) = (Ledger::new(), BootId([0; 16]), MissionTime::ZERO);
+        Self::from_ledger(Ledger::new(), counter)
+    }
+
+    pub fn from_ledger(ledger: Ledger, counter: Option<u64>) -> Self {
+        let (boot, now) = (BootId([0; 16]), MissionTime::ZERO);
         Self {
             gate: Gate::new(now, create_config(&ledger, boot), GateState::create_provisioned(counter), counter),
             ledger,
@@ -46,6 +51,7 @@ impl TestSatellite {
             boot_time: now,
             now,
             clock_offset_ms: 0,
+            witnessed_state: None,
             is_suspended: false,
             has_returned_outcomes: true,
             image: None,
@@ -73,6 +79,7 @@ impl TestSatellite {
         let request = self.gate.poll_request(&GateInputs {
             root: &self.ledger.head.state,
             head_position: self.ledger.head.head.header.get_position(),
+            witnessed_state: self.witnessed_state.as_ref(),
             is_suspended: self.is_suspended,
             has_returned_outcomes: self.has_returned_outcomes,
             read_image: &|_| self.image.clone(),

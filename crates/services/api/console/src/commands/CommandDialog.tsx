@@ -170,13 +170,14 @@ function Progress({ command }: { command: Command }): VNode {
 }
 
 function MissingVotes({ votes }: { votes: PendingVotes | null }): VNode {
-  const { quorum_size, fast_quorum_size } = useOverview();
+  const { quorum_size } = useOverview();
   if (!votes) return <Alert>The votes are unknown: no gateway answers.</Alert>;
   const tally = `Block ${votes.height} has ${votes.voters.length} of the ${quorum_size} ${votes.phase} votes that it needs`;
   const summary = {
     proposal: "No root block holds the command yet",
     prepare: tally,
     commit: tally,
+    witness: tally,
     final: "The votes are complete",
   }[votes.phase];
   return (
@@ -184,8 +185,6 @@ function MissingVotes({ votes }: { votes: PendingVotes | null }): VNode {
       <h3>Missing votes</h3>
       <p>
         {summary}, according to gateway {votes.gateway}.
-        {votes.fast_voters &&
-          ` It is also final with ${fast_quorum_size} fast votes, and has ${votes.fast_voters.length}.`}
       </p>
       <Table
         rows={votes.missing}

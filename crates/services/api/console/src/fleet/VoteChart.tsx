@@ -9,16 +9,14 @@ const [TOP, BOTTOM, LEFT] = [8, 130, 72];
 const LABEL_WIDTH = 60;
 
 export function VoteChart(): VNode | null {
-  const { blocks_in_flight: blocks, satellites, quorum_size, fast_quorum_size } = useOverview();
+  const { blocks_in_flight: blocks, satellites, quorum_size, has_witness_votes } = useOverview();
   if (useContext(StaleContext)) return null;
   if (blocks === null) return <Alert>The votes are unknown: no gateway answers.</Alert>;
   if (blocks.length === 0) return <p class="hint">No block is waiting for votes.</p>;
   const scaleCount = (voteCount: number): number => BOTTOM - (voteCount / satellites.length) * (BOTTOM - TOP);
-  const phases = (["prepare", "commit", "fast"] as const).filter((phase) => phase !== "fast" || fast_quorum_size);
-  const quorums = new Map([
-    [fast_quorum_size ?? quorum_size, "fast"],
-    [quorum_size, "quorum"],
-  ]);
+  const phases = (["prepare", "commit", "witness"] as const).filter(
+    (phase) => phase !== "witness" || has_witness_votes,
+  );
   const renderShapes = (width: number): VNode => {
     const step = Math.min((width - LEFT) / blocks.length, LABEL_WIDTH);
     const barStep = (0.84 * step) / phases.length;
@@ -45,14 +43,10 @@ export function VoteChart(): VNode | null {
             {index % Math.ceil(LABEL_WIDTH / step) === 0 && <text y={BOTTOM + 16}>#{block.height}</text>}
           </g>
         ))}
-        {[...quorums].map(([size, label]) => (
-          <g key={size} transform={`translate(0 ${scaleCount(size)})`}>
-            <line class="marker" x1={LEFT} x2={width} />
-            <text y={4}>
-              {label} {size}
-            </text>
-          </g>
-        ))}
+        <g transform={`translate(0 ${scaleCount(quorum_size)})`}>
+          <line class="marker" x1={LEFT} x2={width} />
+          <text y={4}>quorum {quorum_size}</text>
+        </g>
       </>
     );
   };
@@ -64,7 +58,7 @@ export function VoteChart(): VNode | null {
         Block: (block) => `#${block.height}`,
         "Prepare votes": (block) => `${block.prepare_count} of ${quorum_size}`,
         "Commit votes": (block) => `${block.commit_count} of ${quorum_size}`,
-        "Fast votes": (block) => (fast_quorum_size ? `${block.fast_count} of ${fast_quorum_size}` : "off"),
+        "Witness votes": (block) => (has_witness_votes ? `${block.witness_count} of ${quorum_size}` : "off"),
       }}
     />
   );

@@ -287,6 +287,7 @@ impl World {
                 let _ignored = gate.handle_bundle(&fixture.root, &fixture.bundles[name]);
             }
             let inputs = GateInputs {
+                witnessed_state: None,
                 root: &fixture.root,
                 head_position: (0, 0),
                 is_suspended: false,

@@ -1,0 +1,92 @@
+//! Commands whose proofs are against witnessed headers.
+
+use crate::ledger::*;
+use crate::satellite::*;
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+use std::sync::Arc;
+
+fn create_satellite() -> TestSatellite {
+    let spec = FleetSpec { finality: FinalityMode::Witness, ..FleetSpec::new(4, 2) };
+    TestSatellite::from_ledger(Ledger::from_spec(&spec), Some(0))
+}
+
+/// Returns the bundle of `order` and the state of its witnessed block, which also applies `actions`.
+fn witness_order(
+    ledger: &mut Ledger,
+    order: &CommandOrder,
+    actions: Vec<GovernanceAction>,
+) -> (Arc<CommandBundle>, RootState) {
+    let index = ledger.log_order(order, &BOTH_OPERATORS).index;
+    let keys = &ledger.keys;
+    let block = keys.witness_block(&ledger.head, |state| {
+        if !actions.is_empty() {
+            state.apply_governance(&keys.context, &keys.sign_governance(0, actions)).unwrap();
+        }
+        keys.anchor_log(state, &ledger.log, TestFleet::LOG);
+    });
+    let finality = CommandFinality::RootFinal(block.get_anchor(TestFleet::LOG).unwrap().proof);
+    (Arc::new(TestFleet::create_bundle(&ledger.log, index, finality)), block.state)
+}
+
+fn create_revocation(ledger: &Ledger) -> GovernanceAction {
+    GovernanceAction::RevokeKey { key: ledger.head.state.registry.principals[&FleetSpec::SECOND_OPERATOR].key }
+}
+
+#[test]
+fn wait_for_block_that_covers_command() {
+    for is_block_final in [false, true] {
+        let mut satellite = create_satellite();
+        let (bundle, state) = witness_order(&mut satellite.ledger, &create_burn(1), vec![]);
+        satellite.uplink_bundle(&bundle).unwrap();
+        assert_eq!(satellite.outcomes, []);
+        match is_block_final {
+            true => drop(satellite.ledger.finalize_bundle(&bundle)),
+            false => satellite.witnessed_state = Some(state),
+        }
+        satellite.open_ground_pass();
+        assert_eq!(satellite.executed, [create_burn(1).compute_id()]);
+    }
+}
+
+#[test]
+fn refuse_command_only_once_witnessed_revocation_is_final() {
+    for (is_revocation_final, expected) in [(true, OutcomeKind::Unauthorized), (false, OutcomeKind::Executed)] {
+        let mut satellite = create_satellite();
+        let revocation = create_revocation(&satellite.ledger);
+        let (bundle, state) = witness_order(&mut satellite.ledger, &create_burn(1), vec![revocation.clone()]);
+        satellite.witnessed_state = Some(state);
+        satellite.uplink_bundle(&bundle).unwrap();
+        assert_eq!(satellite.outcomes, []);
+        if is_revocation_final {
+            satellite.ledger.apply_governance(revocation);
+        }
+        satellite.ledger.finalize_bundle(&bundle);
+        satellite.witnessed_state = None;
+        satellite.open_ground_pass();
+        assert_eq!(satellite.list_outcomes(create_burn(1).compute_id()), [expected]);
+    }
+}
+
+#[test]
+fn withhold_accepted_command_after_witnessed_revocation() {
+    let mut satellite = create_satellite();
+    satellite.uplink_order(&create_timed_burn(1, from_minutes(30), None));
+    let revocation = create_revocation(&satellite.ledger);
+    satellite.witnessed_state = Some(witness_order(&mut satellite.ledger, &create_burn(2), vec![revocation]).1);
+    satellite.run_gate_until(from_minutes(40));
+    assert_eq!(satellite.executed, []);
+}
+
+#[test]
+fn run_accepted_command_after_restart_without_witnessed_block() {
+    let mut satellite = create_satellite();
+    let order = create_timed_burn(1, from_minutes(30), None);
+    let (bundle, state) = witness_order(&mut satellite.ledger, &order, vec![]);
+    satellite.witnessed_state = Some(state);
+    satellite.uplink_bundle(&bundle).unwrap();
+    satellite.witnessed_state = None;
+    satellite.restart_gate_at(from_minutes(5));
+    satellite.run_gate_until(from_minutes(40));
+    assert_eq!(satellite.executed, [order.compute_id()]);
+}
