@@ -46,15 +46,17 @@ fn optimize_pass_list_and_keep_rows_marked_as_fixed() {
 }
 
 #[test]
-fn optimize_for_two_phases_without_wan() {
+fn optimize_for_two_phases_on_request() {
     let directory = create_problem();
-    let [without_wan, two_phase, default] = ["--no-wan", "--fast-quorum off", ""].map(|option| {
-        let files = "--opportunities offered.csv --baseline baseline.csv --output plan.csv";
-        let output = run_plan_command(directory.path(), &format!("optimize {files} --time-limit 1s --json {option}"));
-        serde_json::from_str::<Value>(&output.unwrap()).unwrap()["baseline"].take()
-    });
-    assert_eq!(without_wan, two_phase);
-    assert_ne!(without_wan, default);
+    let [two_phases, earlier_spelling, default] =
+        ["--two-phases", "--fast-quorum off", "--running-fleet"].map(|option| {
+            let files = "--opportunities offered.csv --baseline baseline.csv --output plan.csv";
+            let output =
+                run_plan_command(directory.path(), &format!("optimize {files} --time-limit 1s --json {option}"));
+            serde_json::from_str::<Value>(&output.unwrap()).unwrap()["baseline"].take()
+        });
+    assert_eq!(two_phases, earlier_spelling);
+    assert_ne!(two_phases, default);
 }
 
 #[test]

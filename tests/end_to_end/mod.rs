@@ -61,6 +61,7 @@ fn create_scenario(commands: &[(u64, u16, u16)], faults: &str) -> Scenario {
         commands: commands.collect(),
         link: orbital_config::LinkConditions { delay_ms: 20, loss: 0.05, bit_error_rate: 1e-6 },
         ground: GroundNetwork::default(),
+        planner: None,
         faults: toml::from_str::<toml::Table>(&format!("faults = [{faults}]")).unwrap()["faults"]
             .clone()
             .try_into()

@@ -652,11 +652,12 @@ components:
         forecast:
           description: For a command that is under way and waits for more than a pass; from the plan and gateways' unproven reports. Null once it may have run.
           type: [object, "null"]
-          required: [root_final, uplinked, executed, warning, awaited]
+          required: [root_final, uplinked, executed, on_time_probability, warning, awaited]
           properties:
             root_final: { $ref: "#/components/schemas/Estimate" }
             uplinked: { $ref: "#/components/schemas/Estimate" }
             executed: { $ref: "#/components/schemas/Estimate" }
+            on_time_probability: { type: number, description: That it is ready to run by its last start time. }
             warning: { enum: [null, may-miss-window, expected-to-miss-window] }
             awaited:
               type: [object, "null"]

@@ -18,6 +18,8 @@ pub use conditions::Conditions;
 pub use fault::{CenterStrategy, Fault, FaultKind};
 pub use observer::{EntryKey, Observer};
 pub use operators::Operators;
-pub use report::{CommandReport, CommandStatus, Distribution, ForkReport, Promise, Report, Violation};
-pub use scenario::{FleetSize, GroundNetwork, Scenario, VALIDATOR_COUNT};
+pub use report::{
+    BookingKind, BookingReport, CommandReport, CommandStatus, Distribution, ForkReport, Promise, Report, Violation,
+};
+pub use scenario::{FleetSize, GroundNetwork, PlannerSetup, Scenario, VALIDATOR_COUNT};
 pub use submissions::{COLLUDING_OPERATOR, ScheduledSubmission, Subject};

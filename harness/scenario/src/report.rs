@@ -22,6 +22,9 @@ pub struct Report {
     /// Bytes that an honest node sent in one direction of one pass, with framing and retransmissions.
     pub pass_bytes: Distribution,
     pub forks: Vec<ForkReport>,
+    /// Each pass that the planner booked or cancelled, in the order of its decisions.
+    #[serde(default)]
+    pub bookings: Vec<BookingReport>,
     /// The greatest height of a final root block.
     pub root_height: u64,
     /// How many distinct witnessed headers proved entries root-final.
@@ -51,6 +54,23 @@ pub struct CommandReport {
     pub outcome: Option<OutcomeKind>,
     /// When a center first held a final head that covers `outcome`.
     pub outcome_logged_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BookingReport {
+    pub action: BookingKind,
+    /// When the planner decided.
+    pub time_s: f64,
+    pub start_s: f64,
+    pub end_s: f64,
+    pub nodes: [NodeId; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum BookingKind {
+    Book,
+    Cancel,
 }
 
 /// How far a command got by the end of the run.

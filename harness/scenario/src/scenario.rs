@@ -89,6 +89,22 @@ impl Default for GroundNetwork {
     }
 }
 
+/// The `[planner]` table.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlannerTable {
+    opportunities: PathBuf,
+    actual: Option<PathBuf>,
+}
+
+/// The inputs of a run's planner.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PlannerSetup {
+    pub opportunities: ContactPlan,
+    /// What the links do if an opportunity is booked. The planner does not see it.
+    pub actual: ContactPlan,
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ScenarioFile {
@@ -108,6 +124,7 @@ struct ScenarioFile {
     link: LinkConditions,
     #[serde(default)]
     ground: GroundNetwork,
+    planner: Option<PlannerTable>,
     #[serde(default, rename = "fault", skip_serializing_if = "Vec::is_empty")]
     faults: Vec<Fault>,
 }
@@ -142,6 +159,7 @@ pub struct Scenario {
     pub commands: Vec<ScenarioCommand>,
     pub link: LinkConditions,
     pub ground: GroundNetwork,
+    pub planner: Option<PlannerSetup>,
     pub faults: Vec<Fault>,
 }
 
@@ -168,6 +186,15 @@ impl Scenario {
             Some(actual) => read_plan(&resolve_path(actual), fleet, &mut context)?,
             None => plan.clone(),
         };
+        let read_planner = |table: &PlannerTable| -> Result<_, ConfigError> {
+            let opportunities = read_plan(&resolve_path(&table.opportunities), fleet, &mut context)?;
+            let actual = match &table.actual {
+                Some(actual) => read_plan(&resolve_path(actual), fleet, &mut context)?,
+                None => opportunities.clone(),
+            };
+            Ok(PlannerSetup { opportunities, actual })
+        };
+        let planner = file.planner.as_ref().map(read_planner).transpose()?;
         let commands = match file.commands.as_deref().map(resolve_path) {
             Some(path) => {
                 parse_commands(&read_text(&path)?, fleet).map_err(|reason| ConfigError::from_reason(&path, reason))?
@@ -184,14 +211,32 @@ impl Scenario {
             commands,
             link,
             ground,
+            planner,
             faults,
         })
     }
 
-    /// Writes `scenario.toml`, `plan.ionrc`, `actual.ionrc` and `commands.csv`, and returns the first's path.
+    /// Returns what the links do once a planner has turned the scenario's plan into `booked`.
+    pub fn select_actual_contacts(&self, booked: &ContactPlan) -> ContactPlan {
+        let remaining = self.actual.subtract_overlapping(&self.plan.subtract_plan(booked));
+        let Some(PlannerSetup { opportunities, actual }) = &self.planner else { return remaining };
+        let added = booked.subtract_plan(&self.plan);
+        // An actual contact may have drifted, but one that equals another opportunity belongs to that one.
+        let overlapping = actual.subtract_plan(&actual.subtract_overlapping(&added));
+        let drifted = overlapping.subtract_plan(opportunities);
+        remaining.merge_plan(&drifted).merge_plan(&added.subtract_plan(&added.subtract_plan(&overlapping)))
+    }
+
+    /// Writes `scenario.toml` and the files that it names, and returns its path.
     pub fn write_directory(&self, directory: &Path) -> Result<PathBuf, ConfigError> {
         let write_file =
             |name: &str, text: String| write_text(&directory.join(name), &text).map(|()| PathBuf::from(name));
+        let write_planner = |setup: &PlannerSetup| -> Result<_, ConfigError> {
+            Ok(PlannerTable {
+                opportunities: write_file("offered.ionrc", setup.opportunities.format_ionrc())?,
+                actual: Some(write_file("available.ionrc", setup.actual.format_ionrc())?),
+            })
+        };
         let file = ScenarioFile {
             satellite_count: self.fleet.satellite_count,
             center_count: self.fleet.center_count,
@@ -204,6 +249,7 @@ impl Scenario {
             commands: Some(write_file("commands.csv", format_commands(&self.commands))?),
             link: self.link,
             ground: self.ground,
+            planner: self.planner.as_ref().map(write_planner).transpose()?,
             faults: self.faults.clone(),
         };
         let path = directory.join("scenario.toml");

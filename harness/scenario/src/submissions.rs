@@ -45,6 +45,9 @@ impl Scenario {
             let operator = spec.add_principal("colluding-operator".into(), vec![Role::Operator]);
             assert_eq!(operator, COLLUDING_OPERATOR, "the default fleet has four principals");
         }
+        if self.planner.is_some() {
+            spec.add_principal("planner".into(), vec![Role::Planner]);
+        }
         spec
     }
 

@@ -50,6 +50,7 @@ impl History {
             commands: vec![ScenarioCommand { execute_time: execute_hours.map(convert_hours), ..burn }],
             link: LinkConditions::default(),
             ground: GroundNetwork::default(),
+            planner: None,
             faults,
         };
         let fleet = TestFleet::create_stand_in(&scenario.create_fleet_spec());

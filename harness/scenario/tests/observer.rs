@@ -46,6 +46,7 @@ impl History {
             commands: vec![ScenarioCommand::new(MissionTime::ZERO, LOG.center, TARGET, CommandKind::Burn)],
             link: LinkConditions::default(),
             ground: GroundNetwork::default(),
+            planner: None,
             faults: fault_kind.into_iter().map(|kind| Fault { kind, start_s: 0.0, end_s: None }).collect(),
         };
         let fleet = TestFleet::create_stand_in(&FleetSpec { finality, ..scenario.create_fleet_spec() });

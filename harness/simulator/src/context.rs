@@ -14,6 +14,7 @@ const LOCAL_DELAY_MS: u64 = 1;
 
 pub(crate) enum Event {
     ConditionsChanged,
+    PlannerPollDue,
     Ground(GroundEvent),
     Space(SpaceEvent),
 }

@@ -9,6 +9,7 @@ mod context;
 mod ground;
 mod options;
 mod planner;
+mod planner_service;
 mod random;
 mod simulation;
 mod space;

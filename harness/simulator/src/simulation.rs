@@ -2,6 +2,7 @@
 
 use crate::context::{Context, Event};
 use crate::ground::{Ground, Item, Origin};
+use crate::planner_service::PlannerService;
 use crate::space::{Space, SpaceEvent};
 use crate::{Branch, DiskState, SimulationOptions, TransferCounts};
 use orbital_fixtures::TestFleet;
@@ -19,6 +20,7 @@ pub struct Simulation {
     pub(crate) context: Context,
     pub(crate) ground: Ground,
     space: Space,
+    planner: Option<PlannerService>,
 }
 
 impl Simulation {
@@ -44,12 +46,13 @@ impl Simulation {
         let mut fault_times = scenario.get_fault_times();
         fault_times.insert(MissionTime::ZERO);
         fault_times.into_iter().for_each(|time| context.schedule_at(time, Event::ConditionsChanged));
-        Self { ground: Ground::new(&mut context, options), space: Space::new(&mut context, options), context }
+        let planner = scenario.planner.as_ref().map(|setup| PlannerService::new(&mut context, setup));
+        Self { ground: Ground::new(&mut context, options), space: Space::new(&mut context, options), planner, context }
     }
 
     /// Handles every event up to and including `end`, or the end of the scenario.
     pub fn run_until(&mut self, end: MissionTime) -> anyhow::Result<()> {
-        let Self { context, ground, space } = self;
+        let Self { context, ground, space, planner } = self;
         let end = end.min(context.scenario.duration).max(context.now);
         loop {
             while let Some(event) = context.pop_due_event() {
@@ -58,6 +61,9 @@ impl Simulation {
                         context.conditions = context.scenario.compute_conditions(context.now);
                         space.apply_conditions(context);
                         ground.apply_conditions(context)?;
+                    }
+                    Event::PlannerPollDue => {
+                        planner.as_mut().expect("only a planner polls").poll_fleet(context, ground, space)?
                     }
                     Event::Ground(event) => ground.handle_event(context, event)?,
                     Event::Space(event) => space.handle_event(context, event),

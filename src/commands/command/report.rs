@@ -210,6 +210,7 @@ mod tests {
     fn forecast_root_finality_only_until_it_is_reached() {
         let estimate = Estimate { expected: Some(MissionTime(120_000)), late: None };
         let forecast = orbital_client::Forecast {
+            on_time_probability: 1.0,
             root_final: estimate,
             uplinked: estimate,
             executed: estimate,

@@ -27,7 +27,7 @@ pub struct Arguments {
     opportunities: PathBuf,
     /// A logged command. The plan, the votes and the time come from the running fleet.
     #[arg(long, value_name = "ID", value_parser = parse_hash)]
-    #[arg(conflicts_with_all = ["plan", "submit", "satellite", "no_wan", "epoch", "fast_quorum"])]
+    #[arg(conflicts_with_all = ["plan", "submit", "satellite", "no_wan", "epoch", "two_phases", "fast_quorum"])]
     command: Option<CommandId>,
     /// The booked passes, without --command.
     #[arg(long, value_name = "FILE", required_unless_present = "command")]
@@ -104,8 +104,8 @@ fn read_offline_request(arguments: &Arguments) -> anyhow::Result<Request> {
     let nodes = &plan.collect_nodes() | &opportunities.collect_nodes();
     let center = arguments.client.resolve_center(&loader.get_context().names)?;
     let center = center.or(nodes.iter().copied().find(|node| node.is_center()));
-    let mut command = WaitingCommand {
-        fleet: Fleet::from_nodes(&nodes, arguments.model.parse_fast_quorum(&nodes)?, !arguments.no_wan),
+    let command = WaitingCommand {
+        fleet: Fleet::from_nodes(&nodes, arguments.model.has_witness_votes(), !arguments.no_wan),
         now: resolve_time(submit, loader.get_context(), plan.get_last_end().unwrap_or_default())?,
         center: center.context("no pass has a center; centers are the nodes from 1001")?,
         target: loader.get_context().names.parse_node(satellite).map_err(anyhow::Error::msg)?,
@@ -118,9 +118,6 @@ fn read_offline_request(arguments: &Arguments) -> anyhow::Result<Request> {
             path.display(),
             format_time(loader.get_context(), end)
         );
-    }
-    if !arguments.model.running_fleet {
-        command.assume_cold_start(&plan);
     }
     Ok(Request { loader, plan, opportunities, command, miss_probability: DEFAULT_MISS_PROBABILITY })
 }

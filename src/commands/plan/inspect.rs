@@ -49,11 +49,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         println!("from {first_start_s} s to {last_end_s} s");
     }
     if let Some(estimate) = summary.finality {
-        let FinalityEstimate { satellite_count, center_count, quorum_size, fast_quorum_size, .. } = estimate;
-        println!(
-            "{satellite_count} satellites (quorum {quorum_size}, fast quorum {fast_quorum_size}) and {center_count} centers"
-        );
-        println!("earliest root finality with the fast path:  {}", format_waits(estimate.with_fast_path));
+        let FinalityEstimate { satellite_count, center_count, quorum_size, .. } = estimate;
+        println!("{satellite_count} satellites (quorum {quorum_size}) and {center_count} centers");
+        println!("earliest root finality with witness votes:  {}", format_waits(estimate.with_witness_votes));
         println!("in two voting phases, with a WAN:           {}", format_waits(estimate.with_wan));
         println!("in two voting phases, without a WAN:        {}", format_waits(estimate.without_wan));
     }

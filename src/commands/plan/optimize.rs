@@ -10,7 +10,6 @@ use orbital_contact_plan::{Contact, ContactPlan, MissionTime};
 use orbital_planner::{
     OptimizeOptions, OptimizeReport, WaitPercentiles, WaitReport, create_baseline, list_passes, optimize_plan,
 };
-use orbital_protocol::FastQuorum;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -20,7 +19,7 @@ pub struct Arguments {
     /// The passes that can be booked.
     #[arg(long, value_name = "FILE")]
     opportunities: PathBuf,
-    /// The present schedule. Each satellite keeps its number of ground passes, and gets no more crosslinks.
+    /// The present schedule. No satellite gets more passes, and each keeps its number of ground passes if it can.
     #[arg(long, value_name = "FILE")]
     baseline: PathBuf,
     /// The new schedule: CSV if FILE ends in .csv, and otherwise ionrc.
@@ -42,9 +41,12 @@ pub struct Arguments {
     /// With equally many cores, a seed repeats a search that stays ahead of its time limit.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The centers reach each other only through satellites, so the fleet has no fast path. The printed waits are
-    /// then lower bounds.
-    #[arg(long, conflicts_with = "fast_quorum")]
+    /// Move at most 10% of the baseline's ground passes that start within this time [default: a day if new elements have
+    /// shifted them, and otherwise 0].
+    #[arg(long, value_name = "SECONDS")]
+    keep_s: Option<u64>,
+    /// The centers reach each other only through satellites. The printed waits are then lower bounds.
+    #[arg(long)]
     no_wan: bool,
     /// Print one JSON object.
     #[arg(long)]
@@ -103,13 +105,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     let (opportunities, baseline) = (read_plan(&arguments.opportunities)?, read_plan(&arguments.baseline)?);
     let listed = arguments.fixed.as_deref().map(read_plan).transpose()?.unwrap_or_default();
-    let fast_quorum = arguments.model.parse_fast_quorum(&baseline.collect_nodes())?;
     let options = OptimizeOptions {
         rules: arguments.rules.to_rules(),
         fixed: ContactPlan::new(fixed.iter().chain(listed.get_contacts()).copied()),
-        fast_quorum: if arguments.no_wan { FastQuorum::Off } else { fast_quorum },
+        has_witness_votes: arguments.model.has_witness_votes(),
         miss_probability: arguments.model.miss_probability.unwrap_or(orbital_planner::DEFAULT_MISS_PROBABILITY),
-        is_fleet_running: arguments.model.running_fleet,
+        kept_duration: arguments.keep_s.map(Duration::from_secs),
         last_submit: arguments.last_submit_s,
         time_limit: arguments.time_limit,
         seed: arguments.seed,
@@ -130,6 +131,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         print_report(&report, options.miss_probability);
         println!("Wrote {} and {}.", arguments.output.display(), plot_path.display());
+    }
+    for shortfall in &report.shortfalls {
+        eprintln!("warning: the opportunities do not suffice: {shortfall}");
+    }
+    if arguments.keep_s.is_none() && report.kept_duration_s > 0.0 {
+        eprintln!(
+            "note: the baseline's passes have shifted, so its first day counts as booked; pass --keep-s 0 to reschedule it"
+        );
     }
     if arguments.no_wan {
         eprintln!(
@@ -155,6 +164,7 @@ fn print_report(report: &OptimizeReport, miss_probability: f64) {
         ("Root proof, as planned", baseline.as_planned, optimized.as_planned),
         (&miss_label, baseline.with_misses, optimized.with_misses),
         ("Root proof, one satellite dead", baseline.with_dead_satellite, optimized.with_dead_satellite),
+        ("Root proof, one station lost", baseline.with_lost_station, optimized.with_lost_station),
         ("On board, as planned", baseline.on_board, optimized.on_board),
     ] {
         let percent = 100.0 * (after.p99_s - before.p99_s) / before.p99_s;

@@ -1,8 +1,7 @@
 //! The options that `optimize`, `baseline` and `expedite` share.
 
 use orbital_planner::BookingRules;
-use orbital_protocol::{FastQuorum, MissionTime, NodeId};
-use std::collections::BTreeSet;
+use orbital_protocol::MissionTime;
 
 #[derive(clap::Args)]
 pub struct RuleArguments {
@@ -28,12 +27,15 @@ pub struct ModelArguments {
     /// The share of booked passes that do not occur [default: 0.05, or for a logged command the observed share].
     #[arg(long, value_parser = parse_probability)]
     pub miss_probability: Option<f64>,
-    /// The gateways are already running at second 0, so the first commands can use the fast path.
+    /// The fleet casts no witness votes, so a command needs two sweeps.
     #[arg(long)]
-    pub running_fleet: bool,
-    /// The fleet's fast quorum: off, high, medium, low, or its number of votes.
-    #[arg(long, default_value = "high")]
-    fast_quorum: String,
+    two_phases: bool,
+    /// Has no effect. Scripts of earlier releases pass it.
+    #[arg(long = "running-fleet", hide = true)]
+    _running_fleet: bool,
+    /// `off` is the earlier spelling of --two-phases. Other values have no effect.
+    #[arg(long, hide = true)]
+    fast_quorum: Option<String>,
 }
 
 impl RuleArguments {
@@ -53,9 +55,8 @@ impl SlewArgument {
 }
 
 impl ModelArguments {
-    /// The committee is all satellites among `nodes`.
-    pub fn parse_fast_quorum(&self, nodes: &BTreeSet<NodeId>) -> anyhow::Result<FastQuorum> {
-        Ok(FastQuorum::parse_setting(&self.fast_quorum, nodes.iter().filter(|node| node.is_satellite()).count())?)
+    pub fn has_witness_votes(&self) -> bool {
+        !self.two_phases && self.fast_quorum.as_deref() != Some("off")
     }
 }
 

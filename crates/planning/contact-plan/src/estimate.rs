@@ -1,7 +1,7 @@
 //! The floor of root finality over a whole plan.
 
 use crate::{ContactPlan, MissionTime, NodeId, PlanFile, Topology};
-use orbital_protocol::{FastQuorum, compute_quorum_size};
+use orbital_protocol::compute_quorum_size;
 use std::collections::{BTreeMap, BTreeSet};
 
 const SAMPLE_COUNT: u64 = 500;
@@ -12,10 +12,8 @@ pub struct FinalityEstimate {
     pub satellite_count: usize,
     pub center_count: usize,
     pub quorum_size: usize,
-    /// The default fast quorum.
-    pub fast_quorum_size: usize,
-    /// The wait with a WAN for one phase of the fast quorum or for two phases, whichever ends first.
-    pub with_fast_path: WaitSummary,
+    /// The wait with a WAN for one sweep.
+    pub with_witness_votes: WaitSummary,
     /// The waits for two phases.
     pub with_wan: WaitSummary,
     pub without_wan: WaitSummary,
@@ -52,13 +50,12 @@ pub fn estimate_finality(file: &PlanFile, centers: &BTreeSet<u64>) -> Option<Fin
 
     let (first_start_ms, last_end_ms) = (file.get_first_start_ms()?, file.get_last_end_ms()?);
     let quorum_size = compute_quorum_size(satellites.len());
-    let fast_quorum_size = FastQuorum::High.compute_size(satellites.len())?;
-    let summarize_waits = |has_wan: bool, fast_quorum_size: Option<usize>| {
+    let summarize_waits = |has_wan: bool, phase_count: usize| {
         let topology = Topology::new(&plan, satellites.iter().copied(), centers.iter().copied(), has_wan);
         let mut waits_ms: Vec<u64> = ((0..SAMPLE_COUNT).zip(centers.iter().cycle()))
             .filter_map(|(index, &center)| {
                 let start = MissionTime(first_start_ms + (last_end_ms - first_start_ms) * index / (2 * SAMPLE_COUNT));
-                let end = topology.compute_finality_time(center, center, start, quorum_size, fast_quorum_size)?;
+                let end = topology.compute_quorum_time(center, center, start, quorum_size, phase_count)?;
                 Some(end.get_ms_since(start))
             })
             .collect();
@@ -72,9 +69,8 @@ pub fn estimate_finality(file: &PlanFile, centers: &BTreeSet<u64>) -> Option<Fin
         satellite_count: satellites.len(),
         center_count: centers.len(),
         quorum_size,
-        fast_quorum_size,
-        with_fast_path: summarize_waits(true, Some(fast_quorum_size)),
-        with_wan: summarize_waits(true, None),
-        without_wan: summarize_waits(false, None),
+        with_witness_votes: summarize_waits(true, 1),
+        with_wan: summarize_waits(true, 2),
+        without_wan: summarize_waits(false, 2),
     })
 }

@@ -92,6 +92,7 @@ fn summarize_runs(runs: &[Run], index: usize, not_after: MissionTime) -> Forecas
         root_final: Estimate::from_trials(times.clone().map(|times| times.root_final)),
         uplinked,
         executed: Estimate::from_trials(times.map(|times| times.executed)),
+        on_time_probability: (TRIAL_COUNT - late_count) as f64 / TRIAL_COUNT as f64,
         warning,
         awaited: None,
     }

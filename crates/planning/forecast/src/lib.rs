@@ -1,6 +1,6 @@
 //! Predicts when a hazardous command becomes root-final and reaches its satellite.
 //!
-//! The forecast replays the command over the contact plan: to the proposer, one sweep of fast votes or two voting
+//! The forecast replays the command over the contact plan: to the proposer, one sweep of witness votes or two voting
 //! phases, back to the center, and on to the target. It does so many times, each with a random share of the passes missed, and reports the median and
 //! a late case. Votes that the gateway should have heard by now and has not mark past passes as missed. A node that
 //! [`FleetHealth`] finds silent has no passes in the share of the trials that is its outage probability. The result is
@@ -71,7 +71,7 @@ pub enum WindowWarning {
     ExpectedToMissWindow,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Forecast {
     /// When the center holds the root proof. `now` if it does already.
     pub root_final: Estimate,
@@ -79,6 +79,8 @@ pub struct Forecast {
     pub uplinked: Estimate,
     /// When it runs: after its image, its predecessor and its execution time.
     pub executed: Estimate,
+    /// The probability that it is ready to run by its last start time.
+    pub on_time_probability: f64,
     pub warning: Option<WindowWarning>,
     /// Present exactly if `executed` has no expected time.
     pub awaited: Option<Awaited>,
@@ -87,6 +89,20 @@ pub struct Forecast {
 /// Equal inputs give equal forecasts.
 pub fn compute_forecast(input: &ForecastInput<'_>) -> Forecast {
     compute_forecasts(&[(*input, Prerequisites::default())])[0]
+}
+
+/// Returns the satellites that have voted in the sweep that a command is in, and the number of sweeps that it still
+/// needs, including that one.
+pub fn get_current_sweep(progress: &VoteProgress) -> (&[NodeId], usize) {
+    if progress.is_final {
+        (&[], 0)
+    } else if progress.has_witness_votes {
+        (&progress.witness_voters, 1)
+    } else if progress.is_prepared {
+        (&progress.commit_voters, 1)
+    } else {
+        (&progress.prepare_voters, 2)
+    }
 }
 
 /// One draw of missed passes.
@@ -217,10 +233,12 @@ impl ForecastInput<'_> {
 
     fn compute_root_final(&self, topology: &Topology) -> Option<MissionTime> {
         let proposal_time = self.compute_proposal_time(topology)?;
+        if self.progress.has_witness_votes {
+            return self.compute_witness_end(topology, proposal_time);
+        }
         // A replay can end in the past if crosslinks were missed, which no gateway can tell.
-        let two_phase_end = (self.compute_phase_end(topology, self.get_proposer(), proposal_time, 2))
-            .and_then(|end| if end > self.now { Some(end) } else { self.compute_overdue_end(topology) });
-        two_phase_end.into_iter().chain(self.compute_fast_end(topology, proposal_time)).min()
+        let end = self.compute_phase_end(topology, self.get_proposer(), proposal_time, 2)?;
+        if end > self.now { Some(end) } else { self.compute_overdue_end(topology) }
     }
 
     /// Returns when the missing votes can be here, if no vote is under way.
@@ -231,9 +249,9 @@ impl ForecastInput<'_> {
         self.compute_collection_end(topology, &self.progress.commit_voters, self.registry.committee.get_quorum_size())
     }
 
-    /// Returns when the center can hold a fast certificate for a block of `proposal_time`.
-    fn compute_fast_end(&self, topology: &Topology, proposal_time: MissionTime) -> Option<MissionTime> {
-        let quorum_size = self.registry.get_fast_quorum_size().filter(|_| self.progress.has_witness_votes)?;
+    /// Returns when the center can hold a witness certificate for a block of `proposal_time`.
+    fn compute_witness_end(&self, topology: &Topology, proposal_time: MissionTime) -> Option<MissionTime> {
+        let quorum_size = self.registry.committee.get_quorum_size();
         let end = topology.compute_quorum_time(self.get_proposer(), self.center, proposal_time, quorum_size, 1)?;
         if end > self.now {
             return Some(end);
@@ -325,12 +343,22 @@ mod tests {
     }
 
     #[test]
-    fn forecast_one_sweep_while_fast_path_is_open() {
+    fn forecast_one_sweep_of_witness_votes() {
         let mut progress = VoteProgress { has_witness_votes: true, ..VoteProgress::default() };
+        assert_eq!(forecast_command(|_| {}, &progress).root_final.expected, Some(convert_hours(3)));
+        progress.silent_nodes = vec![NodeId(2)];
         assert_eq!(forecast_command(|_| {}, &progress).root_final.expected, Some(convert_hours(4)));
-        // The fast quorum is all four. Without satellite 4, satellites 3, 1 and 2 commit.
-        progress.silent_nodes = vec![NodeId(4)];
-        assert_eq!(forecast_command(|_| {}, &progress).root_final.expected, Some(convert_hours(6)));
+    }
+
+    #[test]
+    fn raise_probability_with_each_pass_of_target() {
+        let progress = VoteProgress { is_final: true, ..VoteProgress::default() };
+        let health = FleetHealth { miss_probability: 0.5, ..FleetHealth::default() };
+        for (deadline_hour, expected) in [(2, 0.0), (4, 0.5), (8, 0.75), (32, 1.0)] {
+            let forecast =
+                forecast_with_health(|input| input.not_after = convert_hours(deadline_hour), &progress, &health);
+            assert!((forecast.on_time_probability - expected).abs() < 0.1, "{forecast:?}");
+        }
     }
 
     #[test]

@@ -62,7 +62,7 @@ pub fn check_added_passes(plan: &ContactPlan, added: &ContactPlan) -> Result<(),
     Ok(())
 }
 
-/// The budget of one satellite radio. A ground radio must use all of its passes.
+/// The budget of one satellite radio. A ground radio uses all of its passes if the opportunities allow that.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
     pub pass_count: usize,
@@ -108,23 +108,40 @@ impl Constraints {
         Ok(())
     }
 
-    /// Checks every constraint on the sorted `passes`.
+    /// Checks the sorted `passes` against every constraint that holds whatever the opportunities are.
     pub fn check_schedule(&self, passes: &[Pass]) -> Result<(), Violation> {
         self.check_bookings(passes)?;
         if let Some(pass) = self.fixed.iter().find(|pass| passes.binary_search(pass).is_err()) {
             return Err(Violation::MissingFixedPass(*pass));
         }
-        let groups = group_by_radio(passes);
-        for &radio in groups.keys().chain(self.baseline.keys()).filter(|radio| radio.node.is_satellite()) {
-            let (passes, budget) = (groups.get(&radio).map_or(&[][..], Vec::as_slice), self.get_budget(radio));
-            if passes.len() > budget.pass_count || (!radio.is_crosslink && passes.len() < budget.pass_count) {
-                return Err(Violation::WrongPassCount { radio, pass_count: passes.len(), budget: budget.pass_count });
-            }
-            let interval_ms = self.compute_longest_interval(passes);
-            if !radio.is_crosslink && interval_ms > budget.max_interval_ms {
-                return Err(Violation::LongInterval { radio, interval_ms, limit_ms: budget.max_interval_ms });
+        for (radio, passes) in group_by_radio(passes).into_iter().filter(|(radio, _)| radio.node.is_satellite()) {
+            let budget = self.get_budget(radio).pass_count;
+            if passes.len() > budget {
+                return Err(Violation::WrongPassCount { radio, pass_count: passes.len(), budget });
             }
         }
         Ok(())
+    }
+
+    /// Lists where the sorted `passes` give a satellite fewer ground passes than its budget, or too long an interval.
+    pub fn list_shortfalls(&self, passes: &[Pass]) -> Vec<Violation> {
+        let groups = group_by_radio(passes);
+        let mut shortfalls = Vec::new();
+        for &radio in self.baseline.keys().filter(|radio| radio.node.is_satellite() && !radio.is_crosslink) {
+            let passes = groups.get(&radio).map_or(&[][..], Vec::as_slice);
+            let budget = self.get_budget(radio);
+            if passes.len() < budget.pass_count {
+                shortfalls.push(Violation::WrongPassCount {
+                    radio,
+                    pass_count: passes.len(),
+                    budget: budget.pass_count,
+                });
+            }
+            let interval_ms = self.compute_longest_interval(passes);
+            if interval_ms > budget.max_interval_ms {
+                shortfalls.push(Violation::LongInterval { radio, interval_ms, limit_ms: budget.max_interval_ms });
+            }
+        }
+        shortfalls
     }
 }

@@ -1,7 +1,7 @@
 //! The nodes that vote and relay, with dense indexes.
 
 use crate::Pass;
-use orbital_protocol::{FastQuorum, MissionTime, NodeId, compute_quorum_size};
+use orbital_protocol::{MissionTime, NodeId, compute_quorum_size};
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeSet;
 
@@ -11,17 +11,11 @@ pub(crate) const TRANSFER_MARGIN_MS: u64 = 60_000;
 /// The wall time that busy nodes need for the signatures and syncs of one exchange. An accelerated clock multiplies it.
 const PROCESSING_WALL_MS: f64 = 500.0;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Quorums {
-    /// The votes that each of the two phases needs.
-    pub two_phase: usize,
-    /// The votes that finalize a block in one sweep. `None` if the fast path is off.
-    pub fast: Option<usize>,
-}
-
 #[derive(Clone, Debug)]
 pub struct Fleet {
-    pub quorums: Quorums,
+    pub quorum_size: usize,
+    /// One sweep makes a command root-final. Otherwise it needs two.
+    pub has_witness_votes: bool,
     satellites: Vec<NodeId>,
     centers: Vec<NodeId>,
     has_wan: bool,
@@ -42,21 +36,19 @@ pub(crate) struct Link {
 }
 
 impl Fleet {
-    /// Passes of other nodes than `nodes` carry nothing, so leaving a node out models its failure.
-    pub fn new(nodes: &BTreeSet<NodeId>, quorums: Quorums, has_wan: bool) -> Self {
-        let satellites = nodes.iter().copied().filter(|node| node.is_satellite()).collect();
+    /// The committee is all satellites among `nodes`. Passes of other nodes carry nothing.
+    pub fn from_nodes(nodes: &BTreeSet<NodeId>, has_witness_votes: bool, has_wan: bool) -> Self {
+        let satellites: Vec<NodeId> = nodes.iter().copied().filter(|node| node.is_satellite()).collect();
         let centers = nodes.iter().copied().filter(|node| node.is_center()).collect();
-        // Every gateway must endorse a block of the fast path, which takes a WAN.
-        let quorums = Quorums { fast: quorums.fast.filter(|_| has_wan), ..quorums };
-        Self { quorums, satellites, centers, has_wan, silent_nodes: BTreeSet::new(), processing_delay_ms: 0 }
-    }
-
-    /// Returns the fleet whose committee is all satellites among `nodes`.
-    pub fn from_nodes(nodes: &BTreeSet<NodeId>, fast_quorum: FastQuorum, has_wan: bool) -> Self {
-        let member_count = nodes.iter().filter(|node| node.is_satellite()).count();
-        let quorums =
-            Quorums { two_phase: compute_quorum_size(member_count), fast: fast_quorum.compute_size(member_count) };
-        Self::new(nodes, quorums, has_wan)
+        Self {
+            quorum_size: compute_quorum_size(satellites.len()),
+            has_witness_votes,
+            satellites,
+            centers,
+            has_wan,
+            silent_nodes: BTreeSet::new(),
+            processing_delay_ms: 0,
+        }
     }
 
     /// Widens the transfer margin for a mission clock that runs `clock_speed` times faster than the wall clock.

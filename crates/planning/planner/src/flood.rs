@@ -12,7 +12,7 @@ const HAS_PREPARE_CERTIFICATE: u8 = 4;
 const HAS_PROOF: u8 = 8;
 const HAS_PLAN_CHANGE: u8 = 16;
 
-const FAST: usize = 0;
+const WITNESS: usize = 0;
 const PREPARE: usize = 1;
 const COMMIT: usize = 2;
 
@@ -21,7 +21,7 @@ const COMMIT: usize = 2;
 pub struct CastVotes {
     /// The node that must still receive the anchor and propose its block. `None`: the center has the block.
     pub pending_proposer: Option<NodeId>,
-    pub fast_voters: Vec<NodeId>,
+    pub witness_voters: Vec<NodeId>,
     pub prepare_voters: Vec<NodeId>,
     pub commit_voters: Vec<NodeId>,
     pub is_prepared: bool,
@@ -72,16 +72,6 @@ impl<'a> Flood<'a> {
             Self::Large(flood) => replay_sized(flood, origin, links),
         }
     }
-}
-
-/// Returns when the ground first holds a quorum of prepare votes for a block of second 0.
-pub(crate) fn compute_first_sweep_end(fleet: &Fleet, links: &[Link]) -> MissionTime {
-    let mut one_sweep_fleet = fleet.clone();
-    one_sweep_fleet.quorums.fast = Some(fleet.quorums.two_phase);
-    let Some(&center) = fleet.get_centers().first() else { return MissionTime::MAX };
-    let votes = &CastVotes::default();
-    let origin = Origin { start: MissionTime::ZERO, center, target: None, votes, plan_change_time: None };
-    Flood::new(&one_sweep_fleet).replay_command(&origin, links.iter().copied()).root_final
 }
 
 #[derive(Clone, Copy)]
@@ -146,7 +136,7 @@ impl<'a, const WORD_COUNT: usize> SizedFlood<'a, WORD_COUNT> {
             | if votes.is_prepared { HAS_PREPARE_CERTIFICATE } else { 0 }
             | if votes.is_final { HAS_PROOF } else { 0 };
         for (kind, voters) in
-            [(FAST, &votes.fast_voters), (PREPARE, &votes.prepare_voters), (COMMIT, &votes.commit_voters)]
+            [(WITNESS, &votes.witness_voters), (PREPARE, &votes.prepare_voters), (COMMIT, &votes.commit_voters)]
         {
             for satellite in voters.iter().filter_map(|voter| self.fleet.get_satellites().binary_search(voter).ok()) {
                 self.knowledge[center].add_vote(kind, satellite);
@@ -160,24 +150,25 @@ impl<'a, const WORD_COUNT: usize> SizedFlood<'a, WORD_COUNT> {
     /// Adds what `node` derives from its knowledge: the block, its own votes, and the proof.
     #[inline(always)]
     fn apply_protocol(&mut self, node: usize, proposer: usize, center: usize) {
-        let (known, quorums) = (&mut self.knowledge[node], self.fleet.quorums);
+        let known = &mut self.knowledge[node];
+        let quorum_size = self.fleet.quorum_size;
         let is_satellite = node < self.fleet.get_satellites().len();
         if node == proposer && known.flags & HAS_ANCHOR != 0 {
             known.flags |= HAS_BLOCK;
         }
         if is_satellite && known.flags & HAS_BLOCK != 0 {
-            known.add_vote(FAST, node);
+            known.add_vote(WITNESS, node);
             known.add_vote(PREPARE, node);
         }
-        if known.count_votes(PREPARE) >= quorums.two_phase {
+        if known.count_votes(PREPARE) >= quorum_size {
             known.flags |= HAS_PREPARE_CERTIFICATE;
         }
         if is_satellite && known.flags & HAS_PREPARE_CERTIFICATE != 0 {
             known.add_vote(COMMIT, node);
         }
         if node == center
-            && (known.count_votes(COMMIT) >= quorums.two_phase
-                || quorums.fast.is_some_and(|quorum| known.count_votes(FAST) >= quorum))
+            && (known.count_votes(COMMIT) >= quorum_size
+                || (self.fleet.has_witness_votes && known.count_votes(WITNESS) >= quorum_size))
         {
             known.flags |= HAS_PROOF;
         }

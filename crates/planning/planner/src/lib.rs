@@ -14,6 +14,8 @@ mod flood;
 mod machine;
 mod optimize;
 mod pass;
+mod retiming;
+mod search;
 mod waits;
 
 pub use baseline::create_baseline;
@@ -21,7 +23,7 @@ pub use constraints::{BookingRules, Violation, check_added_passes};
 pub use expedite::{
     Booking, DeliveryEstimate, ExpediteError, ExpediteOptions, ExpediteReport, WaitingCommand, expedite_command,
 };
-pub use fleet::{Fleet, Quorums};
+pub use fleet::Fleet;
 pub use flood::CastVotes;
 pub use machine::{
     BookingAction, BookingChange, BookingReason, Decision, OpenCommand, Outage, Planner, PlannerInput, PlannerOptions,

@@ -1,14 +1,16 @@
-//! The wait for root finality that a schedule allows: as planned, with missed passes, and with a dead satellite.
+//! The wait for root finality that a schedule allows: as planned, with missed passes, and without one node.
 
 use crate::Pass;
 use crate::fleet::{Fleet, Link};
-use crate::flood::{CastVotes, Flood, Origin, compute_first_sweep_end};
+use crate::flood::{CastVotes, Flood, Origin};
 use orbital_protocol::{MissionTime, NodeId};
 use rayon::prelude::*;
 use serde::Serialize;
 use std::ops::Range;
 
 const SUBMISSION_COUNT: u64 = 1000;
+/// The longest kinds of wait count only for these first submissions, because those of the last ones outlast the plan.
+const EARLY_SUBMISSION_COUNT: usize = 750;
 /// The trials with misses cover about this many passes in all. A large fleet needs few, because its misses average out.
 const TRIAL_PASS_COUNT: usize = 400_000;
 const MAX_MISS_TRIAL_COUNT: usize = 400;
@@ -30,7 +32,9 @@ pub struct WaitReport {
     pub with_misses: WaitPercentiles,
     /// The percentiles of all trials together, each with another satellite dead.
     pub with_dead_satellite: WaitPercentiles,
-    /// The wait as planned until the target satellite has the command, for the first three quarters of the submissions.
+    /// The percentiles of all trials together, each with another station lost and no pass rebooked.
+    pub with_lost_station: WaitPercentiles,
+    /// The wait as planned until the target satellite has the command.
     pub on_board: WaitPercentiles,
     /// The submission time and the wait as planned, both in seconds, of each sample.
     #[serde(skip)]
@@ -50,8 +54,6 @@ pub(crate) struct WaitModel<'a> {
     pub fleet: &'a Fleet,
     pub submissions: Range<MissionTime>,
     pub miss_probability: f64,
-    /// The gateways start with the period, so they endorse no block before a quorum has voted once.
-    pub is_cold_start: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,10 +78,11 @@ impl WaitModel<'_> {
                 .zip(waits_s.clone())
                 .collect(),
             on_board: WaitPercentiles::from_waits(
-                self.list_waits(&links, Milestone::OnBoard)[..waits_s.len() * 3 / 4].to_vec(),
+                self.list_waits(&links, Milestone::OnBoard)[..EARLY_SUBMISSION_COUNT].to_vec(),
             ),
             as_planned: WaitPercentiles::from_waits(waits_s),
             with_misses: self.measure_waits_with_misses(&links),
+            with_lost_station: self.measure_waits_with_lost_station(passes),
             with_dead_satellite: self.run_trials(&links, dead_trial_count, |trial, link| {
                 link.nodes.contains(&((trial * satellite_count / dead_trial_count) as u16))
             }),
@@ -93,6 +96,16 @@ impl WaitModel<'_> {
     pub fn measure_waits_with_misses(&self, links: &[Link]) -> WaitPercentiles {
         let trial_count = TRIAL_PASS_COUNT.div_ceil(links.len().max(1)).min(MAX_MISS_TRIAL_COUNT);
         self.run_trials(links, trial_count, |trial, link| link.is_missed(trial as u64, self.miss_probability))
+    }
+
+    fn measure_waits_with_lost_station(&self, passes: &[Pass]) -> WaitPercentiles {
+        let waits_s = self.fleet.get_centers().par_iter().flat_map_iter(|&center| {
+            let remaining: Vec<Pass> = passes.iter().filter(|pass| pass.peer != center).copied().collect();
+            self.list_waits(&self.fleet.create_links(&remaining), Milestone::RootFinal)
+                .into_iter()
+                .take(EARLY_SUBMISSION_COUNT)
+        });
+        WaitPercentiles::from_waits(waits_s.collect())
     }
 
     fn run_trials(
@@ -117,24 +130,14 @@ impl WaitModel<'_> {
     /// Returns the seconds from each sampled submission to `milestone`. The satellites are the targets in turn.
     fn list_waits(&self, links: &[Link], milestone: Milestone) -> Vec<f64> {
         let votes = CastVotes::default();
-        let replay_command = |flood: &mut Flood<'_>, start, target: Option<NodeId>, links: &[Link]| {
-            let center = self.fleet.get_centers()[0];
-            let origin = Origin { start, center, target, votes: &votes, plan_change_time: None };
-            let arrival = flood.replay_command(&origin, links.iter().copied());
-            if target.is_some() { arrival.on_board } else { arrival.root_final }
-        };
-        let mut two_phase_fleet = self.fleet.clone();
-        two_phase_fleet.quorums.fast = None;
-        let fast_path_start =
-            if self.is_cold_start { compute_first_sweep_end(self.fleet, links) } else { MissionTime::ZERO };
         let (mut flood, mut remaining) = (Flood::new(self.fleet), links);
         let compute_wait = |(start, &target): (MissionTime, &NodeId)| {
             remaining = &remaining[remaining.iter().take_while(|link| link.end <= start).count()..];
             let target = (milestone == Milestone::OnBoard).then_some(target);
-            let mut time = replay_command(&mut flood, start.max(fast_path_start), target, remaining);
-            if start < fast_path_start {
-                time = time.min(replay_command(&mut Flood::new(&two_phase_fleet), start, target, remaining));
-            }
+            let origin =
+                Origin { start, center: self.fleet.get_centers()[0], target, votes: &votes, plan_change_time: None };
+            let arrival = flood.replay_command(&origin, remaining.iter().copied());
+            let time = if target.is_some() { arrival.on_board } else { arrival.root_final };
             if time == MissionTime::MAX { f64::INFINITY } else { time.get_ms_since(start) as f64 / 1000.0 }
         };
         self.list_submission_times().zip(self.fleet.get_satellites().iter().cycle()).map(compute_wait).collect()

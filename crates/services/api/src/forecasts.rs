@@ -63,7 +63,14 @@ mod tests {
 
     fn create_forecast(time_ms: u64) -> Option<Forecast> {
         let estimate = Estimate { expected: Some(MissionTime(time_ms)), late: None };
-        Some(Forecast { root_final: estimate, uplinked: estimate, executed: estimate, warning: None, awaited: None })
+        Some(Forecast {
+            root_final: estimate,
+            uplinked: estimate,
+            executed: estimate,
+            on_time_probability: 1.0,
+            warning: None,
+            awaited: None,
+        })
     }
 
     #[tokio::test]

@@ -88,6 +88,7 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Scenario {
         commands,
         link: LinkConditions { delay_ms: 20, loss: 0.02, bit_error_rate: 1e-6 },
         ground: GroundNetwork { wan: options.has_wan, wan_delay_ms: 60 },
+        planner: None,
         faults: Vec::new(),
     }
 }

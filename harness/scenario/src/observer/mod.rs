@@ -13,7 +13,7 @@ mod misses;
 mod passes;
 mod reports;
 
-use crate::{Promise, Report, Scenario, Violation};
+use crate::{BookingKind, BookingReport, Promise, Report, Scenario, Violation};
 use accounting::DiskLoss;
 use commands::{CommandRecord, OrderRecord};
 pub use entries::EntryKey;
@@ -51,6 +51,7 @@ pub struct Observer {
     root: RootRecords,
     reports: reports::ReportRecords,
     pass_bytes: Vec<f64>,
+    bookings: Vec<BookingReport>,
     satellite_storage_max_bytes: Option<u64>,
     workload: Option<serde_json::Value>,
     violations: Vec<Violation>,
@@ -76,6 +77,7 @@ impl Observer {
             root: RootRecords::default(),
             reports: Default::default(),
             pass_bytes: Vec::new(),
+            bookings: Vec::new(),
             satellite_storage_max_bytes: None,
             workload: None,
             violations: Vec::new(),
@@ -84,8 +86,25 @@ impl Observer {
 
     /// Declares contacts that were booked during the run, and occur besides those of the scenario.
     pub fn add_contacts(&mut self, contacts: &orbital_contact_plan::ContactPlan) {
-        self.scenario.actual = self.scenario.actual.merge_plan(contacts);
+        self.replace_contacts(self.scenario.actual.merge_plan(contacts));
+    }
+
+    /// Declares all contacts that occur, from the start of the run.
+    pub fn replace_contacts(&mut self, contacts: orbital_contact_plan::ContactPlan) {
+        self.scenario.actual = contacts;
         self.usable_passes.values_mut().for_each(|passes| *passes = OnceCell::new());
+    }
+
+    /// Records that the planner booked or cancelled the pass of `nodes` in `period`.
+    pub fn observe_booking(
+        &mut self,
+        now: MissionTime,
+        action: BookingKind,
+        period: std::ops::Range<MissionTime>,
+        nodes: [NodeId; 2],
+    ) {
+        let [time_s, start_s, end_s] = [now, period.start, period.end].map(MissionTime::to_fractional_seconds);
+        self.bookings.push(BookingReport { action, time_s, start_s, end_s, nodes });
     }
 
     /// Declares that mission time runs `clock_speed` times faster than wall time, on real processes.
@@ -161,6 +180,7 @@ impl Observer {
             view_change_count: self.root.views.len(),
             pass_bytes: self.pass_bytes.into_iter().collect(),
             forks: self.root.forks.into_values().collect(),
+            bookings: self.bookings,
             root_height: self.root.height,
             witnessed_header_count: self.root.witnessed_headers.len(),
             satellite_storage_max_bytes: self.satellite_storage_max_bytes,

@@ -232,6 +232,15 @@ impl Ground {
             && context.scenario.fleet.get_centers().any(|other| self.is_accepting(context, id, other))
     }
 
+    /// Tests whether an operator at `center` can log an entry there.
+    pub fn accepts_entries(&self, context: &Context, center: NodeId) -> bool {
+        self.is_accepting(
+            context,
+            ClientId { center, branch: Branch::First, principal: FleetSpec::FIRST_OPERATOR },
+            center,
+        )
+    }
+
     /// Tests whether the client can reach a quorum that takes submissions to the current log of `center`.
     fn is_accepting(&self, context: &Context, id: ClientId, center: NodeId) -> bool {
         let serving = self.list_validators(self.get_current_log(center)).filter(|validator| {

@@ -119,6 +119,10 @@ impl Space {
         self.hosts.iter_mut().filter(|(id, _)| id.node.is_center() && !id.is_twin).map(read_report).collect()
     }
 
+    pub fn replace_contacts(&mut self, now: MissionTime, contacts: &ContactPlan) {
+        self.channel.replace_plan(now, contacts);
+    }
+
     pub fn get_channel_deadline(&self) -> Option<MissionTime> {
         self.channel.get_deadline()
     }

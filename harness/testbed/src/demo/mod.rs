@@ -213,6 +213,7 @@ fn create_scenario(plan: ContactPlan, duration: Duration) -> Scenario {
         commands: vec![BURN],
         link: LinkConditions { delay_ms: 20, loss: 0.02, bit_error_rate: 1e-6 },
         ground: GroundNetwork { wan: true, wan_delay_ms: 60 },
+        planner: None,
         faults: Vec::new(),
     }
 }

@@ -7,9 +7,9 @@ mod availability;
 mod backups;
 mod search;
 
-use crate::fleet::{Fleet, Quorums, TRANSFER_MARGIN_MS};
-use crate::flood::{Arrival, CastVotes, compute_first_sweep_end};
-use crate::pass::{Pass, list_two_way_passes, select_contacts};
+use crate::fleet::{Fleet, TRANSFER_MARGIN_MS};
+use crate::flood::{Arrival, CastVotes};
+use crate::pass::{Pass, select_contacts};
 use crate::{BookingRules, DEFAULT_MISS_PROBABILITY};
 use availability::{Availability, assess_availability};
 use orbital_contact_plan::ContactPlan;
@@ -83,29 +83,16 @@ impl WaitingCommand {
         let Availability { excluded_nodes, probability } =
             assess_availability(health, &progress, target).map_err(ExpediteError::Unreachable)?;
         let nodes = registry.committee.members.iter().map(|member| member.id).chain(registry.centers.keys().copied());
-        let quorums = Quorums {
-            two_phase: registry.committee.get_quorum_size(),
-            fast: registry.get_fast_quorum_size().filter(|_| progress.has_witness_votes),
-        };
-        let mut fleet = Fleet::new(&nodes.collect(), quorums, registry.parameters.has_wan);
+        let mut fleet =
+            Fleet::from_nodes(&nodes.collect(), registry.committee.has_witness_votes(), registry.parameters.has_wan);
         fleet.set_clock_speed(clock_speed);
         let proposer = progress.proposer.filter(|proposer| !excluded_nodes.contains(proposer));
         let pending_proposer = if progress.height.is_none() { proposer } else { None };
         fleet.set_silent_nodes(excluded_nodes);
-        let VoteProgress { witness_voters: fast_voters, prepare_voters, commit_voters, is_prepared, is_final, .. } =
-            progress;
-        let votes = CastVotes { pending_proposer, fast_voters, prepare_voters, commit_voters, is_prepared, is_final };
+        let VoteProgress { witness_voters, prepare_voters, commit_voters, is_prepared, is_final, .. } = progress;
+        let votes =
+            CastVotes { pending_proposer, witness_voters, prepare_voters, commit_voters, is_prepared, is_final };
         Ok(Self { fleet, now, center, target, votes, availability: probability })
-    }
-
-    /// Assumes that the gateways start with `plan`, if it begins at second 0. Until it has brought them a quorum of
-    /// votes, they endorse no block, so a command of that time cannot count on the fast path.
-    pub fn assume_cold_start(&mut self, plan: &ContactPlan) {
-        let links = self.fleet.create_links(&list_two_way_passes(plan.get_contacts()));
-        let begins_at_zero = links.first().is_some_and(|link| link.start.0 <= BookingRules::default().max_interval_ms);
-        if begins_at_zero && self.now < compute_first_sweep_end(&self.fleet, &links) {
-            self.fleet.quorums.fast = None;
-        }
     }
 }
 

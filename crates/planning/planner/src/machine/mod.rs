@@ -1,47 +1,124 @@
-//! The planner service's decisions, as a state machine without I/O.
+//! The planner service's decisions, as a state machine without I/O (`journal/rebooking.md`).
+//!
+//! A decision edits a draft of the plan in this order:
+//!
+//! 1. Bookings follow new elements, and leave declared outages.
+//! 2. The plan is extended to the horizon.
+//! 3. A node that is down loses its passes of the next hours, except for one probe.
+//! 4. Commands that risk their deadline get extra passes.
+//! 5. The next hours are annealed for the least wait, within the budget.
 
+mod annealing;
+mod budget;
+mod command_cost;
+mod deadlines;
+mod draft;
+mod history;
 mod interface;
+mod outages;
+mod renewal;
+mod step;
+mod wait_cost;
 
 pub use interface::{
     BookingAction, BookingChange, BookingReason, Decision, OpenCommand, Outage, PlannerInput, PlannerOptions,
 };
 
-use crate::pass::{Pass, list_passes, list_two_way_passes};
+use crate::pass::{Pass, list_two_way_passes};
+use history::History;
+use orbital_contact_plan::ContactPlan;
+use orbital_protocol::{MissionTime, NodeId};
+use std::collections::BTreeSet;
+use step::Step;
+
+const HOUR_MS: u64 = 3_600_000;
+const DAY_MS: u64 = 24 * HOUR_MS;
+/// The longest time between two searches. No gateway reports a missed crosslink, so only a search notices its effect.
+const REVIEW_INTERVAL_MS: u64 = 20 * 60_000;
 
 /// Its state only caches earlier inputs, so a new instance can take over at any time.
 #[derive(Debug)]
 pub struct Planner {
     options: PlannerOptions,
+    history: History,
+    /// The last opportunities, and their two-way passes.
+    opportunities: (ContactPlan, Vec<Pass>),
+    last_search: Option<LastSearch>,
+}
+
+#[derive(Debug)]
+struct LastSearch {
+    time: MissionTime,
+    triggers: Triggers,
+    down_nodes: BTreeSet<NodeId>,
+}
+
+/// The inputs whose change starts a search at once.
+#[derive(Debug, PartialEq)]
+struct Triggers {
+    plan: ContactPlan,
+    opportunities: ContactPlan,
+    last_lost_pass: Option<Pass>,
+    unreachable_stations: Vec<NodeId>,
+    outages: Vec<Outage>,
+    /// The target and the deadline of each command that is due within a day.
+    deadlines: Vec<(NodeId, MissionTime)>,
 }
 
 impl Planner {
     pub fn new(options: PlannerOptions) -> Self {
-        Self { options }
+        Self { options, history: History::default(), opportunities: Default::default(), last_search: None }
     }
 
-    /// Call it about once a minute of mission time. It returns at once unless `input` holds news.
+    /// Replaces [`PlannerOptions::lead_ms`], for a driver whose own delay varies.
+    pub fn set_lead_ms(&mut self, lead_ms: u64) {
+        self.options.lead_ms = lead_ms;
+    }
+
+    /// Call it about once a minute of mission time. It returns at once unless `input` holds news or a review is due.
+    /// Equal sequences of inputs give equal decisions.
     pub fn decide_bookings(&mut self, input: &PlannerInput<'_>) -> Decision {
-        let first_start = input.now.add_ms(self.options.lead_ms);
-        let is_lost = |pass: &Pass| input.outages.iter().any(|outage| outage.affects_pass(pass));
-        let (lost, mut booked): (Vec<Pass>, Vec<Pass>) = list_passes(input.plan)
-            .into_iter()
-            .partition(|pass| pass.start >= first_start && is_lost(pass) && !input.pinned.contains(pass));
-        let mut changes = Vec::new();
-        for pass in lost {
-            changes.push(BookingChange { action: BookingAction::Cancel, pass, reason: BookingReason::Outage });
-            let is_replacement = |other: &Pass| {
-                other.get_radios()[0] == pass.get_radios()[0]
-                    && !is_lost(other)
-                    && !input.excluded.contains(other)
-                    && !booked.iter().any(|booking| booking.has_radio_conflict(other, self.options.rules.slew_ms))
-            };
-            let later = list_two_way_passes(input.opportunities.get_contacts_from(pass.start));
-            if let Some(pass) = later.into_iter().find(is_replacement) {
-                booked.push(pass);
-                changes.push(BookingChange { action: BookingAction::Book, pass, reason: BookingReason::Rebooking });
-            }
+        self.history.record_input(input);
+        let mut triggers = self.collect_triggers(input);
+        if !self.is_search_due(input.now, &triggers) {
+            return Decision::default();
         }
-        changes.sort_unstable();
-        Decision { changes }
+        if self.opportunities.0 != *input.opportunities {
+            self.opportunities = (input.opportunities.clone(), list_two_way_passes(input.opportunities.get_contacts()));
+        }
+        let mut step = Step::new(input, &self.options, &self.history, &self.opportunities.1);
+        step.retime_bookings();
+        step.cancel_declared_outages();
+        if step.has_budget() {
+            step.extend_plan();
+            step.avoid_down_nodes();
+            step.meet_deadlines();
+            step.shorten_waits(&self.last_search.take().map(|last| last.down_nodes).unwrap_or_default());
+        }
+        let decision = step.draft.create_decision();
+        let down_nodes = step.down_nodes;
+        triggers.plan = decision.apply_changes(input.plan, input.opportunities);
+        self.history.record_decision(input.now, &decision);
+        self.last_search = Some(LastSearch { time: input.now, triggers, down_nodes });
+        decision
+    }
+
+    fn collect_triggers(&self, input: &PlannerInput<'_>) -> Triggers {
+        let due_commands = input.commands.iter().filter(|command| command.deadline < input.now.add_ms(DAY_MS));
+        Triggers {
+            plan: input.plan.clone(),
+            opportunities: input.opportunities.clone(),
+            last_lost_pass: self.history.find_last_lost_pass(),
+            unreachable_stations: self.history.list_unreachable_stations(),
+            outages: input.outages.to_vec(),
+            deadlines: due_commands.map(|command| (command.target, command.deadline)).collect(),
+        }
+    }
+
+    fn is_search_due(&self, now: MissionTime, triggers: &Triggers) -> bool {
+        let Some(last) = &self.last_search else { return true };
+        last.triggers != *triggers
+            || !(last.time..last.time.add_ms(REVIEW_INTERVAL_MS)).contains(&now)
+            || last.down_nodes.iter().any(|&node| self.history.is_heard_after(node, last.time))
     }
 }

@@ -5,19 +5,18 @@
 //! The penalty grows until the counts are met.
 
 use super::coverage::{Coverage, Criterion};
-use super::moves::Mover;
-use super::problem::Problem;
 use super::repair::repair_schedule;
-use super::schedule::Schedule;
+use super::stability::{KeptBookings, MovedCounts};
 use crate::Pass;
+use crate::search::{Mover, Problem, Schedule};
 use crate::waits::WaitModel;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::time::{Duration, Instant};
 
-/// The weights of the fast path and of one phase under misses, beside a weight of 1 for the wait as planned. The best
-/// pair depends on the fleet, so the chains take them in turn.
-const WEIGHTS: [[f64; 2]; 6] = [[1.0, 0.5], [0.3, 0.0], [2.0, 1.0], [3.0, 1.0], [1.0, 1.0], [1.0, 0.0]];
+/// The weights of the sweep under misses and of the trip to the target, beside a weight of 1 for the sweep as planned.
+/// The best pair depends on the fleet, so the chains take them in turn.
+const WEIGHTS: [[f64; 2]; 4] = [[1.0, 1.0], [0.5, 0.3], [2.0, 1.0], [1.0, 2.0]];
 /// The first and the last temperature, per unit of weight.
 const TEMPERATURES: [f64; 2] = [27.0, 1.7];
 /// The first and the last penalty for the square of a radio's excess passes, per unit of weight.
@@ -30,6 +29,8 @@ const PRICE_RATE: f64 = 130.0;
 /// A greater change in one batch, in penalties, makes the prices oscillate.
 const MAX_PRICE_STEP: f64 = 0.3;
 const CALIBRATION_INTERVAL: f64 = 0.01;
+/// Per unit of weight, times the number of satellites. Four times as much gains little more when a station is lost.
+const CROWDING_COST: f64 = 150.0;
 
 /// The search ends after `move_count` moves or at the time limit. It cools by whichever is further along.
 pub(super) struct Effort {
@@ -41,9 +42,10 @@ pub(super) struct Effort {
 pub(super) struct Chain<'a> {
     schedule: Schedule<'a>,
     coverages: Vec<Coverage>,
-    /// The two-phase quorum, if the plan begins with a cold start.
-    cold_start_quorum: Option<usize>,
-    cold_start_coverage: Option<Coverage>,
+    kept: &'a KeptBookings,
+    moved_counts: MovedCounts,
+    /// The cost of two passes that are close together at one station.
+    crowding_cost: f64,
     total_weight: f64,
     /// Per satellite radio, the cost of one pass.
     prices: Vec<f64>,
@@ -51,17 +53,26 @@ pub(super) struct Chain<'a> {
 }
 
 impl<'a> Chain<'a> {
-    pub fn new(problem: &'a Problem<'a>, baseline: &[Pass], model: &WaitModel<'_>, index: usize, seed: u64) -> Self {
-        let (satellite_count, quorums) = (usize::from(problem.satellite_count), model.fleet.quorums);
-        let [fast_weight, phase_weight] = WEIGHTS[index % WEIGHTS.len()];
-        let fast_quorum = quorums.fast.unwrap_or(quorums.two_phase);
+    pub fn new(
+        problem: &'a Problem<'a>,
+        baseline: &[Pass],
+        kept: &'a KeptBookings,
+        model: &WaitModel<'_>,
+        index: usize,
+        seed: u64,
+    ) -> Self {
+        let satellite_count = usize::from(problem.satellite_count);
+        let quorum_size = model.fleet.quorum_size;
+        let [miss_weight, trip_weight] = WEIGHTS[index % WEIGHTS.len()];
+        let total_weight = 1.0 + miss_weight + trip_weight;
         let criteria = [
-            (Criterion::create_as_planned(satellite_count, fast_quorum), 1.0),
-            (Criterion::create_with_misses(satellite_count, fast_quorum, model.miss_probability), fast_weight),
-            (Criterion::create_with_misses(satellite_count, quorums.two_phase, model.miss_probability), phase_weight),
+            (Criterion::create_as_planned(satellite_count, quorum_size), 1.0),
+            (Criterion::create_with_misses(satellite_count, quorum_size, model.miss_probability), miss_weight),
+            // Any satellite can be the target, so the trip is a sweep of nearly all of them.
+            (Criterion::create_as_planned(satellite_count, satellite_count - satellite_count / 16), trip_weight),
         ];
         let mut last_submit_ms = model.submissions.end.get_ms_since(model.submissions.start) as u32;
-        if quorums.fast.is_none() {
+        if !model.fleet.has_witness_votes {
             // A coverage measures one sweep, and the last command needs a second one.
             last_submit_ms = last_submit_ms.midpoint(problem.duration_ms);
         }
@@ -69,9 +80,10 @@ impl<'a> Chain<'a> {
         Self {
             schedule: Schedule::new(problem, baseline),
             coverages: criteria.into_iter().filter(|(_, weight)| *weight > 0.0).map(create_coverage).collect(),
-            cold_start_quorum: model.is_cold_start.then_some(quorums.two_phase),
-            cold_start_coverage: None,
-            total_weight: 1.0 + fast_weight + phase_weight,
+            kept,
+            moved_counts: MovedCounts::default(),
+            crowding_cost: CROWDING_COST * total_weight / satellite_count as f64,
+            total_weight,
             prices: vec![0.0; 2 * satellite_count],
             random: SmallRng::seed_from_u64(seed.rotate_left(32) ^ index as u64),
         }
@@ -80,6 +92,7 @@ impl<'a> Chain<'a> {
     /// Returns the passes of the last schedule. The caller checks that it is feasible.
     pub fn run_search(&mut self, effort: &Effort, report_progress: &dyn Fn(f64)) -> Vec<Pass> {
         repair_schedule(&mut self.schedule, &mut self.random);
+        self.moved_counts = self.kept.count_moved_passes(&self.schedule);
         let batch_size = 2 * self.schedule.list_slots().count().max(1) as u64;
         let (mut progress, mut next_calibration, mut move_count) = (0.0, 0.0, 0);
         while progress < 1.0 {
@@ -102,8 +115,6 @@ impl<'a> Chain<'a> {
     fn calibrate_targets(&mut self) {
         let exchanges = self.schedule.list_exchanges();
         self.coverages.iter_mut().for_each(|coverage| coverage.calibrate_target(&exchanges));
-        let create_coverage = |quorum| self.coverages[0].create_cold_start(quorum, 2.0 * self.total_weight, &exchanges);
-        self.cold_start_coverage = self.cold_start_quorum.map(create_coverage);
     }
 
     fn run_batch(&mut self, move_count: u64, progress: f64, progress_step: f64) {
@@ -128,15 +139,20 @@ impl<'a> Chain<'a> {
         if outcome.is_none() || self.schedule.has_long_interval() {
             return self.schedule.revert_changes();
         }
+        let Some(moved_counts) = self.kept.check_changes(&self.schedule, self.moved_counts) else {
+            return self.schedule.revert_changes();
+        };
         let mut cost_change = self.compute_budget_change(penalty);
+        cost_change += self.crowding_cost * f64::from(self.schedule.compute_crowding_change());
         let exchanges = self.schedule.get_changed_exchanges();
-        for coverage in self.coverages.iter_mut().chain(&mut self.cold_start_coverage) {
+        for coverage in &mut self.coverages {
             cost_change += coverage.apply_exchanges(exchanges);
         }
         if cost_change <= -temperature * self.random.random::<f64>().ln() {
+            self.moved_counts = moved_counts;
             return self.schedule.commit_changes();
         }
-        for coverage in self.coverages.iter_mut().chain(&mut self.cold_start_coverage) {
+        for coverage in &mut self.coverages {
             coverage.revert_exchanges(exchanges);
         }
         self.schedule.revert_changes();

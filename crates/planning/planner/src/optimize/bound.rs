@@ -18,7 +18,10 @@ pub(super) fn compute_lower_bound_s(model: &WaitModel<'_>, opportunities: &[Pass
 /// Returns the fewest passes that finalize a command. A sweep over q satellites needs a tree of q passes. The sweeps of
 /// two phases share only passes that are up at one instant: one per center, and one crosslink per two satellites.
 fn count_required_passes(model: &WaitModel<'_>, has_crosslinks: bool) -> usize {
-    let quorum = model.fleet.quorums.two_phase;
+    let quorum = model.fleet.quorum_size;
+    if model.fleet.has_witness_votes {
+        return quorum;
+    }
     let shared_count = model.fleet.get_centers().len() + if has_crosslinks { quorum / 2 } else { 0 };
-    (2 * quorum - shared_count.min(quorum)).min(model.fleet.quorums.fast.unwrap_or(usize::MAX))
+    2 * quorum - shared_count.min(quorum)
 }

@@ -1,10 +1,10 @@
 //! The objective of the search: how many satellites cannot vote within a target wait, for each submission time.
 //!
-//! An *exchange* takes a block to a satellite and its vote back: a ground pass, or a crosslink during the peer's ground
-//! pass. It covers the submissions from one target wait before its start until its end. A command is late if more
+//! An [`Exchange`] covers the submissions from one target wait before its start until its end. A command is late if more
 //! satellites are uncovered than the quorum can spare. Booking a pass therefore changes one range of one array, at a
 //! cost that depends on neither the size of the fleet nor the length of the plan.
 
+use crate::search::Exchange;
 use std::ops::Range;
 
 const CELL_MS: u32 = 60_000;
@@ -12,20 +12,7 @@ const LANE_COUNT: usize = 32;
 /// The strength of an exchange is roughly proportional to the negative logarithm of its probability of failure.
 const DIRECT_STRENGTH: i8 = 3;
 const RELAYED_STRENGTH: i8 = 2;
-/// Each phase may take a little more than half of the wait, because concurrent passes serve both.
-const COLD_START_PHASE_SHARE: f64 = 0.53;
 const MAX_WAIT_MS: u32 = 48 * 3_600_000;
-
-/// Times are milliseconds from the start of the plan.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Exchange {
-    pub satellite: u16,
-    pub start_ms: u32,
-    pub end_ms: u32,
-    pub is_relayed: bool,
-    /// 1 adds the exchange, and -1 removes it.
-    pub sign: i8,
-}
 
 /// One term of the objective. The *load* of a submission time is the sum of the satellites' risks of not voting.
 #[derive(Clone, Copy, Debug)]
@@ -140,15 +127,6 @@ impl Coverage {
         self.rebuild_loads(exchanges, low_ms);
     }
 
-    /// Returns the coverage of a cold start, in which two phases of `quorum` votes must fit this coverage's target wait.
-    pub fn create_cold_start(&self, quorum: usize, weight: f64, exchanges: &[Exchange]) -> Self {
-        let satellite_count = self.strengths.len() / self.loads.len();
-        let criterion = Criterion::create_as_planned(satellite_count, quorum);
-        let mut coverage = Self::new(criterion, weight, satellite_count, self.target_wait_ms);
-        coverage.rebuild_loads(exchanges, (f64::from(self.target_wait_ms) * COLD_START_PHASE_SHARE) as u32);
-        coverage
-    }
-
     fn rebuild_loads(&mut self, exchanges: &[Exchange], target_wait_ms: u32) {
         let satellite_count = (self.strengths.len() / self.loads.len()) as i16;
         self.target_wait_ms = target_wait_ms;
@@ -192,7 +170,7 @@ fn update_loads<const IS_REVERT: bool>(coverage: &mut Coverage, exchanges: &[Exc
     let mut total_change = 0;
     for exchange in exchanges {
         let cells = coverage.get_covered_cells(exchange);
-        let strength = if exchange.is_relayed { RELAYED_STRENGTH } else { DIRECT_STRENGTH };
+        let strength = if exchange.crosslink.is_some() { RELAYED_STRENGTH } else { DIRECT_STRENGTH };
         let step = i16::from(strength * if IS_REVERT { -exchange.sign } else { exchange.sign });
         let chunks = cells.start / LANE_COUNT..cells.end.div_ceil(LANE_COUNT);
         let row = &mut coverage.strengths[usize::from(exchange.satellite) * coverage.loads.len()..];

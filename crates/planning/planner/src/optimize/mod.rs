@@ -6,21 +6,21 @@
 mod anneal;
 mod bound;
 mod coverage;
-mod moves;
-mod problem;
 mod repair;
-mod schedule;
+mod stability;
 
 use crate::constraints::{BookingRules, Constraints, Violation};
 use crate::pass::{Pass, group_by_radio, list_passes, list_two_way_passes, select_contacts};
+use crate::retiming::match_opportunities;
+use crate::search::Problem;
 use crate::waits::{WaitModel, WaitReport};
 use crate::{DEFAULT_MISS_PROBABILITY, Fleet};
 use anneal::{Chain, Effort};
 use orbital_contact_plan::ContactPlan;
-use orbital_protocol::{FastQuorum, MissionTime};
-use problem::Problem;
+use orbital_protocol::MissionTime;
 use rayon::prelude::*;
 use serde::Serialize;
+use stability::KeptBookings;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -31,6 +31,7 @@ const MAX_DURATION_DAYS: u64 = 31;
 const MOVES_PER_PASS: u64 = 20_000;
 const MIN_DEFAULT_TIME_LIMIT: Duration = Duration::from_secs(90);
 const MAX_DEFAULT_TIME_LIMIT: Duration = Duration::from_secs(600);
+const DEFAULT_KEPT_DURATION: Duration = Duration::from_secs(86_400);
 const DEFAULT_TIME_PER_PASS: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Debug)]
@@ -38,12 +39,12 @@ pub struct OptimizeOptions {
     pub rules: BookingRules,
     /// Passes that the result must hold. They count toward the budget, and need not be opportunities.
     pub fixed: ContactPlan,
-    pub fast_quorum: FastQuorum,
+    /// `false`: a command needs two phases.
+    pub has_witness_votes: bool,
     pub miss_probability: f64,
-    /// Otherwise a plan that begins at second 0 is taken for a mission's first, whose first commands have no fast path
-    /// and get more passes. That costs the others about 2% (`journal/pass-optimizer.md`), and omitting it at a real
-    /// start costs the first commands 50%. Set it if the gateways are already running at second 0.
-    pub is_fleet_running: bool,
+    /// Within this time from the start, at most 10% of the baseline's ground passes move, besides those that are no
+    /// longer offered. `None`: a day if new elements have shifted the baseline's passes, and otherwise 0.
+    pub kept_duration: Option<Duration>,
     /// The last submission whose wait counts. `None`: the last one that the baseline finalizes before it ends. An
     /// earlier time moves passes forward, so later commands wait longer (`journal/pass-optimizer.md`). Set it only
     /// if no command will follow it.
@@ -58,9 +59,9 @@ impl Default for OptimizeOptions {
         Self {
             rules: BookingRules::default(),
             fixed: ContactPlan::default(),
-            fast_quorum: FastQuorum::High,
+            has_witness_votes: true,
             miss_probability: DEFAULT_MISS_PROBABILITY,
-            is_fleet_running: false,
+            kept_duration: None,
             last_submit: None,
             time_limit: None,
             seed: 0,
@@ -78,6 +79,11 @@ pub struct OptimizeReport {
     pub optimized: WaitReport,
     /// No schedule within the budget has a lower p99 wait as planned.
     pub lower_bound_p99_s: f64,
+    /// The value that applied for [`OptimizeOptions::kept_duration`].
+    pub kept_duration_s: f64,
+    /// Where the opportunities leave a satellite fewer ground passes than its budget, or too long an interval.
+    #[serde(skip)]
+    pub shortfalls: Vec<Violation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -92,8 +98,6 @@ pub enum OptimizeError {
     LastSubmitOutOfRange { last_submit: MissionTime, start: MissionTime, end: MissionTime },
     #[error("the fixed passes conflict: {0}")]
     FixedPasses(Violation),
-    #[error("the budget does not fit the least interval and the slew time, which the baseline breaks: {0}")]
-    DenseBaseline(Violation),
     #[error("the baseline is not feasible, and no feasible schedule was found: {0}")]
     Infeasible(Violation),
 }
@@ -112,10 +116,17 @@ pub fn optimize_plan(
     let bookable = opportunities.merge_plan(&options.fixed);
     let mut nodes = &baseline.collect_nodes() | &options.fixed.collect_nodes();
     nodes.extend(opportunities.get_contacts().iter().map(|contact| contact.sender).filter(|node| node.is_center()));
-    let fleet = Fleet::from_nodes(&nodes, options.fast_quorum, true);
+    let fleet = Fleet::from_nodes(&nodes, options.has_witness_votes, true);
     let constraints = create_constraints(&bookable, &baseline_passes, &fleet, options)?;
     let model = create_wait_model(&fleet, &constraints.period, &baseline_passes, options)?;
     let problem = Problem::new(&constraints, &fleet);
+    let mut bookings =
+        Vec::from_iter(match_opportunities(&baseline_passes, &constraints.opportunities).into_iter().flatten());
+    bookings.sort_unstable();
+    let has_shifted = bookings.iter().any(|pass| baseline_passes.binary_search(pass).is_err());
+    let kept_duration =
+        options.kept_duration.unwrap_or(if has_shifted { DEFAULT_KEPT_DURATION } else { Duration::ZERO });
+    let kept = KeptBookings::new(&problem, &bookings, kept_duration.as_millis().try_into().unwrap_or(u32::MAX));
 
     let default_time_limit =
         (DEFAULT_TIME_PER_PASS * baseline_passes.len() as u32).clamp(MIN_DEFAULT_TIME_LIMIT, MAX_DEFAULT_TIME_LIMIT);
@@ -125,21 +136,19 @@ pub fn optimize_plan(
         time_limit: options.time_limit.unwrap_or(default_time_limit),
     };
     let run_chain = |chain_index: usize| {
-        let mut chain = Chain::new(&problem, &baseline_passes, &model, chain_index, options.seed);
+        let mut chain = Chain::new(&problem, &bookings, &kept, &model, chain_index, options.seed);
         chain.run_search(&effort, if chain_index == 0 { report_progress } else { &|_| {} })
     };
     let schedules = rayon::broadcast(|context| run_chain(context.index()));
     let baseline_waits = model.measure_waits(&baseline_passes);
-    let is_feasible = |passes: &&Vec<Pass>| constraints.check_schedule(passes).is_ok();
-    let best =
-        (Some(&baseline_passes).filter(is_feasible).map(|passes| (passes, baseline_waits.clone())).into_par_iter())
-            .chain(schedules.par_iter().filter(is_feasible).map(|passes| (passes, model.measure_waits(passes))))
-            .min_by(|(_, first), (_, second)| compute_score(first).total_cmp(&compute_score(second)));
-    let Some((passes, optimized)) = best else {
-        return Err(match constraints.check_bookings(&baseline_passes) {
-            Err(conflict @ Violation::RadioConflict { .. }) => OptimizeError::DenseBaseline(conflict),
-            _ => OptimizeError::Infeasible(constraints.check_schedule(&schedules[0]).expect_err("none is feasible")),
-        });
+    let feasible =
+        rayon::iter::once(&bookings).chain(&schedules).filter(|passes| constraints.check_schedule(passes).is_ok());
+    let results = feasible.map(|passes| (constraints.list_shortfalls(passes), model.measure_waits(passes), passes));
+    let best = results.min_by_key(|(shortfalls, waits, _)| (shortfalls.len(), compute_score(waits) as u64));
+    let Some((shortfalls, optimized, passes)) = best else {
+        return Err(OptimizeError::Infeasible(
+            constraints.check_schedule(&schedules[0]).expect_err("none is feasible"),
+        ));
     };
     Ok(OptimizeReport {
         plan: select_contacts(&bookable, passes.iter().copied()),
@@ -147,6 +156,8 @@ pub fn optimize_plan(
         last_submit_s: model.submissions.end.to_fractional_seconds(),
         baseline: baseline_waits,
         optimized,
+        kept_duration_s: kept_duration.as_secs_f64(),
+        shortfalls,
         lower_bound_p99_s: bound::compute_lower_bound_s(&model, &constraints.opportunities, &baseline_passes),
     })
 }
@@ -192,9 +203,7 @@ fn create_wait_model<'a>(
 ) -> Result<WaitModel<'a>, OptimizeError> {
     let Range { start, end } = *period;
     let middle = MissionTime(start.0.midpoint(end.0));
-    let is_cold_start = start == MissionTime::ZERO && !options.is_fleet_running && fleet.quorums.fast.is_some();
-    let mut model =
-        WaitModel { fleet, submissions: start..middle, miss_probability: options.miss_probability, is_cold_start };
+    let mut model = WaitModel { fleet, submissions: start..middle, miss_probability: options.miss_probability };
     model.submissions.end = match options.last_submit {
         Some(last_submit) if start < last_submit && last_submit <= end => last_submit,
         Some(last_submit) => return Err(OptimizeError::LastSubmitOutOfRange { last_submit, start, end }),
@@ -208,7 +217,13 @@ fn create_wait_model<'a>(
 
 /// Missed passes are the normal case, so their wait weighs most.
 fn compute_score(waits: &WaitReport) -> f64 {
-    let terms = [(waits.with_misses, 4.0), (waits.as_planned, 2.0), (waits.with_dead_satellite, 1.0)];
+    let terms = [
+        (waits.with_misses, 4.0),
+        (waits.as_planned, 2.0),
+        (waits.with_dead_satellite, 1.0),
+        (waits.with_lost_station, 0.5),
+        (waits.on_board, 1.0),
+    ];
     // One infinite term must not hide the others.
     terms.iter().map(|(waits, weight)| waits.p99_s.min(1e9) * weight).sum()
 }

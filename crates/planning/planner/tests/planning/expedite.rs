@@ -2,8 +2,8 @@ use super::*;
 use itertools::Itertools;
 use orbital_forecast::{Awaited, FleetHealth, NodeHealth, NodeState};
 use orbital_planner::{
-    BookingRules, CastVotes, ExpediteError, ExpediteOptions, ExpediteReport, Fleet, Pass, WaitingCommand,
-    create_baseline, expedite_command, list_passes,
+    CastVotes, ExpediteError, ExpediteOptions, ExpediteReport, Fleet, Pass, WaitingCommand, expedite_command,
+    list_passes,
 };
 use rand::{RngExt, SeedableRng};
 
@@ -17,8 +17,7 @@ struct Problem {
 
 impl Problem {
     fn new(plan: ContactPlan, opportunities: ContactPlan, now: MissionTime) -> Self {
-        let fleet =
-            Fleet::from_nodes(&(&plan.collect_nodes() | &opportunities.collect_nodes()), FastQuorum::High, true);
+        let fleet = Fleet::from_nodes(&(&plan.collect_nodes() | &opportunities.collect_nodes()), true, true);
         let command = WaitingCommand {
             fleet,
             now,
@@ -32,7 +31,8 @@ impl Problem {
 
     fn from_seed(seed: u16) -> Self {
         let opportunities = predict_opportunities(seed);
-        let plan = create_baseline(&opportunities, &BookingRules::default(), seed.into());
+        let sparse_rules = orbital_planner::BookingRules { min_interval_ms: 4 * HOUR_MS, ..Default::default() };
+        let plan = orbital_planner::create_baseline(&opportunities, &sparse_rules, seed.into());
         Self::new(plan, opportunities, MissionTime((3 + u64::from(seed)) * HOUR_MS))
     }
 
@@ -144,9 +144,9 @@ fn book_only_missing_voters_of_live_command() {
         let report = problem.expedite_command(ExpediteOptions { miss_probability: 0.0, ..Default::default() });
         report.bookings.iter().map(|booking| booking.pass.satellite.0).collect_vec()
     };
-    assert_eq!(list_satellites(&problem).len(), 7);
-    let voters = [1, 4, 5, 6, 7].map(NodeId).to_vec();
-    problem.command.votes = CastVotes { fast_voters: voters.clone(), prepare_voters: voters, ..Default::default() };
+    assert_eq!(list_satellites(&problem).len(), 5);
+    let voters = [1, 4, 5].map(NodeId).to_vec();
+    problem.command.votes = CastVotes { witness_voters: voters.clone(), prepare_voters: voters, ..Default::default() };
     assert_eq!(list_satellites(&problem), [2, 3]);
     problem.command.votes.is_final = true;
     assert_eq!(list_satellites(&problem), [3]);
@@ -155,7 +155,7 @@ fn book_only_missing_voters_of_live_command() {
 #[test]
 fn replace_pass_that_ends_within_processing_delay_of_accelerated_clock() {
     // The pass of satellite 1 ends 2 minutes after the submission, which is 0.5 s of wall time at speed 240.
-    let plan = create_plan([(0, 1), (10, 2), (20, 4), (30, 5), (40, 6), (50, 7), (70, 3)]);
+    let plan = create_plan([(0, 1), (10, 2), (20, 4), (30, 5), (70, 3), (200, 6), (210, 7)]);
     for (clock_speed, expected) in [(1.0, vec![]), (240.0, vec![1]), (10_000.0, vec![1])] {
         let mut problem = Problem::new(plan.clone(), create_plan([(60, 1)]), MissionTime(6 * MINUTE_MS));
         problem.command.fleet.set_clock_speed(clock_speed);
@@ -167,10 +167,10 @@ fn replace_pass_that_ends_within_processing_delay_of_accelerated_clock() {
 
 #[test]
 fn book_crosslink_only_if_both_satellites_receive_plan_change() {
-    // The plan change is logged in minute 15. Satellite 7 completes the proof in minute 90.
+    // The plan change is logged in minute 15. Satellite 7 has the proof in minute 90.
     for (target_pass_minute, expected_minute) in [(2, 301), (10, 121), (20, 121)] {
         let plan =
-            create_plan([(target_pass_minute, 3), (40, 1), (50, 2), (60, 4), (70, 5), (80, 6), (90, 7), (300, 3)]);
+            create_plan([(target_pass_minute, 3), (40, 1), (50, 2), (60, 4), (70, 5), (90, 7), (300, 3), (310, 6)]);
         let problem = Problem::new(plan, create_plan_with_peers([(120, TARGET, NodeId(7))]), MissionTime::ZERO);
         let report = problem.expedite_command(ExpediteOptions { allows_crosslinks: true, ..Default::default() });
         assert_eq!(report.with_bookings.on_board, Some(MissionTime(expected_minute * MINUTE_MS)));
@@ -179,19 +179,16 @@ fn book_crosslink_only_if_both_satellites_receive_plan_change() {
 }
 
 #[test]
-fn disable_fast_path_until_first_sweep_ends() {
-    let plan = create_plan((1..=7).map(|satellite| (u64::from(satellite) * 60, satellite)));
-    let fast_quorums = [299, 300].map(|minute| {
-        let mut command = Problem::new(plan.clone(), plan.clone(), MissionTime(minute * MINUTE_MS)).command;
-        command.assume_cold_start(&plan);
-        command.fleet.quorums.fast
-    });
-    assert_eq!(fast_quorums, [None, Some(7)]);
-}
-
-#[test]
 fn collect_all_votes_soon_after_plan_has_ended() {
-    let problem = Problem { plan: ContactPlan::default(), ..Problem::from_seed(5) };
+    let mut problem = Problem { plan: ContactPlan::default(), ..Problem::from_seed(5) };
+    // The lower bound is attainable only if no two opportunities need the same radio.
+    let mut passes: Vec<Pass> = Vec::new();
+    for pass in list_passes(&problem.opportunities) {
+        if !passes.iter().any(|other| other.has_radio_conflict(&pass, MINUTE_MS)) {
+            passes.push(pass);
+        }
+    }
+    problem.opportunities = problem.opportunities.filter_contacts(|contact| passes.contains(&contact.into()));
     let report = problem.expedite_command(ExpediteOptions { miss_probability: 0.0, ..Default::default() });
     assert_eq!(Some(report.with_bookings.on_board.unwrap()), report.earliest_on_board);
 }

@@ -1,11 +1,13 @@
 //! Checks the planner on generated constellations, against checkers and a flood that share no code with it.
 
 mod expedite;
+mod ideal_fleet;
 mod optimize;
+mod rebooking;
 
 use orbital_contact_plan::{Contact, ContactPlan, MissionTime, NodeId, Topology};
 use orbital_orbits::{OpportunityOptions, Predictor, WalkerFleet, number_satellites, parse_elements, parse_stations};
-use orbital_protocol::{FastQuorum, compute_quorum_size};
+use orbital_protocol::compute_quorum_size;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -28,6 +30,25 @@ fn predict_opportunities(seed: u16) -> ContactPlan {
     let predictor = Predictor::new(&satellites.unwrap(), &stations, start, Duration::from_millis(DURATION_MS)).unwrap();
     let crosslink_range_km = if seed.is_multiple_of(2) { 4500.0 } else { 0.0 };
     predictor.find_opportunities(&OpportunityOptions { crosslink_range_km, ..Default::default() }).unwrap()
+}
+
+fn create_problem(seed: u16) -> (ContactPlan, ContactPlan) {
+    let opportunities = predict_opportunities(seed);
+    let baseline = orbital_planner::create_baseline(&opportunities, &Default::default(), seed.into());
+    (opportunities, baseline)
+}
+
+/// Shifts every contact as new elements do.
+fn delay_contacts(plan: &ContactPlan) -> ContactPlan {
+    let delay_contact =
+        |contact: &Contact| Contact { start: contact.start.add_ms(2000), end: contact.end.add_ms(2000), ..*contact };
+    ContactPlan::new(plan.get_contacts().iter().map(delay_contact))
+}
+
+/// Returns the share of the first day's uplinks in `new` that overlap none of `old`.
+fn compute_moved_share(old: &ContactPlan, new: &ContactPlan) -> f64 {
+    let first_day = new.filter_contacts(|contact| contact.sender.is_center() && contact.start.0 < 24 * HOUR_MS);
+    first_day.subtract_overlapping(old).get_contacts().len() as f64 / first_day.get_contacts().len() as f64
 }
 
 /// Groups the contacts by their sender, and by whether they are crosslinks.
@@ -54,10 +75,9 @@ fn compute_arrivals(plan: &ContactPlan, submit: MissionTime, target: NodeId) -> 
     let (satellites, centers): (Vec<_>, Vec<_>) =
         plan.collect_nodes().into_iter().partition(|node| node.is_satellite());
     let shorten_contact = |contact: &Contact| Contact { end: MissionTime(contact.end.0 - MINUTE_MS), ..*contact };
-    let (quorum, fast_quorum) =
-        (compute_quorum_size(satellites.len()), FastQuorum::High.compute_size(satellites.len()));
+    let quorum = compute_quorum_size(satellites.len());
     let topology =
         Topology::new(&ContactPlan::new(plan.get_contacts().iter().map(shorten_contact)), satellites, centers, true);
-    let root_final = topology.compute_finality_time(CENTER, CENTER, submit, quorum, fast_quorum);
+    let root_final = topology.compute_quorum_time(CENTER, CENTER, submit, quorum, 1);
     [root_final, root_final.and_then(|time| topology.compute_arrival(CENTER, target, time))]
 }

@@ -4,12 +4,6 @@ use orbital_planner::{
     optimize_plan,
 };
 
-fn create_problem(seed: u16) -> (ContactPlan, ContactPlan) {
-    let opportunities = predict_opportunities(seed);
-    let baseline = create_baseline(&opportunities, &BookingRules::default(), seed.into());
-    (opportunities, baseline)
-}
-
 fn run_optimizer(
     opportunities: &ContactPlan,
     baseline: &ContactPlan,
@@ -65,7 +59,7 @@ fn find_each_violation_in_checker() {
 fn shorten_wait_within_budget_and_above_lower_bound() {
     for seed in [0, 3] {
         let (opportunities, baseline) = create_problem(seed);
-        let options = OptimizeOptions { time_limit: Some(Duration::MAX), is_fleet_running: true, ..Default::default() };
+        let options = OptimizeOptions { time_limit: Some(Duration::MAX), ..Default::default() };
         let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
         assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None);
         let (before, after) = (&report.baseline, &report.optimized);
@@ -84,30 +78,9 @@ fn shorten_wait_within_budget_and_above_lower_bound() {
 }
 
 #[test]
-fn shorten_two_phases_of_first_commands_after_cold_start() {
-    let sum_waits_ms = |seed, is_fleet_running| -> u64 {
-        let (opportunities, baseline) = create_problem(seed);
-        let options = OptimizeOptions { time_limit: Some(Duration::MAX), is_fleet_running, ..Default::default() };
-        let plan = run_optimizer(&opportunities, &baseline, &options).unwrap().plan;
-        let satellites = plan.collect_nodes().into_iter().filter(|node| node.is_satellite()).collect::<Vec<_>>();
-        let quorum = compute_quorum_size(satellites.len());
-        let topology = Topology::new(&plan, satellites, (1001..=1006).map(NodeId), true);
-        let submissions = (0..60).map(|minute| MissionTime(minute * MINUTE_MS));
-        submissions
-            .map(|time| topology.compute_quorum_time(CENTER, CENTER, time, quorum, 2).unwrap().get_ms_since(time))
-            .sum()
-    };
-    // The geometry of a single small fleet may leave no choice.
-    let [cold_ms, running_ms] =
-        [false, true].map(|is_running| (0..3).map(|seed| sum_waits_ms(seed, is_running)).sum::<u64>());
-    assert!(cold_ms < running_ms * 95 / 100, "{cold_ms} and {running_ms}");
-}
-
-#[test]
-fn shorten_wait_without_fast_path() {
+fn shorten_wait_without_witness_votes() {
     let (opportunities, baseline) = create_problem(0);
-    let options =
-        OptimizeOptions { time_limit: Some(Duration::MAX), fast_quorum: FastQuorum::Off, ..Default::default() };
+    let options = OptimizeOptions { time_limit: Some(Duration::MAX), has_witness_votes: false, ..Default::default() };
     let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
     assert!(report.optimized.as_planned.p99_s < 0.9 * report.baseline.as_planned.p99_s);
 }
@@ -137,12 +110,27 @@ fn keep_fixed_passes_that_baseline_lacks() {
 }
 
 #[test]
-fn replace_baseline_passes_that_are_no_longer_offered() {
+fn move_few_passes_of_first_day_after_new_elements() {
     let (opportunities, baseline) = create_problem(2);
-    let delay_contact = |contact: &Contact| Contact { start: contact.start.add_ms(2000), ..*contact };
-    let opportunities = ContactPlan::new(opportunities.get_contacts().iter().map(delay_contact));
-    let report = run_optimizer(&opportunities, &baseline, &create_short_options()).unwrap();
-    assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None);
+    let opportunities = delay_contacts(&opportunities);
+    let [kept_share, free_share] = [None, Some(Duration::ZERO)].map(|kept_duration| {
+        let options = OptimizeOptions { kept_duration, time_limit: Some(Duration::MAX), ..Default::default() };
+        let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
+        assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None);
+        compute_moved_share(&baseline, &report.plan)
+    });
+    assert!(kept_share <= 0.1 && free_share > 0.3, "{kept_share} and {free_share}");
+}
+
+#[test]
+fn stay_below_budget_if_outage_leaves_too_few_opportunities() {
+    let (opportunities, baseline) = create_problem(1);
+    let remaining = opportunities.filter_contacts(|contact| !(6 * HOUR_MS..30 * HOUR_MS).contains(&contact.start.0));
+    let report = run_optimizer(&remaining, &baseline, &create_short_options()).unwrap();
+    assert!(contains_plan(&remaining, &report.plan) && !has_busy_radio(&report.plan));
+    assert!(report.optimized.ground_pass_count > report.baseline.ground_pass_count * 4 / 10);
+    let is_below_budget = |shortfall: &Violation| matches!(shortfall, Violation::WrongPassCount { pass_count, budget, .. } if pass_count < budget);
+    assert!(report.shortfalls.iter().any(is_below_budget), "{:?}", report.shortfalls);
 }
 
 #[test]
@@ -156,8 +144,7 @@ fn name_cause_of_unsolvable_problem() {
     assert_eq!(get_error(&empty, &baseline, &empty), OptimizeError::NoOpportunities);
     let error = get_error(&opportunities, &baseline, &opportunities);
     assert!(matches!(error, OptimizeError::FixedPasses(Violation::RadioConflict { .. })), "{error}");
-    assert!(matches!(get_error(&opportunities, &opportunities, &empty), OptimizeError::DenseBaseline(_)));
-    let too_few = select_passes(&baseline, |index| index > 0);
-    let error = get_error(&too_few, &baseline, &empty);
+    let small_budget = select_passes(&baseline, |index| index > 0);
+    let error = get_error(&opportunities, &small_budget, &baseline);
     assert!(matches!(error, OptimizeError::Infeasible(Violation::WrongPassCount { .. })), "{error}");
 }

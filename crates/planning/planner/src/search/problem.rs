@@ -7,12 +7,15 @@ use crate::pass::{Pass, Radio};
 use orbital_protocol::MissionTime;
 use std::collections::BTreeMap;
 
+/// A pass that ends later is cut off, so that sums of times fit 32 bits.
+const MAX_TIME_MS: u64 = 40 * 86_400_000;
+
 /// An index into [`Problem::slots`] and [`Problem::passes`].
-pub(super) type SlotIndex = u32;
+pub(crate) type SlotIndex = u32;
 
 /// A pass that a schedule can hold. Times are milliseconds from the start of the plan.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Slot {
+pub(crate) struct Slot {
     pub index: SlotIndex,
     pub start_ms: u32,
     pub end_ms: u32,
@@ -20,7 +23,7 @@ pub(super) struct Slot {
     pub radios: [u16; 2],
 }
 
-pub(super) struct RadioLimits {
+pub(crate) struct RadioLimits {
     /// The passes that the search may book, by start: those that are not fixed and conflict with no fixed pass.
     pub slots: Vec<Slot>,
     pub pass_count: usize,
@@ -28,7 +31,7 @@ pub(super) struct RadioLimits {
     pub max_interval_ms: u32,
 }
 
-pub(super) struct Problem<'a> {
+pub(crate) struct Problem<'a> {
     pub passes: &'a [Pass],
     pub slots: Vec<Slot>,
     /// The satellites' ground radios, then their crosslink radios, then the antennas.
@@ -54,7 +57,7 @@ impl<'a> Problem<'a> {
     pub fn new(constraints: &'a Constraints, fleet: &Fleet) -> Self {
         let Constraints { rules, opportunities, fixed, period, .. } = constraints;
         let (satellites, duration_ms) = (fleet.get_satellites(), period.end.get_ms_since(period.start));
-        let convert_time = |time: MissionTime| time.get_ms_since(period.start) as u32;
+        let convert_time = |time: MissionTime| time.get_ms_since(period.start).min(MAX_TIME_MS) as u32;
         let convert_duration = |value_ms: u64| value_ms.min(duration_ms) as u32;
         let radios: Vec<Radio> = [(satellites, false), (satellites, true), (fleet.get_centers(), false)]
             .into_iter()
@@ -90,6 +93,11 @@ impl<'a> Problem<'a> {
             }
         }
         problem
+    }
+
+    /// Lets every radio book all of its opportunities.
+    pub fn remove_pass_limits(&mut self) {
+        self.radios.iter_mut().for_each(|limits| limits.pass_count = limits.slots.len());
     }
 
     pub fn get_limits(&self, radio: u16) -> &RadioLimits {

@@ -6,7 +6,7 @@ use super::problem::Slot;
 use super::schedule::Schedule;
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 /// The number of other satellites' ground passes that one move may displace from their antennas, in a chain.
 const MAX_DISPLACEMENT_COUNT: usize = 2;
@@ -16,7 +16,7 @@ const MAX_PROBE_COUNT: usize = 24;
 const GROUND_RADIUS_MS: u32 = 150 * 60_000;
 const CROSSLINK_RADIUS_MS: u32 = 120 * 60_000;
 
-pub(super) struct Mover<'a, 'b> {
+pub(crate) struct Mover<'a, 'b> {
     pub schedule: &'a mut Schedule<'b>,
     pub random: &'a mut SmallRng,
 }
@@ -24,7 +24,7 @@ pub(super) struct Mover<'a, 'b> {
 impl Mover<'_, '_> {
     pub fn make_random_move(&mut self) -> Option<()> {
         let problem = self.schedule.problem;
-        let satellite = self.random.random_range(0..problem.satellite_count);
+        let satellite = self.choose_satellite();
         let crosslink_radio = satellite + problem.satellite_count;
         let has_crosslinks = problem.get_limits(crosslink_radio).pass_count > 0;
         // The width of each range is the percentage of its move.
@@ -62,6 +62,73 @@ impl Mover<'_, '_> {
                 let time_ms = self.random.random_range(0..problem.duration_ms);
                 self.add_relayed_exchange(crosslink_radio, time_ms)
             }
+        }
+    }
+
+    /// Also moves passes between satellites, and restores one of `initial_slots`.
+    pub fn make_rebooking_move(&mut self, initial_slots: &[Slot]) -> Option<()> {
+        // The width of each range is the percentage of its move.
+        match self.random.random_range(0..100) {
+            0..30 => self.make_random_move(),
+            30..50 => self.add_exchange().map(drop),
+            50..65 => {
+                let satellite = self.choose_satellite();
+                self.release_exchange(satellite)?;
+                self.add_exchange().map(drop)
+            }
+            65..80 => {
+                let satellite = self.add_exchange()?;
+                self.release_exchange(satellite)
+            }
+            80..88 => {
+                let satellite = self.choose_satellite();
+                self.release_exchange(satellite)
+            }
+            _ => {
+                let slot = *initial_slots.choose(self.random)?;
+                self.schedule.replace_conflicts(slot)?;
+                if self.random.random() {
+                    self.release_exchange(slot.radios[0] % self.schedule.problem.satellite_count)?;
+                }
+                Some(())
+            }
+        }
+    }
+
+    fn choose_satellite(&mut self) -> u16 {
+        self.random.random_range(0..self.schedule.problem.satellite_count)
+    }
+
+    /// Books a ground pass or a relayed exchange of any satellite, and returns that satellite. Early ones are likelier,
+    /// because no later search can correct them.
+    fn add_exchange(&mut self) -> Option<u16> {
+        let problem = self.schedule.problem;
+        let satellite = self.choose_satellite();
+        let crosslink_radio = satellite + problem.satellite_count;
+        let has_crosslinks = !problem.get_limits(crosslink_radio).slots.is_empty();
+        let radio = if has_crosslinks && self.random.random_ratio(1, 3) { crosslink_radio } else { satellite };
+        let slots = &problem.get_limits(radio).slots;
+        let slot = *slots.get((self.random.random::<f64>().powi(2) * slots.len() as f64) as usize)?;
+        if radio == crosslink_radio {
+            self.add_relayed_exchange(radio, slot.start_ms)?;
+        } else {
+            self.schedule.replace_conflicts(slot)?;
+            if has_crosslinks && self.random.random_ratio(1, 4) {
+                self.attach_crosslink(slot)?;
+            }
+        }
+        Some(satellite)
+    }
+
+    /// Releases any ground pass or crosslink of `satellite` that is not fixed.
+    fn release_exchange(&mut self, satellite: u16) -> Option<()> {
+        let problem = self.schedule.problem;
+        let bookings = [satellite, satellite + problem.satellite_count].map(|radio| self.schedule.get_bookings(radio));
+        let slot = *bookings.into_iter().flatten().filter(|slot| !problem.is_fixed(slot)).choose(self.random)?;
+        if problem.is_crosslink(&slot) {
+            self.schedule.release_slot(slot)
+        } else {
+            self.release_ground_pass(slot).map(drop)
         }
     }
 

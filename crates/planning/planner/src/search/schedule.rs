@@ -1,11 +1,27 @@
 //! A schedule that changes in transactions, and the exchanges that each transaction adds and removes.
 
-use super::coverage::Exchange;
-use super::problem::{Problem, Slot};
+use super::problem::{Problem, Slot, SlotIndex};
 use crate::Pass;
 use crate::fleet::TRANSFER_MARGIN_MS;
 
-pub(super) struct Schedule<'a> {
+/// Most of a sweep.
+const CROWDING_RADIUS_MS: u32 = 90 * 60_000;
+
+/// Takes a block to a satellite and its vote back: a ground pass, or a crosslink during the peer's ground pass.
+/// Times are milliseconds from the start of the plan.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Exchange {
+    pub satellite: u16,
+    pub start_ms: u32,
+    pub end_ms: u32,
+    /// `None` for a ground pass.
+    pub crosslink: Option<SlotIndex>,
+    /// 1 adds the exchange, and -1 removes it.
+    pub sign: i8,
+}
+
+#[derive(Clone)]
+pub(crate) struct Schedule<'a> {
     pub problem: &'a Problem<'a>,
     /// Per radio, its passes by start.
     bookings: Vec<Vec<Slot>>,
@@ -136,6 +152,26 @@ impl<'a> Schedule<'a> {
             > self.problem.get_limits(satellite).max_interval_ms
     }
 
+    /// Returns how many more pairs of passes start within [`CROWDING_RADIUS_MS`] at one station after the open transaction. The
+    /// fewer there are, the smaller is the share of any sweep that the loss of one station takes.
+    pub fn compute_crowding_change(&self) -> i32 {
+        let changes = self.changes.iter().filter(|(slot, _)| !self.problem.is_crosslink(slot));
+        let mut total = 0;
+        for (index, (slot, sign)) in changes.clone().enumerate() {
+            let bookings = self.get_bookings(slot.radios[1]);
+            let starts_ms =
+                slot.start_ms.saturating_sub(CROWDING_RADIUS_MS)..=slot.start_ms.saturating_add(CROWDING_RADIUS_MS);
+            let final_count = bookings.partition_point(|other| other.start_ms <= *starts_ms.end())
+                - bookings.partition_point(|other| other.start_ms < *starts_ms.start());
+            let later_change: i8 = (changes.clone().skip(index + 1))
+                .filter(|(other, _)| other.radios[1] == slot.radios[1] && starts_ms.contains(&other.start_ms))
+                .map(|(_, sign)| sign)
+                .sum();
+            total += i32::from(*sign) * (final_count as i32 - i32::from(later_change) - i32::from(*sign > 0));
+        }
+        total
+    }
+
     pub fn commit_changes(&mut self) {
         self.changes.clear();
         self.exchanges.clear();
@@ -174,7 +210,7 @@ impl<'a> Schedule<'a> {
             satellite,
             start_ms: slot.start_ms.max(relay.start_ms),
             end_ms: slot.end_ms.min(relay.end_ms) - TRANSFER_MARGIN_MS as u32,
-            is_relayed: relay.index != slot.index,
+            crosslink: [slot, relay].into_iter().find(|slot| self.problem.is_crosslink(slot)).map(|slot| slot.index),
             sign,
         };
         if self.problem.is_crosslink(slot) {

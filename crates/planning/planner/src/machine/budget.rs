@@ -1,0 +1,208 @@
+//! How many passes the fleet may fly, and what a search pays for leaving those limits.
+
+use super::step::Step;
+use super::{DAY_MS, HOUR_MS};
+use crate::pass::{Pass, list_passes};
+use crate::search::{Problem, Slot};
+use orbital_contact_plan::ContactPlan;
+use orbital_protocol::{MissionTime, NodeId, PassResult};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Rebooking flies at most this share more passes than the budget has.
+const EXTRA_SHARE: f64 = 0.03;
+/// A working satellite loses at most this share of its ground passes, and so does a fleet that is over its budget.
+const MAX_LOST_SHARE: f64 = 0.1;
+/// A satellite that has lost more, as in its own outage, regains at most this many passes in one search.
+const MAX_REGAINED_COUNT: f64 = 2.0;
+/// The cost of a pass above a limit, and of one that a satellite lacks. Both exceed any gain in the wait.
+const EXCESS_COST: f64 = 1e6;
+const SHORTFALL_COST: f64 = 1e4;
+/// The price of the last spare pass. It keeps a few in reserve for the next failure.
+const LAST_PASS_PRICE: f64 = 4.0;
+
+/// A set of passes that has a limit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Account {
+    Ground,
+    Crosslinks,
+    /// The ground passes of one satellite.
+    Satellite(NodeId),
+}
+
+/// In the order of `usize::from(is_crosslink)`.
+const FLEET_ACCOUNTS: [Account; 2] = [Account::Ground, Account::Crosslinks];
+
+/// The starts of each account's passes.
+struct PassCounts(BTreeMap<Account, Vec<MissionTime>>);
+
+impl PassCounts {
+    /// `passes` is sorted.
+    fn new(passes: impl IntoIterator<Item = Pass>) -> Self {
+        let mut starts: BTreeMap<Account, Vec<MissionTime>> = BTreeMap::new();
+        for pass in passes {
+            starts.entry(FLEET_ACCOUNTS[usize::from(pass.is_crosslink())]).or_default().push(pass.start);
+            if !pass.is_crosslink() {
+                starts.entry(Account::Satellite(pass.satellite)).or_default().push(pass.start);
+            }
+        }
+        Self(starts)
+    }
+
+    fn count_passes(&self, account: Account, period: Range<MissionTime>) -> f64 {
+        let starts = self.0.get(&account).map_or(&[][..], Vec::as_slice);
+        let [first, end] = [period.start, period.end].map(|time| starts.partition_point(|start| *start < time));
+        end.saturating_sub(first) as f64
+    }
+}
+
+/// A schedule's pass counts, continued at their mean rates after its end.
+pub(super) struct Budget {
+    counts: PassCounts,
+    period: Range<MissionTime>,
+    /// No pass can be booked after this time.
+    last_start: MissionTime,
+}
+
+impl Budget {
+    /// A `schedule` that ends within `reach_ms` of the last opportunity is taken to cover all opportunities.
+    pub fn new(schedule: &ContactPlan, opportunities: &[Pass], reach_ms: u64) -> Self {
+        let passes = list_passes(schedule);
+        let [first, last] =
+            [passes.first(), passes.last()].map(|pass| pass.map_or(MissionTime::ZERO, |pass| pass.start));
+        let last_start = opportunities.last().map_or(last, |pass| pass.start.max(last));
+        let end = if last_start <= last.add_ms(reach_ms) { last_start } else { last };
+        Self { counts: PassCounts::new(passes), period: first..end.add_ms(1), last_start }
+    }
+
+    /// Returns the mean time between two passes of any kind. It is infinite for an empty schedule.
+    pub fn compute_pass_interval_ms(&self) -> f64 {
+        FLEET_ACCOUNTS.iter().map(|&account| self.compute_rate(account)).sum::<f64>().recip()
+    }
+
+    fn compute_rate(&self, account: Account) -> f64 {
+        self.counts.count_passes(account, self.period.clone()) / self.period.end.get_ms_since(self.period.start) as f64
+    }
+
+    fn count_passes(&self, account: Account, period: Range<MissionTime>) -> f64 {
+        let continued_ms = period.end.min(self.last_start).get_ms_since(period.start.max(self.period.end));
+        self.counts.count_passes(account, period) + self.compute_rate(account) * continued_ms as f64
+    }
+}
+
+/// The distance of a schedule from each limit, which a search keeps up to date.
+#[derive(Clone, Default)]
+pub(super) struct Limits {
+    /// For ground passes and for crosslinks.
+    fleet: [FleetLimit; 2],
+    /// Per satellite, its ground passes above the minimum and below the maximum.
+    satellites: Vec<[i32; 2]>,
+}
+
+#[derive(Clone, Default)]
+struct FleetLimit {
+    /// Ascending times, each with the number of further passes that may start before it.
+    spare_counts: Vec<(MissionTime, i32)>,
+    /// The price of a pass falls by a factor of e with each such number of spare passes. 0: passes are free.
+    reserve_count: f64,
+}
+
+impl Limits {
+    /// `direction` is 1 to apply `changes`, and -1 to revert them.
+    pub fn apply_changes(&mut self, problem: &Problem<'_>, changes: &[(Slot, i8)], direction: i8) {
+        for (slot, sign) in changes {
+            let step = i32::from(sign * direction);
+            let pass = &problem.passes[slot.index as usize];
+            let spare_counts = self.fleet[usize::from(pass.is_crosslink())].spare_counts.iter_mut().rev();
+            spare_counts.take_while(|(time, _)| pass.start < *time).for_each(|(_, count)| *count -= step);
+            if let Some([surplus_count, spare_count]) = self.satellites.get_mut(usize::from(slot.radios[0])) {
+                *surplus_count += step;
+                *spare_count -= step;
+            }
+        }
+    }
+
+    pub fn compute_cost(&self) -> f64 {
+        let shortfall_count: i32 = self.satellites.iter().map(|[surplus_count, _]| (-surplus_count).max(0)).sum();
+        let mut excess_count: i32 = self.satellites.iter().map(|[_, spare_count]| (-spare_count).max(0)).sum();
+        let mut reserve_cost = 0.0;
+        for FleetLimit { spare_counts, reserve_count } in &self.fleet {
+            excess_count += spare_counts.iter().map(|(_, count)| (-count).max(0)).sum::<i32>();
+            if *reserve_count > 0.0
+                && let Some(&(_, count)) = spare_counts.last()
+            {
+                reserve_cost += LAST_PASS_PRICE * reserve_count * (-f64::from(count.max(0)) / reserve_count).exp();
+            }
+        }
+        EXCESS_COST * f64::from(excess_count) + SHORTFALL_COST * f64::from(shortfall_count) + reserve_cost
+    }
+}
+
+impl Step<'_> {
+    /// Returns the limits of changes to passes that start before `end`. The fleet's limits hold at every whole hour.
+    /// A pass that was reported as missed is free, and urgent and pinned passes are beside the budget.
+    pub fn create_rebooking_limits(&self, end: MissionTime) -> Limits {
+        let (start, now) = (self.history.get_start(), self.input.now);
+        let hours = (now.0 / HOUR_MS + 1..=end.0.div_ceil(HOUR_MS)).map(|hour| MissionTime(hour * HOUR_MS));
+        let list_bookings =
+            || self.history.list_started_passes().copied().chain(self.draft.list_passes(now..end.add_ms(HOUR_MS)));
+        let is_free = |pass: &Pass| {
+            self.history.get_result(pass) == Some(PassResult::Missed)
+                || self.is_urgent(pass)
+                || self.pinned.contains(pass)
+        };
+        let booked = PassCounts::new(list_bookings());
+        let charged = PassCounts::new(list_bookings().filter(|pass| !is_free(pass)));
+        let create_fleet_limit = |account| {
+            let daily_count = self.budget.count_passes(account, start..start.add_ms(DAY_MS));
+            let count_spare_passes = |time| {
+                let planned_count = self.budget.count_passes(account, start..time);
+                let limit = planned_count + EXTRA_SHARE * planned_count.max(daily_count);
+                let min_coming_limit =
+                    (1.0 - MAX_LOST_SHARE) * self.budget.count_passes(account, now..time) - EXTRA_SHARE * daily_count;
+                let coming_limit = (limit - charged.count_passes(account, start..now)).max(min_coming_limit);
+                (time, (coming_limit - charged.count_passes(account, now..time)).floor() as i32)
+            };
+            FleetLimit {
+                spare_counts: hours.clone().map(count_spare_passes).collect(),
+                reserve_count: (EXTRA_SHARE * daily_count).max(1.0),
+            }
+        };
+        let create_satellite_limit = |&satellite: &NodeId| {
+            let account = Account::Satellite(satellite);
+            let dispensable_count =
+                MAX_LOST_SHARE * self.budget.count_passes(account, start..end.max(start.add_ms(2 * DAY_MS)));
+            let min_count = self.budget.count_passes(account, start..end) - dispensable_count;
+            let min_coming_count = (min_count - booked.count_passes(account, start..now))
+                .min(self.budget.count_passes(account, now..end) + MAX_REGAINED_COUNT);
+            [(booked.count_passes(account, now..end) - min_coming_count).floor() as i32, i32::MAX / 2]
+        };
+        Limits {
+            fleet: FLEET_ACCOUNTS.map(create_fleet_limit),
+            satellites: self.fleet.get_satellites().iter().map(create_satellite_limit).collect(),
+        }
+    }
+
+    /// Returns the limits of a renewal of `period`, which gets exactly its share of the budget.
+    pub fn create_renewal_limits(&self, period: &Range<MissionTime>) -> Limits {
+        let booked = PassCounts::new(self.draft.list_passes(period.clone()));
+        let count_passes =
+            |account| (self.budget.count_passes(account, period.clone()), booked.count_passes(account, period.clone()));
+        let create_fleet_limit = |account| {
+            let (planned_count, booked_count) = count_passes(account);
+            FleetLimit {
+                spare_counts: vec![(period.end, (planned_count - booked_count).floor() as i32)],
+                ..Default::default()
+            }
+        };
+        let create_satellite_limit = |&satellite: &NodeId| {
+            let (planned_count, booked_count) = count_passes(Account::Satellite(satellite));
+            let min_count = ((1.0 - MAX_LOST_SHARE / 2.0) * planned_count).round();
+            [(booked_count - min_count) as i32, (planned_count.ceil() - booked_count) as i32]
+        };
+        Limits {
+            fleet: FLEET_ACCOUNTS.map(create_fleet_limit),
+            satellites: self.fleet.get_satellites().iter().map(create_satellite_limit).collect(),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Takes passes away from nodes that are unavailable, and probes those that may return at any time.
+
+use super::step::Step;
+use super::{BookingReason, HOUR_MS};
+use crate::Pass;
+use orbital_forecast::NodeState;
+use orbital_protocol::{MissionTime, NodeId};
+
+const MAX_STATION_PROBE_INTERVAL_MS: u64 = HOUR_MS;
+const MAX_SATELLITE_PROBE_INTERVAL_MS: u64 = 6 * HOUR_MS;
+
+impl Step<'_> {
+    pub fn is_in_declared_outage(&self, pass: &Pass) -> bool {
+        self.input.outages.iter().any(|outage| outage.affects_pass(pass))
+    }
+
+    /// Returns whether a node of `pass` is down, and has not been heard since the pass started.
+    pub fn has_down_node(&self, pass: &Pass) -> bool {
+        let is_down = |node| self.down_nodes.contains(&node) && !self.history.is_heard_after(node, pass.start);
+        is_down(pass.satellite) || is_down(pass.peer)
+    }
+
+    pub fn cancel_declared_outages(&mut self) {
+        let coming = self.draft.list_passes(self.input.now..MissionTime::MAX);
+        for pass in Vec::from_iter(coming.filter(|pass| self.is_in_declared_outage(pass) && self.is_cancellable(pass)))
+        {
+            self.draft.cancel_pass(pass, BookingReason::Outage);
+        }
+    }
+
+    /// Later passes stay booked, so a node that returns has them even if no planner runs by then.
+    pub fn avoid_down_nodes(&mut self) {
+        let period = self.get_rebooking_period();
+        // Only a pass that is offered can be booked again, as a probe or once its node has returned.
+        let is_lost = |pass: &Pass| {
+            self.has_down_node(pass) && self.is_cancellable(pass) && self.opportunities.binary_search(pass).is_ok()
+        };
+        for pass in Vec::from_iter(self.draft.list_passes(period).filter(is_lost)) {
+            self.draft.cancel_pass(pass, BookingReason::Outage);
+        }
+        // An unreachable station needs no probe: its gateway answers once it has returned.
+        for node in self.down_nodes.clone() {
+            if self.health.get_node(node).state == NodeState::Down
+                && let Some(probe) = self.find_probe(node)
+            {
+                self.draft.book_pass(probe, BookingReason::Probe);
+            }
+        }
+    }
+
+    /// The interval between probes is half of the silence so far, because most silences are short.
+    fn find_probe(&self, node: NodeId) -> Option<Pass> {
+        let is_attempt = |pass: &Pass| pass.has_node(node) && !pass.is_crosslink();
+        let period = self.get_rebooking_period();
+        if self
+            .draft
+            .list_overlapping_passes(self.input.now..period.start)
+            .any(|pass| is_attempt(&pass) && !self.history.is_lost(&pass))
+        {
+            return None;
+        }
+        let unheard =
+            self.history.list_started_passes().rev().take_while(|pass| !self.history.is_heard_after(node, pass.start));
+        let attempt_times = Vec::from_iter(unheard.filter(|pass| is_attempt(pass)).map(|pass| pass.start));
+        let [last, first] = [attempt_times.first(), attempt_times.last()].map(|time| time.copied().unwrap_or_default());
+        let max_interval_ms =
+            if node.is_center() { MAX_STATION_PROBE_INTERVAL_MS } else { MAX_SATELLITE_PROBE_INTERVAL_MS };
+        let due_time = last.add_ms((last.get_ms_since(first) / 2).min(max_interval_ms));
+        let is_free = |pass: &Pass| self.draft.list_conflicts(*pass, self.options.rules.slew_ms).next().is_none();
+        let candidates =
+            self.list_bookable_passes(due_time.max(period.start)..period.end).filter(is_attempt).filter(is_free);
+        // A pass between two nodes that are down is the last resort.
+        candidates.min_by_key(|pass| self.down_nodes.contains(&pass.satellite) && self.down_nodes.contains(&pass.peer))
+    }
+}
