@@ -344,6 +344,10 @@ impl Replica {
         self.get_votes(phase).list_votes()
     }
 
+    pub fn list_checkpoint_locks(&self) -> impl Iterator<Item = &crate::CheckpointLock> {
+        self.vote_state.witness.locks.values()
+    }
+
     /// False for a readmitted satellite too: its incarnation is still the one whose state it lost.
     pub fn is_voting(&self) -> bool {
         self.get_standing() == Standing::Voting
@@ -469,7 +473,7 @@ impl Replica {
     }
 
     /// Returns the highest block that is known to have a quorum in `phase`.
-    fn get_certified(&self, phase: Phase) -> BlockId {
+    pub fn get_certified(&self, phase: Phase) -> BlockId {
         match (phase, &self.prepare_certificate, &self.witnessed) {
             (Phase::Prepare, Some((block, _)), _) | (Phase::Witness, _, Some((block, _))) => *block,
             _ => self.tree.get_root().id,

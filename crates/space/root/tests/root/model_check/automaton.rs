@@ -1,6 +1,6 @@
 //! One production replica as a memoized automaton, and the actions with which the adversary drives it.
 
-use super::{REJOIN_KINDS, shape::BlockKind, tree::*};
+use super::{REJOIN_KINDS, log_change::find_branch, shape::BlockKind, tree::*};
 use crate::forge::*;
 use orbital_protocol::*;
 use orbital_root::*;
@@ -26,7 +26,12 @@ pub enum Action {
         block: usize,
         justification: Option<(usize, Vec<(Report, NodeId)>)>,
     },
+    /// The satellite complains, and so prepare-votes without a witness vote until its next restart or view.
+    ProveEquivocation {
+        block: usize,
+    },
     Certify {
+        phase: Phase,
         block: usize,
         signer_count: usize,
     },
@@ -43,9 +48,16 @@ pub enum Action {
 pub struct History {
     pub node: NodeId,
     /// Per phase, a bit for each block that a vote counts for.
-    supported_blocks: [u32; 3],
+    supported_blocks: [u32; Phase::Witness as usize + 1],
     reports: BTreeSet<Report>,
+    /// The exception of each denial of the forked log's tail. An empty branch stands for no exception.
+    pub exceptions: BTreeSet<&'static str>,
     is_wiped: bool,
+}
+
+/// Counts the Byzantine satellite too.
+pub fn count_signers(histories: [&History; 3], phase: Phase, block: usize) -> usize {
+    1 + histories.iter().filter(|history| history.supported_blocks[phase as usize] >> block & 1 == 1).count()
 }
 
 pub struct LocalState {
@@ -65,18 +77,21 @@ pub struct Automaton<'a> {
     /// The first state with each history.
     history_indexes: BTreeMap<History, u32>,
     actions: Vec<Action>,
+    /// Whether the adversary delivers equivocation proofs and witness certificates, which enable no vote.
+    has_optional_actions: bool,
     /// The digest of the replica after a restart, by the hash of the disk.
     restart_digests: HashMap<Hash, Hash>,
 }
 
 impl<'a> Automaton<'a> {
-    pub fn new(tree: &'a ModelTree<'a>) -> Self {
+    pub fn new(tree: &'a ModelTree<'a>, has_optional_actions: bool) -> Self {
         Self {
             tree,
             states: Vec::new(),
             state_indexes: BTreeMap::new(),
             history_indexes: BTreeMap::new(),
             actions: Vec::new(),
+            has_optional_actions,
             restart_digests: HashMap::new(),
         }
     }
@@ -86,7 +101,13 @@ impl<'a> Automaton<'a> {
     }
 
     pub fn intern_initial_state(&mut self, node: NodeId) -> u32 {
-        let history = History { node, supported_blocks: Default::default(), reports: BTreeSet::new(), is_wiped: false };
+        let history = History {
+            node,
+            supported_blocks: Default::default(),
+            reports: BTreeSet::new(),
+            exceptions: BTreeSet::new(),
+            is_wiped: false,
+        };
         self.intern_state(self.tree.forge.start_node(node, StoredState::Provisioned), None, history)
     }
 
@@ -105,8 +126,13 @@ impl<'a> Automaton<'a> {
         }
         let (digest, messages) = summarize_replica(&replica);
         for message in messages {
-            if let Message::Reports(reports) = message {
-                history.reports.extend(reports.iter().map(|signed| signed.report));
+            match message {
+                Message::Reports(reports) => history.reports.extend(reports.iter().map(|signed| signed.report)),
+                Message::Denial(signed) => {
+                    let exception = signed.denial.exception.as_ref();
+                    history.exceptions.insert(exception.map_or("", |lock| find_branch(&lock.statement.checkpoint)));
+                }
+                _ => {}
             }
         }
         let mut restart_digest = None;
@@ -140,8 +166,7 @@ impl<'a> Automaton<'a> {
         let (mut replica, mut disk, mut history) = (state.replica.clone(), state.disk.clone(), state.history.clone());
         let node = history.node;
         let action = self.actions[action_index as usize].clone();
-        let shows_in_status =
-            matches!(action, Action::Propose { .. } | Action::Certify { .. } | Action::Finalize { .. });
+        let is_deferrable = !matches!(action, Action::Restart | Action::Wipe | Action::EnterView { .. });
         match action {
             Action::Restart => {
                 replica =
@@ -152,7 +177,7 @@ impl<'a> Automaton<'a> {
             }
             Action::Wipe => {}
             Action::EnterView { committee_epoch, view_number } => {
-                deliver(&mut replica, tree.certify_view(committee_epoch, tree.get_view(view_number)))
+                deliver(&mut replica, tree.certify_view(committee_epoch, create_view(view_number)))
             }
             Action::Propose { block, justification } => {
                 let justification = justification.map(|(signer_count, reports)| {
@@ -160,8 +185,9 @@ impl<'a> Automaton<'a> {
                 });
                 deliver(&mut replica, tree.forge.sign_block(&tree.blocks[block], justification));
             }
-            Action::Certify { block, signer_count } => {
-                let certificate = tree.certify_block(Phase::Prepare, block, node, signer_count);
+            Action::ProveEquivocation { block } => deliver(&mut replica, tree.prove_equivocation(block)),
+            Action::Certify { phase, block, signer_count } => {
+                let certificate = tree.certify_block(phase, block, node, signer_count);
                 deliver(&mut replica, Message::Certificate(Arc::new(certificate)));
             }
             Action::Finalize { phase, block, signer_count } => {
@@ -169,8 +195,7 @@ impl<'a> Automaton<'a> {
             }
         }
         // A refused message leads back to the interned state, which has not kept it for later.
-        let get_status = |replica: &Replica| Status { invalid_message_count: 0, ..replica.get_status() };
-        let is_refused = shows_in_status && get_status(&replica) == get_status(&state.replica);
+        let is_refused = is_deferrable && get_progress(&replica) == get_progress(&state.replica);
         let next = if is_refused { state_index } else { self.intern_state(replica, disk, history) };
         let transitions = &mut self.states[state_index as usize].transitions;
         transitions.resize(self.actions.len(), None);
@@ -201,11 +226,7 @@ impl<'a> Automaton<'a> {
     }
 
     pub fn list_actions(&self, histories: [&History; 3], current_view_number: u16) -> Vec<Action> {
-        let count_signers = |phase: Phase, block: usize| {
-            let honest = histories.iter().filter(|history| history.supported_blocks[phase as usize] >> block & 1 == 1);
-            honest.count() + 1
-        };
-        let count_preparers = |block| count_signers(Phase::Prepare, block).min(QUORUM_SIZE);
+        let count_signers = |phase, block| count_signers(histories, phase, block).min(QUORUM_SIZE);
         let (shape, is_wiped) = (&self.tree.shape, histories.iter().any(|history| history.is_wiped));
         let mut actions = vec![Action::Restart, Action::Wipe];
         for (spec, block) in shape.0.iter().zip(1..).filter(|(spec, _)| spec.view_number <= current_view_number) {
@@ -217,13 +238,16 @@ impl<'a> Automaton<'a> {
                 continue;
             }
             actions.push(Action::Propose { block, justification: None });
-            actions.push(Action::Certify { block, signer_count: count_preparers(block) });
-            let finalize_block = |phase, quorum_size: usize| Action::Finalize {
-                phase,
-                block,
-                signer_count: count_signers(phase, block).min(quorum_size),
-            };
-            actions.push(finalize_block(Phase::Commit, QUORUM_SIZE));
+            let certify_block = |phase| Action::Certify { phase, block, signer_count: count_signers(phase, block) };
+            let finalize_block = |phase| Action::Finalize { phase, block, signer_count: count_signers(phase, block) };
+            actions.extend([certify_block(Phase::Prepare), finalize_block(Phase::Commit)]);
+            if self.tree.has_witness_votes() {
+                if self.has_optional_actions {
+                    actions.extend([certify_block(Phase::Witness), finalize_block(Phase::Witness)]);
+                    actions.push(Action::ProveEquivocation { block });
+                }
+                continue;
+            }
             // The Byzantine satellite reports genesis. The lowest honest reports are the easiest to satisfy, but which
             // incarnation of a wiped satellite counts is for the replica to decide.
             let byzantine_report = Report { committee_epoch, view, lock: Position::default(), incarnation: 0 };
@@ -242,7 +266,7 @@ impl<'a> Automaton<'a> {
                     .collect();
                 reports.sort();
                 for count in 1..=reports.len().min(QUORUM_SIZE) {
-                    let justification = Some((count_preparers(spec.parent), reports[..count].to_vec()));
+                    let justification = Some((count_signers(Phase::Prepare, spec.parent), reports[..count].to_vec()));
                     actions.push(Action::Propose { block, justification });
                 }
             }
@@ -278,6 +302,12 @@ impl<'a> Automaton<'a> {
     }
 }
 
+/// Returns a value that changes with every block, certificate and equivocation proof that `replica` accepts.
+fn get_progress(replica: &Replica) -> impl PartialEq + use<> {
+    let status = Status { invalid_message_count: 0, ..replica.get_status() };
+    (status, Phase::ALL.map(|phase| replica.get_certified(phase)))
+}
+
 /// Returns a digest that identifies the state of `replica`, and the messages that it would send.
 fn summarize_replica(replica: &Replica) -> (Hash, Vec<Message>) {
     let mut messages = list_messages(replica);
@@ -287,6 +317,8 @@ fn summarize_replica(replica: &Replica) -> (Hash, Vec<Message>) {
             Arc::make_mut(signed).block.justification = None;
         }
     }
-    let Status { standing, witnessed_height, .. } = replica.get_status();
-    (Hash::compute(&codec::encode(&(&messages, standing as u8, witnessed_height))), messages)
+    // The summary shows whether there is a proof, and which one it is has no effect either.
+    messages.retain(|message| !matches!(message, Message::Equivocation(_)));
+    let locks = Vec::from_iter(replica.list_checkpoint_locks());
+    (Hash::compute(&codec::encode(&(&messages, replica.get_standing() as u8, locks))), messages)
 }

@@ -3,19 +3,18 @@
 //! Several replicas of the search share the keys of one satellite. So the gateway receives each replica's signatures
 //! under a key of its own, and the replicas receive certificates but no single votes.
 
-use super::{shape::BlockKind, tree::*};
-use crate::forge::*;
+use super::{log_change::*, shape::BlockKind, tree::*};
+use crate::{branch::create_branch, forge::*};
 use orbital_protocol::*;
 use orbital_root::*;
 use std::sync::Arc;
 
 /// The honest views are above those of every tree.
 const HONEST_TERM: u32 = 10;
-const HONEST_RANK: u16 = 2;
-/// No tree holds an anchor of this center.
-const NEW_ANCHOR_CENTER_INDEX: u16 = super::CENTER_COUNT - 1;
-/// Reports and two voting phases, in each of two epochs, take fewer exchanges.
-const MAX_EXCHANGE_COUNT: usize = 12;
+/// No tree holds an anchor of this center, or a block of its gateway.
+const PROPOSER_CENTER_INDEX: u16 = super::CENTER_COUNT - 1;
+/// Bounds a view in which the replicas never stop changing.
+const MAX_EXCHANGE_COUNT: usize = 40;
 
 struct Resumption<'a> {
     tree: &'a ModelTree<'a>,
@@ -30,13 +29,19 @@ struct Participant {
     replica: Replica,
 }
 
-/// Checks that a new anchor becomes final, and that every satellite then votes. Returns all statuses otherwise.
-pub fn check_resumption(tree: &ModelTree<'_>, mut replicas: Vec<(NodeId, Replica)>) -> Result<(), Vec<Status>> {
-    // A rejoining satellite counts toward `f`, so the Byzantine satellite copies an intact one instead.
-    // Under `Reports`, so does one that has lost its disk and got it back while its request is not final.
+pub struct ResumedRoot {
+    pub head: Arc<RootSnapshot>,
+    pub has_failed_view: bool,
+}
+
+/// Checks that a new anchor and every pending item become final, and that every satellite then votes. With witness
+/// votes, the honest log must also advance, and the first view may fail. Returns all statuses otherwise.
+pub fn resume_root(tree: &ModelTree<'_>, mut replicas: Vec<(NodeId, Replica)>) -> Result<ResumedRoot, Vec<Status>> {
+    // A rejoining satellite counts toward `f`, so the Byzantine satellite copies an intact one instead. So does one with
+    // an unknown lock on the honest log, and under `Reports` one that has its disk back while its request is not final.
     let has_open_request = tree.forge.genesis.registry.parameters.lock_rule == LockRule::Reports
         && tree.shape.has_any_kind(&[BlockKind::EarlierRejoin]);
-    if has_open_request || replicas.iter().any(|(_, replica)| !replica.is_voting()) {
+    if has_open_request || replicas.iter().any(|(_, replica)| lacks_lock(replica, get_log(HONEST_CENTER_INDEX))) {
         replicas.push(replicas.iter().find(|(node, _)| *node == INTACT_SATELLITE).unwrap().clone());
     }
     let mut aliases = list_other_satellites(WIPED_SATELLITE);
@@ -47,47 +52,140 @@ pub fn check_resumption(tree: &ModelTree<'_>, mut replicas: Vec<(NodeId, Replica
     }
     let mut resumption = Resumption { tree, gateway: start_gateway(tree.forge), satellites };
     resumption.exchange_messages();
-    let log = get_log(NEW_ANCHOR_CENTER_INDEX);
-    resumption.gateway.submit_item(MissionTime::ZERO, tree.forge.create_anchor(log, 0, 8));
-    let has_resumed =
-        |replica: &Replica| replica.is_voting() && replica.get_final_state().chain.logs[&log].get_size() > 0;
-    let view = View { term: HONEST_TERM, rank: HONEST_RANK };
-    for _ in 0..MAX_EXCHANGE_COUNT {
-        let status = resumption.gateway.get_status();
-        if status.view < view {
-            deliver(&mut resumption.gateway, tree.certify_view(status.committee_epoch, view));
-        }
-        resumption.exchange_messages();
-        if resumption.satellites.iter().all(|satellite| has_resumed(&satellite.replica)) {
-            return Ok(());
+    resumption.gateway.submit_item(MissionTime::ZERO, tree.forge.create_anchor(get_log(PROPOSER_CENTER_INDEX), 0, 8));
+    for term in HONEST_TERM..=HONEST_TERM + u32::from(tree.has_witness_votes()) {
+        if resumption.run_view(View { term, rank: PROPOSER_CENTER_INDEX + 1 }) {
+            let head = Arc::clone(resumption.gateway.get_snapshot());
+            return Ok(ResumedRoot { head, has_failed_view: term > HONEST_TERM });
         }
     }
-    let replicas = resumption.satellites.iter().map(|satellite| &satellite.replica).chain([&resumption.gateway]);
-    Err(replicas.map(Replica::get_status).collect())
+    Err(resumption.list_statuses())
+}
+
+fn lacks_lock(replica: &Replica, log: LogId) -> bool {
+    !replica.is_voting()
+        || replica.list_checkpoint_locks().any(|lock| lock.get_log() == log && lock.get_certificate().is_none())
 }
 
 fn start_gateway(forge: &Forge) -> Replica {
     let tuning = Tuning { gather_delay_ms: 0, block_interval_ms: 0, ..Tuning::default() };
-    let config = ReplicaConfig { tuning, ..forge.create_config(get_log(HONEST_RANK - 1).center) };
+    let config = ReplicaConfig { tuning, ..forge.create_config(get_log(PROPOSER_CENTER_INDEX).center) };
     let mut gateway = Replica::new(config, StoredState::Provisioned, MissionTime::ZERO);
     deliver(&mut gateway, Message::Summary(Arc::default()));
     gateway
 }
 
 impl Resumption<'_> {
+    /// Returns whether the root has resumed. A committee change does not end the view.
+    fn run_view(&mut self, view: View) -> bool {
+        // A status does not show reports and denials, whose effect takes one more exchange.
+        let mut idle_count = 0;
+        for _ in 0..MAX_EXCHANGE_COUNT {
+            let statuses = self.list_statuses();
+            let status = self.gateway.get_status();
+            if status.view < view {
+                deliver(&mut self.gateway, self.tree.certify_view(status.committee_epoch, view));
+            }
+            if self.tree.has_witness_votes() {
+                self.run_honest_validators();
+                self.close_forked_log();
+            }
+            self.exchange_messages();
+            if self.has_resumed() {
+                return true;
+            }
+            idle_count = if self.list_statuses() == statuses { idle_count + 1 } else { 0 };
+            if idle_count > 2 {
+                break;
+            }
+        }
+        false
+    }
+
+    fn list_statuses(&self) -> Vec<Status> {
+        let replicas = self.satellites.iter().map(|satellite| &satellite.replica).chain([&self.gateway]);
+        replicas.map(Replica::get_status).collect()
+    }
+
+    fn has_resumed(&self) -> bool {
+        let head = self.gateway.get_final_state();
+        let has_head = |replica: &Replica| replica.is_voting() && replica.get_final_state() == head;
+        head.get_log_size(get_log(PROPOSER_CENTER_INDEX)) > 0
+            && self.gateway.get_tip().state == head
+            && self.gateway.list_pending_items().is_empty()
+            && self.satellites.iter().all(|satellite| has_head(&satellite.replica))
+            && (!self.tree.has_witness_votes() || (self.is_honest_log_final() && !self.has_decidable_dispute()))
+    }
+
+    fn is_honest_log_final(&self) -> bool {
+        get_branch(self.gateway.get_final_state(), get_log(HONEST_CENTER_INDEX)) == HONEST_BRANCH
+    }
+
+    /// An active dispute can be closed. A tail can be decided if the locks of a quorum are prefixes of one branch, which
+    /// a claim or more than `f` of those locks name.
+    fn has_decidable_dispute(&self) -> bool {
+        let log = get_log(FORKED_CENTER_INDEX);
+        let state = &self.gateway.get_final_state().chain.logs[&log];
+        if !state.is_tail_undecided() {
+            return state.is_disputed();
+        }
+        let find_locked_branch = |replica: &Replica| {
+            let lock = replica.list_checkpoint_locks().find(|lock| lock.get_log() == log);
+            let certificate = lock.and_then(CheckpointLock::get_certificate);
+            certificate.map_or("", |certificate| find_branch(&certificate.statement.checkpoint))
+        };
+        let replicas = self.satellites.iter().map(|satellite| &satellite.replica);
+        let locks = Vec::from_iter(replicas.filter(|replica| !lacks_lock(replica, log)).map(find_locked_branch));
+        FORKED_BRANCHES.into_iter().any(|branch| {
+            let supports_branch = |lock: &&&str| branch.starts_with(**lock);
+            let mut claims = state.dispute.get_claims().iter();
+            locks.iter().filter(supports_branch).count() >= QUORUM_SIZE
+                && (claims.any(|claim| find_branch(&claim.statement.checkpoint) == branch)
+                    || locks.iter().filter(|lock| **lock == branch).count() > SATELLITE_COUNT - QUORUM_SIZE)
+        })
+    }
+
+    fn run_honest_validators(&mut self) {
+        let log = get_log(HONEST_CENTER_INDEX);
+        self.answer_resolution_request(log, HONEST_BRANCH);
+        let size = self.gateway.get_tip().state.get_log_size(log);
+        for anchor in link_branches(self.tree.forge, log, size, [HONEST_BRANCH]).into_iter().flatten() {
+            self.gateway.submit_item(MissionTime::ZERO, Item::Anchor(anchor.into()));
+        }
+    }
+
+    /// The forked center supplies no range, which must not stop the honest log. After that, governance closes the forked
+    /// log, and a mirror of each branch answers.
+    fn close_forked_log(&mut self) {
+        let log = get_log(FORKED_CENTER_INDEX);
+        let state = &self.gateway.get_final_state().chain.logs[&log];
+        if state.is_tail_undecided() {
+            FORKED_BRANCHES.into_iter().for_each(|branch| self.answer_resolution_request(log, branch));
+        } else if state.is_disputed() && self.is_honest_log_final() {
+            self.gateway.submit_item(MissionTime::ZERO, create_closing(self.tree.forge));
+        }
+    }
+
+    fn answer_resolution_request(&mut self, log: LogId, branch: &str) {
+        let request = self.gateway.list_resolution_requests().into_iter().find(|request| request.claims.log == log);
+        if let Some(resolution) = request.and_then(|request| request.read_resolution(&create_branch(branch))) {
+            self.gateway.submit_resolution(MissionTime::ZERO, resolution);
+        }
+    }
+
     /// The gateway sends all that it has to each satellite, and receives all that the satellite has.
     fn exchange_messages(&mut self) {
         let gateway_messages = list_messages(&self.gateway);
-        for Participant { node, alias, replica } in &mut self.satellites {
-            for message in
-                gateway_messages.iter().filter_map(|message| convert_for_satellite(self.tree, *node, message))
-            {
-                replica.handle_message(MissionTime::ZERO, get_log(HONEST_RANK - 1).center, message);
+        for satellite in &mut self.satellites {
+            for message in &gateway_messages {
+                if let Some(message) = convert_for_satellite(self.tree, satellite.node, message) {
+                    satellite.replica.handle_message(MissionTime::ZERO, get_log(PROPOSER_CENTER_INDEX).center, message);
+                }
             }
-            for message in
-                list_messages(replica).into_iter().filter_map(|message| convert_for_gateway(self.tree, *alias, message))
-            {
-                self.gateway.handle_message(MissionTime::ZERO, *alias, message);
+            for message in list_messages(&satellite.replica) {
+                if let Some(message) = convert_for_gateway(self.tree, satellite, message) {
+                    self.gateway.handle_message(MissionTime::ZERO, satellite.alias, message);
+                }
             }
         }
     }
@@ -97,29 +195,46 @@ impl Resumption<'_> {
 fn convert_for_satellite(tree: &ModelTree<'_>, receiver: NodeId, message: &Message) -> Option<Message> {
     let mut message = message.clone();
     let certificate = match &mut message {
-        Message::Summary(_) | Message::Votes(_) | Message::Reports(_) | Message::Complaints(_) => return None,
+        Message::Summary(_) | Message::Votes(_) | Message::Reports(_) | Message::Complaints(_) | Message::Denial(_) => {
+            return None;
+        }
+        Message::LockReport(signed) if signed.signer == receiver => return None,
         Message::Certificate(certificate) => Arc::make_mut(certificate),
         Message::Jump(update) => Arc::make_mut(update).head.certificate.as_mut()?,
         _ => return Some(message),
     };
-    *certificate =
-        tree.replace_signers(certificate, receiver, tree.get_committee().get_certificate_size(certificate.phase)?);
+    *certificate = tree.replace_signers(certificate, receiver, QUORUM_SIZE);
     Some(message)
 }
 
-/// Converts a message of a satellite for the gateway, which knows it as `alias`.
-fn convert_for_gateway(tree: &ModelTree<'_>, alias: NodeId, mut message: Message) -> Option<Message> {
+/// Converts a message of `sender` for the gateway.
+fn convert_for_gateway(tree: &ModelTree<'_>, sender: &Participant, mut message: Message) -> Option<Message> {
+    let alias = sender.alias;
     match &mut message {
         Message::Summary(_) | Message::Complaints(_) => return None,
         Message::Votes(votes) => {
-            for Vote { statement, voter, signature } in votes {
-                (*voter, *signature) = (alias, tree.sign_statement(statement.block.committee_epoch, alias, statement));
+            for vote in votes {
+                vote.voter = alias;
+                vote.signature = tree.sign_statement(vote.statement.block.committee_epoch, alias, &vote.statement);
             }
         }
         Message::Reports(reports) => {
-            for SignedReport { report, signer, signature } in reports {
-                (*signer, *signature) = (alias, tree.sign_statement(report.committee_epoch, alias, report));
+            for signed in reports {
+                signed.signer = alias;
+                signed.signature = tree.sign_statement(signed.report.committee_epoch, alias, &signed.report);
             }
+        }
+        Message::LockReport(signed) if signed.signer != sender.node => return None,
+        Message::LockReport(signed) => {
+            let signed = Arc::make_mut(signed);
+            signed.signer = alias;
+            signed.signature = tree.sign_ed25519(signed.report.committee_epoch, alias, &signed.report);
+        }
+        Message::Denial(signed) => {
+            let signed = Arc::make_mut(signed);
+            let epoch = tree.find_denying_committee(sender.replica.get_final_state()).epoch;
+            signed.signer = alias;
+            signed.signature = tree.sign_ed25519(epoch, alias, &signed.denial);
         }
         _ => {}
     }

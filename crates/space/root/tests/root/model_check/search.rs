@@ -15,7 +15,8 @@
 use super::{
     REJOIN_KINDS,
     automaton::{Action, Automaton, LocalState},
-    resumption::check_resumption,
+    resumption::resume_root,
+    root_finality::FinalityCheck,
     tree::*,
 };
 use rand::{SeedableRng, seq::IndexedRandom};
@@ -40,11 +41,26 @@ pub enum Properties {
     SafetyAndResumption,
 }
 
+#[derive(Debug, Default)]
 pub struct Coverage {
     pub state_count: usize,
     pub resumption_count: usize,
-    /// The blocks that are the final head in some state.
-    pub final_blocks: BTreeSet<usize>,
+    /// The resumptions that needed a second view.
+    pub failed_view_count: usize,
+    pub witnessed_tree_count: usize,
+    pub ruled_tree_count: usize,
+}
+
+impl Coverage {
+    pub fn add_coverage(self, other: Self) -> Self {
+        Self {
+            state_count: self.state_count + other.state_count,
+            resumption_count: self.resumption_count + other.resumption_count,
+            failed_view_count: self.failed_view_count + other.failed_view_count,
+            witnessed_tree_count: self.witnessed_tree_count + other.witnessed_tree_count,
+            ruled_tree_count: self.ruled_tree_count + other.ruled_tree_count,
+        }
+    }
 }
 
 /// Gives each distinct set of states or actions an index.
@@ -87,19 +103,25 @@ pub struct Model<'a> {
     /// The expansions, by group and set of possible actions.
     expansions: HashMap<(u32, u32), Rc<Expansion>>,
     resumed_states: HashSet<GlobalState>,
+    failed_view_count: usize,
+    finality_check: FinalityCheck<'a>,
 }
 
 impl<'a> Model<'a> {
     pub fn new(tree: &'a ModelTree<'a>, properties: Properties) -> Self {
+        // They multiply the states by about ten.
+        let has_optional_actions = tree.shape.0.len() <= 2 && properties != Properties::SafetyAndResumption;
         Self {
             tree,
             properties,
-            automaton: Automaton::new(tree),
+            automaton: Automaton::new(tree, has_optional_actions),
             groups: SetTable::default(),
             action_sets: SetTable::default(),
             enabled_actions: HashMap::new(),
             expansions: HashMap::new(),
             resumed_states: HashSet::new(),
+            failed_view_count: 0,
+            finality_check: FinalityCheck::new(tree),
         }
     }
 
@@ -122,11 +144,14 @@ impl<'a> Model<'a> {
         } else {
             state_count = self.visit_states(vec![initial], max_view_number).len();
         }
-        let states = &self.automaton.states;
+        let final_blocks = BTreeSet::from_iter(self.automaton.states.iter().map(|state| state.final_block));
+        assert_eq!(final_blocks.len(), self.tree.blocks.len(), "some block of {shape:?} is final in no execution");
         Coverage {
             state_count,
             resumption_count: self.resumed_states.len(),
-            final_blocks: states.iter().map(|state| state.final_block).collect(),
+            failed_view_count: self.failed_view_count,
+            witnessed_tree_count: self.finality_check.has_witnessed_anchor.into(),
+            ruled_tree_count: self.finality_check.has_ruling().into(),
         }
     }
 
@@ -151,6 +176,7 @@ impl<'a> Model<'a> {
             let shape = &self.tree.shape;
             assert!(visited.len() <= MAX_GLOBAL_STATE_COUNT, "shape {shape:?} exceeds {MAX_GLOBAL_STATE_COUNT} states");
             self.check_finality(global, &expansions);
+            self.check_root_finality(global);
             self.check_resumption(global);
             for (index, expansion) in expansions.iter().enumerate() {
                 for &successor in &expansion.successors {
@@ -235,13 +261,24 @@ impl<'a> Model<'a> {
         let states =
             global.map(|group| self.automaton.get_state(*self.groups.get_set(group).choose(&mut random).unwrap()));
         let replicas = states.iter().map(|state| (state.history.node, state.replica.clone())).collect();
-        if let Err(statuses) = check_resumption(self.tree, replicas) {
+        let histories = states.map(|state| &state.history);
+        let resumed = resume_root(self.tree, replicas).unwrap_or_else(|statuses| {
             panic!(
-                "the root does not resume with shape {:?}; histories: {:?}; statuses before: {:?}; after: {statuses:?}",
+                "the root does not resume with shape {:?}; histories: {histories:?}; statuses before: {:?}; after: {statuses:?}",
                 self.tree.shape,
-                states.map(|state| &state.history),
                 states.map(|state| state.replica.get_status()),
-            );
+            )
+        });
+        self.failed_view_count += usize::from(resumed.has_failed_view);
+        if let Err(violation) = self.finality_check.check_resumed_head(histories, &resumed.head) {
+            panic!("{violation} with shape {:?}; histories: {histories:?}", self.tree.shape);
+        }
+    }
+
+    fn check_root_finality(&mut self, global: GlobalState) {
+        let histories = global.map(|group| &self.automaton.get_state(self.groups.get_set(group)[0]).history);
+        if let Err(violation) = self.finality_check.check_histories(histories) {
+            panic!("{violation} with shape {:?}; histories: {histories:?}", self.tree.shape);
         }
     }
 

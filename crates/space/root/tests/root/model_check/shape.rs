@@ -1,11 +1,17 @@
 //! Enumerates the trees of blocks that the model check explores.
 
-use std::collections::HashSet;
+use super::{log_change::LogChange, tree::ModelTree};
+use crate::forge::Forge;
+use rand::{SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use std::{collections::HashSet, fmt};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum BlockKind {
-    /// Holds an anchor, or nothing if it follows a committee change in the same epoch.
+    /// Only changes logs.
     Plain,
+    /// Closes the forked log.
+    Closing,
     /// Holds the request that the wiped satellite signs after its wipe, so it cannot exist before.
     Rejoin,
     /// Holds a request of the same satellite from an earlier loss of its disk.
@@ -20,11 +26,20 @@ pub struct BlockSpec {
     pub parent: usize,
     pub view_number: u16,
     pub kind: BlockKind,
+    /// By center index. They precede the item of `kind`.
+    pub changes: [LogChange; 2],
 }
 
 /// Block 0 is genesis, and entry `i` is block `i + 1`. A block's index is greater than those of its ancestors.
-#[derive(Debug, Clone, Default)]
+#[derive(Clone, Default)]
 pub struct Shape(pub Vec<BlockSpec>);
+
+impl fmt::Debug for Shape {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = self.0.iter().map(|spec| (spec.parent, spec.view_number, spec.kind, spec.changes));
+        formatter.debug_list().entries(rows).finish()
+    }
+}
 
 impl Shape {
     /// Lists `block` and its ancestors, down to genesis.
@@ -47,13 +62,13 @@ impl Shape {
 
     /// A wipe or a new epoch returns a satellite to the first view, so the satellites cannot enter each view together.
     pub fn has_joint_view_changes(&self) -> bool {
-        self.0.iter().all(|spec| spec.kind == BlockKind::Plain)
+        self.0.iter().all(|spec| matches!(spec.kind, BlockKind::Plain | BlockKind::Closing))
     }
 
-    /// Views may decrease along a chain, which a replica must refuse. Such a block cannot be executed, so `rules.rs`
-    /// tests that instead.
-    fn list_extensions(&self, max_view_number: u16, kinds: &[BlockKind]) -> Vec<Self> {
-        let mut shapes = Vec::new();
+    /// Lists the blocks that can be added, without their changes. Views may decrease along a chain, which a replica
+    /// must refuse. Such a block cannot be executed, so `rules.rs` tests that instead.
+    fn list_next_blocks(&self, max_view_number: u16, kinds: &[BlockKind]) -> Vec<BlockSpec> {
+        let mut specs = Vec::new();
         for parent in 0..=self.0.len() {
             let parent_spec = self.get_spec(parent);
             for &kind in [BlockKind::Plain].iter().chain(kinds) {
@@ -68,46 +83,97 @@ impl Shape {
                     BlockKind::Rejoin | BlockKind::EarlierRejoin if self.has_any_kind(super::REJOIN_KINDS) => continue,
                     _ => parent_spec.map_or(1, |spec| spec.view_number),
                 };
-                let append_block =
-                    |view_number| Self([&self.0[..], &[BlockSpec { parent, view_number, kind }]].concat());
-                shapes.extend((min_view_number..=max_view_number).map(append_block));
+                let create_spec = |view_number| BlockSpec { parent, view_number, kind, changes: Default::default() };
+                specs.extend((min_view_number..=max_view_number).map(create_spec));
             }
         }
-        shapes
+        specs
+    }
+
+    fn append_block(&self, spec: BlockSpec) -> Self {
+        Self([&self.0[..], &[spec]].concat())
     }
 
     /// Returns the same text for isomorphic subtrees.
     fn describe_subtree(&self, block: usize) -> String {
         let children = self.0.iter().zip(1..).filter(|(child, _)| child.parent == block);
         let describe_child = |(child, index): (&BlockSpec, _)| {
-            format!("{}{:?}({})", child.view_number, child.kind, self.describe_subtree(index))
+            format!("{}{:?}{:?}({})", child.view_number, child.kind, child.changes, self.describe_subtree(index))
         };
         let mut children: Vec<_> = children.map(describe_child).collect();
         children.sort();
         children.concat()
     }
 
-    fn has_fork(&self) -> bool {
+    pub fn has_fork(&self) -> bool {
         self.0.iter().enumerate().any(|(index, spec)| spec.parent != index)
     }
 
-    /// A view without a block only adds states that an adjacent view also has.
-    fn has_view_gap(&self) -> bool {
-        self.0
-            .iter()
-            .any(|spec| spec.view_number > 1 && self.0.iter().all(|other| other.view_number != spec.view_number - 1))
+    /// A view without a block only adds states that an adjacent view also has. With witness votes the first view is an
+    /// exception, since it needs no certificate and allows no claims.
+    fn has_view_gap(&self, forge: &Forge) -> bool {
+        let first_view_number = 1 + u16::from(forge.genesis.registry.committee.has_witness_votes());
+        let is_view_empty = |view_number| self.0.iter().all(|spec| spec.view_number != view_number);
+        self.0.iter().any(|spec| spec.view_number > first_view_number && is_view_empty(spec.view_number - 1))
+    }
+
+    fn is_valid(&self, forge: &Forge) -> bool {
+        ModelTree::build(forge, self.clone()).is_some()
     }
 }
 
-/// Lists the trees of `block_count` blocks that have a fork, once per isomorphism class. Unless `kinds` is empty, each
-/// has a block of one of `kinds`.
-pub fn list_shapes(block_count: usize, max_view_number: u16, kinds: &[BlockKind]) -> Vec<Shape> {
-    let mut shapes = vec![Shape::default()];
-    for _ in 0..block_count {
-        let mut descriptions = HashSet::new();
-        shapes = shapes.iter().flat_map(|shape| shape.list_extensions(max_view_number, kinds)).collect();
-        shapes.retain(|shape| descriptions.insert(shape.describe_subtree(0)));
+/// The valid trees of `block_count` blocks. Unless `kinds` is empty, each has a block of one of `kinds`.
+pub struct ShapeSpace {
+    pub block_count: usize,
+    pub view_count: u16,
+    pub kinds: &'static [BlockKind],
+    /// What a block can do to each log, by center index.
+    pub changes: [&'static [LogChange]; 2],
+}
+
+impl ShapeSpace {
+    /// Lists one tree of each isomorphism class.
+    pub fn list_shapes(&self, forge: &Forge) -> Vec<Shape> {
+        let mut shapes = vec![Shape::default()];
+        for _ in 0..self.block_count {
+            let mut descriptions = HashSet::new();
+            shapes = shapes.iter().flat_map(|shape| self.list_extensions(shape)).collect();
+            shapes.retain(|shape| descriptions.insert(shape.describe_subtree(0)) && shape.is_valid(forge));
+        }
+        shapes.retain(|shape| self.is_selected(forge, shape));
+        shapes
     }
-    shapes.retain(|shape| shape.has_fork() && !shape.has_view_gap() && (kinds.is_empty() || shape.has_any_kind(kinds)));
-    shapes
+
+    /// Draws `shape_count` trees from a fixed seed.
+    pub fn draw_shapes(&self, forge: &Forge, shape_count: usize) -> Vec<Shape> {
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        let draw_shape = || {
+            let mut shape = Shape::default();
+            while shape.0.len() < self.block_count {
+                let spec = *shape.list_next_blocks(self.view_count, self.kinds).choose(&mut random).unwrap();
+                let changes = self.changes.map(|changes| *changes.choose(&mut random).unwrap());
+                let extension = shape.append_block(BlockSpec { changes, ..spec });
+                if extension.is_valid(forge) {
+                    shape = extension;
+                }
+            }
+            shape
+        };
+        std::iter::repeat_with(draw_shape).filter(|shape| self.is_selected(forge, shape)).take(shape_count).collect()
+    }
+
+    fn list_extensions(&self, shape: &Shape) -> Vec<Shape> {
+        let mut shapes = Vec::new();
+        for spec in shape.list_next_blocks(self.view_count, self.kinds) {
+            for &first in self.changes[0] {
+                let create_spec = |&second| BlockSpec { changes: [first, second], ..spec };
+                shapes.extend(self.changes[1].iter().map(create_spec).map(|spec| shape.append_block(spec)));
+            }
+        }
+        shapes
+    }
+
+    fn is_selected(&self, forge: &Forge, shape: &Shape) -> bool {
+        !shape.has_view_gap(forge) && (self.kinds.is_empty() || shape.has_any_kind(self.kinds))
+    }
 }

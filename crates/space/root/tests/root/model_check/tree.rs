@@ -1,6 +1,9 @@
 //! The blocks of one shape, and the messages that the adversary can sign about them.
 
-use super::shape::{BlockKind, Shape};
+use super::{
+    log_change::FORKED_CENTER_INDEX,
+    shape::{BlockKind, BlockSpec, Shape},
+};
 use crate::forge::*;
 use orbital_protocol::*;
 use orbital_root::*;
@@ -12,6 +15,7 @@ pub const WIPED_SATELLITE: NodeId = NodeId(2);
 /// A committee change gives this satellite the keys of [`NEXT_KEY_OWNER`].
 const REKEYED_SATELLITE: NodeId = NodeId(4);
 const NEXT_KEY_OWNER: NodeId = NodeId(99);
+pub const SATELLITE_COUNT: usize = 4;
 pub const QUORUM_SIZE: usize = 3;
 
 /// Each rank belongs to another gateway.
@@ -26,6 +30,11 @@ pub fn list_other_satellites(receiver: NodeId) -> impl Iterator<Item = NodeId> {
     (1..=4).map(NodeId).filter(move |&satellite| satellite != receiver)
 }
 
+pub fn create_closing(forge: &Forge) -> Item {
+    let action = GovernanceAction::CloseEpoch { log: get_log(FORKED_CENTER_INDEX) };
+    Item::Governance(forge.fleet.sign_queued_governance(0, 1, vec![action]).into())
+}
+
 pub struct ModelTree<'a> {
     pub forge: &'a Forge,
     pub shape: Shape,
@@ -33,18 +42,11 @@ pub struct ModelTree<'a> {
 }
 
 impl<'a> ModelTree<'a> {
-    /// Returns `None` if two blocks of `shape` are equal, as empty siblings of one view are.
+    /// Returns `None` if a block of `shape` is invalid, or if two are equal, as empty siblings of one view are.
     pub fn build(forge: &'a Forge, shape: Shape) -> Option<Self> {
         let mut tree = Self { forge, shape, blocks: vec![forge.get_genesis_block()] };
-        for (spec, center_index) in tree.shape.0.iter().zip(0..) {
-            let mut items = vec![forge.create_anchor(get_log(center_index), 0, 8)];
-            items.extend(tree.create_item(spec.kind));
-            let parent = &tree.blocks[spec.parent];
-            let head = CertifiedHeader { header: parent.header.clone(), certificate: None };
-            let base = RootSnapshot { handovers: Vec::new(), head, state: parent.state.clone() };
-            let parent =
-                if spec.kind == BlockKind::EpochStart { Parent::from_snapshot(&base) } else { parent.as_parent() };
-            let block = forge.extend_parent(parent, tree.get_view(spec.view_number), items);
+        for (spec, index) in tree.shape.0.iter().zip(0..) {
+            let block = tree.build_block(spec, index)?;
             if tree.blocks.iter().any(|known| known.get_id() == block.get_id()) {
                 return None;
             }
@@ -53,13 +55,45 @@ impl<'a> ModelTree<'a> {
         Some(tree)
     }
 
-    pub fn get_committee(&self) -> &Committee {
-        &self.forge.genesis.registry.committee
+    fn build_block(&self, spec: &BlockSpec, index: u16) -> Option<TestBlock> {
+        let parent = &self.blocks[spec.parent];
+        let head = CertifiedHeader { header: parent.header.clone(), certificate: None };
+        let base = RootSnapshot { handovers: Vec::new(), head, state: parent.state.clone() };
+        let parent = if spec.kind == BlockKind::EpochStart { Parent::from_snapshot(&base) } else { parent.as_parent() };
+        let view = create_view(spec.view_number);
+        if !self.has_witness_votes() {
+            let mut items = vec![self.forge.create_anchor(get_log(index), 0, 8)];
+            items.extend(self.create_item(spec.kind));
+            return Some(self.forge.extend_parent(parent, view, items));
+        }
+        let context = &self.forge.fleet.context;
+        let apply_items = |items: &[Item]| {
+            let block = Block::build(context, parent, view, items.to_vec());
+            let (header, state) = block.execute(context, parent, |_| true).ok()?;
+            (block.items.len() == items.len()).then_some(TestBlock { block: Some(block), header, state })
+        };
+        let mut items = Vec::new();
+        for (change, log) in spec.changes.into_iter().zip((0..).map(get_log)) {
+            for log_item in change {
+                let state = apply_items(&items)?.state;
+                items.push(log_item.create_item(self.forge, log, &state.chain.logs[&log])?);
+            }
+        }
+        items.extend(self.create_item(spec.kind));
+        if items.is_empty() && view == parent.id.view { None } else { apply_items(&items) }
     }
 
-    /// View 1 is an epoch's first.
-    pub fn get_view(&self, view_number: u16) -> View {
-        create_view(view_number)
+    pub fn has_witness_votes(&self) -> bool {
+        self.forge.genesis.registry.committee.has_witness_votes()
+    }
+
+    /// Returns the committee in which the forked log of `state` was disputed.
+    pub fn find_denying_committee<'s>(&'s self, state: &'s RootState) -> &'s Hashed<Committee> {
+        let current = &state.registry.committee;
+        match state.chain.logs[&get_log(FORKED_CENTER_INDEX)].dispute {
+            Dispute::Disputed { committee_hash, .. } if committee_hash == current.get_hash() => current,
+            _ => &self.forge.genesis.registry.committee,
+        }
     }
 
     pub fn find_block(&self, id: BlockId) -> usize {
@@ -73,8 +107,26 @@ impl<'a> ModelTree<'a> {
     }
 
     pub fn sign_statement(&self, epoch: u32, satellite: NodeId, statement: &impl codec::Statement) -> BlsSignature {
-        let key_owner = if epoch > 0 && satellite == REKEYED_SATELLITE { NEXT_KEY_OWNER } else { satellite };
-        self.forge.fleet.context.sign_bls(&*self.forge.create_signer(key_owner), statement)
+        self.forge.fleet.context.sign_bls(&*self.create_signer(epoch, satellite), statement)
+    }
+
+    pub fn sign_ed25519(&self, epoch: u32, satellite: NodeId, statement: &impl codec::Statement) -> Ed25519Signature {
+        self.forge.fleet.context.sign_ed25519(&*self.create_signer(epoch, satellite), statement)
+    }
+
+    fn create_signer(&self, epoch: u32, satellite: NodeId) -> Arc<dyn Signer> {
+        self.forge.create_signer(if epoch > 0 && satellite == REKEYED_SATELLITE { NEXT_KEY_OWNER } else { satellite })
+    }
+
+    /// Proves that the proposer of `block` has signed a rival outside the tree.
+    pub fn prove_equivocation(&self, block: usize) -> Message {
+        let mut rival = self.blocks[block].clone();
+        rival.block.as_mut().unwrap().content_hash = Hash::default();
+        let blocks = [&self.blocks[block], &rival].map(|block| match self.forge.sign_block(block, None) {
+            Message::Block(signed) => (signed.block.compute_id(), signed.authorization.clone()),
+            message => unreachable!("{message:?} is no block"),
+        });
+        Message::Equivocation(Arc::new(Equivocation { blocks }))
     }
 
     pub fn certify_view(&self, committee_epoch: u32, target: View) -> Message {
@@ -106,7 +158,7 @@ impl<'a> ModelTree<'a> {
         let voters = || list_other_satellites(receiver).chain([receiver]).take(signer_count);
         let signatures: Vec<_> =
             voters().map(|voter| self.sign_statement(certificate.committee_epoch, voter, &statement)).collect();
-        let signers = Bitmap::from_indexes(4, voters().map(|voter| usize::from(voter.0) - 1));
+        let signers = Bitmap::from_indexes(SATELLITE_COUNT, voters().map(|voter| usize::from(voter.0) - 1));
         QuorumCertificate {
             descendants: Vec::new(),
             groups: vec![SignerGroup { offset: 0, signers }],
@@ -115,34 +167,40 @@ impl<'a> ModelTree<'a> {
         }
     }
 
-    /// An honest vote in the new epoch implies that the committee change is final, so a jump into that epoch may carry
-    /// a complete handover.
+    pub fn certify_header(&self, phase: Phase, block: usize, receiver: NodeId, signer_count: usize) -> CertifiedHeader {
+        let certificate = Some(self.certify_block(phase, block, receiver, signer_count));
+        CertifiedHeader { header: self.blocks[block].header.clone(), certificate }
+    }
+
+    /// An honest vote for a `block` of the new epoch implies that the committee change is final.
+    pub fn create_handover(&self, block: usize) -> Handover {
+        let mut ancestry = self.shape.list_ancestry(block);
+        let change = ancestry.find(|&block| self.blocks[block].header.committee_epoch == 0).unwrap();
+        let head = self.certify_header(Phase::Commit, change, INTACT_SATELLITE, QUORUM_SIZE);
+        Handover { head, committee: self.blocks[block].state.registry.committee.clone() }
+    }
+
     pub fn create_jump(&self, phase: Phase, block: usize, receiver: NodeId, signer_count: usize) -> Message {
-        let certify_header = |phase, block: usize, signer_count| CertifiedHeader {
-            header: self.blocks[block].header.clone(),
-            certificate: Some(self.certify_block(phase, block, receiver, signer_count)),
-        };
-        let head = certify_header(phase, block, signer_count);
+        let head = self.certify_header(phase, block, receiver, signer_count);
         let RootState { registry, chain } = self.blocks[block].state.clone();
-        let last_of_epoch =
-            self.shape.list_ancestry(block).find(|&block| self.blocks[block].header.committee_epoch == 0);
-        let handover = last_of_epoch.filter(|_| registry.committee.epoch > 0).map(|last| Handover {
-            head: if last == block { head.clone() } else { certify_header(Phase::Commit, last, QUORUM_SIZE) },
-            committee: registry.committee.clone(),
-        });
-        let registry = Some((registry, Vec::from_iter(handover)));
-        Message::Jump(Arc::new(RootUpdate { head, chain, registry }))
+        let handovers = match (head.header.committee_epoch, registry.committee.epoch) {
+            (_, 0) => Vec::new(),
+            (0, _) => vec![Handover { head: head.clone(), committee: registry.committee.clone() }],
+            _ => vec![self.create_handover(block)],
+        };
+        Message::Jump(Arc::new(RootUpdate { head, chain, registry: Some((registry, handovers)) }))
     }
 
     fn create_item(&self, kind: BlockKind) -> Option<Item> {
         match kind {
             BlockKind::Plain | BlockKind::EpochStart => None,
+            BlockKind::Closing => Some(create_closing(self.forge)),
             BlockKind::Rejoin => Some(self.create_rejoin_request(self.forge.create_config(WIPED_SATELLITE).entropy)),
             BlockKind::EarlierRejoin => Some(self.create_rejoin_request([1; 32])),
             BlockKind::CommitteeChange => {
                 let keys = self.forge.create_signer(NEXT_KEY_OWNER).get_node_keys();
                 let action = GovernanceAction::SetSatellite { id: REKEYED_SATELLITE, keys };
-                Some(Item::Governance(self.forge.fleet.sign_governance(0, vec![action]).into()))
+                Some(Item::Governance(self.forge.fleet.sign_queued_governance(0, 0, vec![action]).into()))
             }
         }
     }

@@ -1,0 +1,113 @@
+//! What a block can do to a log whose checkpoints satellites lock. A checkpoint is named by its branch.
+
+use crate::{branch::*, forge::*};
+use LogItem::{Anchor, Claims, Resolution};
+use orbital_protocol::*;
+use orbital_root::Item;
+use std::sync::LazyLock;
+
+/// The index of the center whose validators certify every branch.
+pub const FORKED_CENTER_INDEX: u16 = 0;
+/// The index of the center whose validators certify only the prefixes of [`HONEST_BRANCH`].
+pub const HONEST_CENTER_INDEX: u16 = 1;
+pub const HONEST_BRANCH: &str = "aaa";
+pub const FORKED_BRANCHES: [&str; 4] = ["a", "aa", "ab", "b"];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LogItem {
+    Anchor(&'static str),
+    Claims(&'static [&'static str]),
+    Resolution,
+}
+
+/// The items of one block for one log.
+pub type LogChange = &'static [LogItem];
+
+pub const NO_CHANGES: &[LogChange] = &[&[]];
+/// Each set of claims has every prefix of its branch, so that its resolution covers the most locks.
+pub const BASIC_FORKED_CHANGES: &[LogChange] = &[
+    &[],
+    &[Anchor("a")],
+    &[Anchor("aa")],
+    &[Anchor("ab")],
+    &[Anchor("b")],
+    &[Claims(&["a", "ab"])],
+    &[Claims(&["ab"])],
+    &[Claims(&["b"])],
+    &[Resolution],
+];
+pub const FORKED_CHANGES: &[LogChange] = &[
+    &[],
+    &[Anchor("a")],
+    &[Anchor("aa")],
+    &[Anchor("ab")],
+    &[Anchor("b")],
+    &[Claims(&["a"])],
+    &[Claims(&["aa"])],
+    &[Claims(&["ab"])],
+    &[Claims(&["b"])],
+    &[Claims(&["a", "ab"])],
+    &[Claims(&["a", "b"])],
+    &[Claims(&["a", "ab"]), Resolution],
+    &[Claims(&["b"]), Resolution],
+    &[Resolution],
+    &[Resolution, Claims(&["ab"])],
+];
+pub const HONEST_CHANGES: &[LogChange] = &[
+    &[],
+    &[Anchor("a")],
+    &[Anchor("aa")],
+    &[Claims(&["a"])],
+    &[Claims(&["aa"])],
+    &[Claims(&["a", "aa"]), Resolution],
+    &[Resolution],
+];
+
+impl LogItem {
+    /// Returns `None` if the item is not larger than `state`. The production code decides whether it applies.
+    pub fn create_item(self, forge: &Forge, log: LogId, state: &LogState) -> Option<Item> {
+        Some(match self {
+            Anchor(branch) => Item::Anchor(link_branches(forge, log, state.get_size(), [branch])?.remove(0).into()),
+            Claims(branches) => {
+                let certificates = branches.iter().map(|branch| forge.anchor_branch(log, 0, branch).certificate);
+                Item::Claims(orbital_protocol::Claims::new(log, certificates).into())
+            }
+            Resolution => {
+                let branches = state.dispute.get_claims().iter().map(|claim| find_branch(&claim.statement.checkpoint));
+                let anchors = link_branches(forge, log, state.get_size(), branches)?;
+                Item::Resolution(orbital_protocol::Resolution { log, anchors }.into())
+            }
+        })
+    }
+}
+
+/// Returns consecutive anchors from `start_size` through `branches`, or `None` unless their sizes increase.
+pub fn link_branches<'a>(
+    forge: &Forge,
+    log: LogId,
+    mut start_size: u64,
+    branches: impl IntoIterator<Item = &'a str>,
+) -> Option<Vec<orbital_protocol::Anchor>> {
+    let mut anchors = Vec::new();
+    for branch in branches {
+        if branch.len() as u64 <= start_size {
+            return None;
+        }
+        anchors.push(forge.anchor_branch(log, start_size, branch));
+        start_size = branch.len() as u64;
+    }
+    Some(anchors)
+}
+
+pub fn find_branch(checkpoint: &Checkpoint) -> &'static str {
+    static ROOTS: LazyLock<Vec<(Hash, &str)>> = LazyLock::new(|| {
+        let branches = FORKED_BRANCHES.into_iter().chain(["", HONEST_BRANCH]);
+        branches.map(|branch| (compute_checkpoint(get_log(0), branch).root, branch)).collect()
+    });
+    ROOTS.iter().find(|(root, _)| *root == checkpoint.root).expect("validators certify only the known branches").1
+}
+
+/// Returns the branch of the checkpoint of `log` in `state`.
+pub fn get_branch(state: &RootState, log: LogId) -> &'static str {
+    find_branch(&state.chain.logs[&log].get_checkpoint(log))
+}
