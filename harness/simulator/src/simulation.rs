@@ -164,7 +164,7 @@ impl Simulation {
         let head =
             replicas.iter().map(|replica| replica.get_snapshot()).max_by_key(|head| head.head.header.get_position())?;
         let reports: Vec<_> = replicas.iter().map(|replica| replica.create_recovery_report()).collect();
-        let readmission = orbital_root::plan_readmission(&self.get_keys().context, head, &reports).ok()?;
+        let readmission = orbital_root::plan_readmission(&self.get_keys().create_verifier(), head, &reports).ok()?;
         let committee = &head.state.registry.committee;
         (readmission.requests.len() > committee.members.len() - committee.get_quorum_size()).then_some(readmission)
     }

@@ -31,7 +31,9 @@ pub async fn draft_readmission(
     let registry = client.get_session().get_head().state.registry.clone();
     let reports = fetch_reports(session, skipped_centers).await?;
     let head = client.get_session().get_head();
-    let mut plan = orbital_root::plan_readmission(client.get_session().get_context(), &head, &reports)?;
+    let verifier =
+        RootVerifier::new(client.get_session().get_genesis(), client.get_session().get_context().scheme.clone());
+    let mut plan = orbital_root::plan_readmission(&verifier, &head, &reports)?;
     ensure!(plan.base.committee_epoch == registry.committee.epoch, "the committee has just changed; draft again");
     if discards_uncertified_blocks && plan.base != plan.certified {
         eprintln!(
@@ -70,7 +72,10 @@ fn describe_plan(plan: &ReadmissionPlan, registry: &Registry) -> Vec<String> {
         ));
     }
     lines.extend(plan.conflicting_blocks.iter().map(|block| {
-        format!("warning: block {} of view {} can be final too, but conflicts with the base", block.height, block.view)
+        format!(
+            "warning: block {} of view {} can be final too, but is not in the chain of the base",
+            block.height, block.view
+        )
     }));
     if registry.parameters.lock_rule == LockRule::Reports
         && !registry.committee.has_witness_votes()

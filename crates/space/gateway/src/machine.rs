@@ -101,5 +101,10 @@ pub trait GatewayMachine: RadioNode {
         None
     }
 
+    /// A test double has none.
+    fn create_recovery_report(&self) -> Option<orbital_root::RecoveryReport> {
+        None
+    }
+
     fn get_status(&self, now: MissionTime) -> GatewayStatus;
 }

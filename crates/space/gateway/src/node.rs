@@ -227,6 +227,12 @@ impl GatewayMachine for GatewayNode {
         Some(self.relay.get_replica_mut())
     }
 
+    fn create_recovery_report(&self) -> Option<orbital_root::RecoveryReport> {
+        let mut report = self.relay.get_replica().create_recovery_report();
+        report.witnessed_anchors.extend(self.feed.list_witnessed_anchors());
+        Some(report)
+    }
+
     fn get_status(&self, now: MissionTime) -> GatewayStatus {
         let (connected_gateways, satellites_in_contact) = self.relay.list_peers().partition(|peer| peer.is_center());
         let replica = self.relay.get_replica();

@@ -41,6 +41,11 @@ impl ValidatorFeed {
         self.scan_deadline = Some(self.scan_deadline.map_or(deadline, |scheduled| scheduled.min(deadline)));
     }
 
+    /// Includes those of blocks that the root has abandoned, which the replica no longer has.
+    pub fn list_witnessed_anchors(&self) -> Vec<RootAnchor> {
+        self.witnessed_anchors.list_anchors().cloned().collect()
+    }
+
     pub fn get_deadline(&self) -> Option<MissionTime> {
         self.scan_deadline
     }
@@ -81,7 +86,7 @@ impl ValidatorFeed {
     /// item of `center`.
     pub fn list_initial_messages(&self, replica: &Replica, center: NodeId) -> Vec<FromGateway> {
         let mut messages = vec![FromGateway::Head(Box::new(replica.get_snapshot().create_update(None)))];
-        messages.extend(create_witnessed_message(self.witnessed_anchors.list_anchors().cloned().collect()));
+        messages.extend(create_witnessed_message(self.list_witnessed_anchors()));
         messages.extend(replica.list_resolution_requests().into_iter().map(FromGateway::Claims));
         messages.extend(list_revocations(replica).map(|(_, signed)| FromGateway::Revocation(signed.clone())));
         let pending = list_pending_items(replica).filter(|item| item.get_key().0.center == center);

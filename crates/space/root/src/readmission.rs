@@ -1,7 +1,8 @@
 //! What gateways report about a stopped root, and the readmission that follows from their reports.
 
 use crate::{
-    Parent, SignedBlock, ViewCertificate, get_first_view,
+    CheckpointLock, Parent, SignedBlock, ViewCertificate, get_first_view,
+    lock::LockCheck,
     tree::{BlockTree, Node},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,6 +23,8 @@ pub struct RecoveryReport {
     pub rejoins: Vec<SignedRejoin>,
     /// The anchors on which satellites are known to be locked.
     pub locked_anchors: Vec<AnchorCertificate>,
+    /// The anchors beyond the final head that witness votes have made root-final.
+    pub witnessed_anchors: Vec<RootAnchor>,
     /// Every block above the final head, parents first.
     pub blocks: Vec<Arc<SignedBlock>>,
 }
@@ -35,8 +38,8 @@ pub struct NoRejoinError {
 /// What governance must decide so that the root resumes without reverting a reported block.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ReadmissionPlan {
-    /// The block that the root extends: the highest one that can be final. It is `certified` or descends from it, since
-    /// the only copies of its certificates may have been on the lost disks.
+    /// The block that the root extends: the highest one that can be final and keeps every witnessed anchor. It is
+    /// `certified` or descends from it, since the only copies of its certificates may have been on the lost disks.
     pub base: BlockId,
     /// The highest block with a reported certificate.
     pub certified: BlockId,
@@ -44,7 +47,7 @@ pub struct ReadmissionPlan {
     pub requests: Vec<ReadmittedRequest>,
     /// They replace the lost checkpoint locks.
     pub locked_anchors: Vec<AnchorCertificate>,
-    /// The reported blocks that can be final too, but conflict with `base`.
+    /// The reported blocks that can be final too, but are neither `base` nor its ancestors.
     pub conflicting_blocks: Vec<BlockId>,
     /// The readmitted satellites are a quorum, so they can have finalized blocks that no other node has seen.
     pub is_quorum_wiped: bool,
@@ -68,12 +71,13 @@ impl ReadmissionPlan {
 }
 
 /// Readmits every satellite with a pending rejoin request, from the highest block and view in `reports`.
-/// `head` must be the newest final head of any reporter. Parts that are obsolete or do not verify are left out.
+/// `head` must be the newest final head of any reporter, and valid. Obsolete and invalid parts of `reports` are left out.
 pub fn plan_readmission(
-    context: &CryptoContext,
+    verifier: &RootVerifier,
     head: &RootSnapshot,
     reports: &[RecoveryReport],
 ) -> Result<ReadmissionPlan, NoRejoinError> {
+    let context = verifier.get_context();
     let committee = &head.state.registry.committee;
     let certified = (reports.iter().filter_map(|report| report.prepare_certificate.as_ref()))
         .filter(|certificate| certificate.committee_epoch == committee.epoch)
@@ -112,13 +116,20 @@ pub fn plan_readmission(
         })
         .map(|node| node.id)
         .collect();
-    let base = candidates.iter().copied().fold(certified, BlockId::max);
+    let witnessed_locks = merge_witnessed_anchors(verifier, head, reports);
+    let keeps_witnessed_anchors = |block: &BlockId| {
+        tree.get_parent(&certified.hash).zip(tree.get_parent(&block.hash)).is_some_and(|(certified, block)| {
+            let mut locks = witnessed_locks.iter().filter(|lock| lock.is_larger_than(certified.state));
+            locks.all(|lock| LockCheck { tree: &tree, view, certified }.allows_parent(lock, block))
+        })
+    };
+    let base = candidates.iter().copied().filter(keeps_witnessed_anchors).fold(certified, BlockId::max);
     Ok(ReadmissionPlan {
         base,
         certified,
         view,
-        locked_anchors: merge_locked_anchors(context, &head.state, reports),
-        conflicting_blocks: candidates.into_iter().filter(|block| tree.is_conflict(block, &base)).collect(),
+        locked_anchors: merge_locked_anchors(context, &head.state, &witnessed_locks, reports),
+        conflicting_blocks: candidates.into_iter().filter(|block| !tree.is_ancestor(block, &base)).collect(),
         is_quorum_wiped: group_by_satellite(&requests).count() >= committee.get_quorum_size(),
         requests,
     })
@@ -168,10 +179,32 @@ fn group_by_satellite(requests: &[ReadmittedRequest]) -> impl Iterator<Item = &[
     requests.chunk_by(|left, right| left.satellite == right.satellite)
 }
 
-/// Returns the largest valid anchors of each log in `reports`, at most one per satellite, like the claims of a dispute.
+/// Returns a lock on the largest valid witnessed anchor of each log in `reports`.
+fn merge_witnessed_anchors(
+    verifier: &RootVerifier,
+    head: &RootSnapshot,
+    reports: &[RecoveryReport],
+) -> Vec<CheckpointLock> {
+    verifier.verify_handovers(&head.handovers).expect("the final head is valid");
+    let mut anchors = WitnessedAnchors::default();
+    for anchor in reports.iter().flat_map(|report| &report.witnessed_anchors) {
+        if let Err(error) = anchors.insert_anchor(verifier, head, anchor.clone()) {
+            tracing::warn!(log = %anchor.get_checkpoint().log, %error, "ignored a witnessed anchor of a recovery report");
+        }
+    }
+    let create_lock = |anchor: &RootAnchor| {
+        let block = anchor.proof.head.header.compute_id();
+        Some(CheckpointLock::Anchor { block, certificate: anchor.state.certificate.clone()? })
+    };
+    anchors.list_anchors().filter_map(create_lock).collect()
+}
+
+/// Returns valid anchors of each log, at most one per satellite, like the claims of a dispute. The witnessed one goes
+/// first. Then each report in turn adds its next largest, so that a faulty reporter cannot displace those of the others.
 fn merge_locked_anchors(
     context: &CryptoContext,
     head: &RootState,
+    witnessed_locks: &[CheckpointLock],
     reports: &[RecoveryReport],
 ) -> Vec<AnchorCertificate> {
     let committee = &head.registry.committee;
@@ -188,8 +221,20 @@ fn merge_locked_anchors(
                 && checkpoint.size > head.get_log_size(log)
                 && certificate.verify(context, validators).is_ok()
         };
-        let certificates = reports.iter().flat_map(|report| &report.locked_anchors).filter(is_valid);
-        anchors.extend(Claims::new(log, certificates.cloned()).certificates.into_iter().rev().take(max_count));
+        let mut ranked_certificates = Vec::new();
+        for report in reports {
+            let claims = Claims::new(log, report.locked_anchors.iter().filter(is_valid).cloned());
+            ranked_certificates.extend(claims.certificates.into_iter().rev().enumerate());
+        }
+        ranked_certificates.sort_by_key(|(rank, _)| *rank);
+        let witnessed = witnessed_locks.iter().filter_map(CheckpointLock::get_certificate).filter(is_valid).cloned();
+        let certificates = witnessed.chain(ranked_certificates.into_iter().map(|(_, certificate)| certificate));
+        let mut known_checkpoints = BTreeSet::new();
+        let is_new = |certificate: &AnchorCertificate| {
+            let Checkpoint { size, root, .. } = certificate.statement.checkpoint;
+            known_checkpoints.insert((size, root))
+        };
+        anchors.extend(certificates.filter(is_new).take(max_count));
     }
     anchors
 }

@@ -149,6 +149,7 @@ impl VoteState {
         self.last_prepare = self.last_prepare.max(Some(head.id));
         self.last_commit = self.last_commit.max(Some(head.id));
         self.raise_finality_marks(head, head.id);
+        self.witness.insert_locks(CheckpointLock::list_unknown(head));
         self.is_rejoining = false;
         self.is_readmitted = false;
     }
@@ -170,7 +171,6 @@ impl VoteState {
         self.fast.last_vote = self.fast.last_vote.max(Some(last_vote));
         if base.state.registry.committee.has_witness_votes() {
             self.witness.last_vote = self.witness.last_vote.max(Some(last_vote));
-            self.witness.insert_locks(CheckpointLock::list_unknown(base));
         }
     }
 }

@@ -250,10 +250,10 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                 let operations = replica.iter().flat_map(|replica| replica.list_pending_operations());
                 GatewayResponse::PendingOperations(operations.map(|(_, signed)| (**signed).clone()).collect())
             }
-            GatewayRequest::GetRecoveryReport => match self.node.get_replica_mut() {
-                Some(replica) => GatewayResponse::RecoveryReport {
-                    head: Box::new((**replica.get_snapshot()).clone()),
-                    report: orbital_protocol::codec::encode(&replica.create_recovery_report()),
+            GatewayRequest::GetRecoveryReport => match self.node.create_recovery_report() {
+                Some(report) => GatewayResponse::RecoveryReport {
+                    head: Box::new((*self.node.get_snapshot()).clone()),
+                    report: orbital_protocol::codec::encode(&report),
                 },
                 None => GatewayResponse::Refused("the gateway has no root replica".into()),
             },

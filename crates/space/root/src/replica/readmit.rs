@@ -18,7 +18,9 @@ impl Replica {
             }
         }
         let nodes = self.tree.list_chains(self.tree.list_nodes().map(|node| node.id.hash));
+        let logs = self.get_final_state().chain.logs.keys();
         RecoveryReport {
+            witnessed_anchors: logs.filter_map(|&log| self.get_witnessed_block()?.get_anchor(log)).collect(),
             blocks: nodes.into_iter().map(|node| Arc::clone(&node.signed)).collect(),
             locked_anchors,
             prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| (**certificate).clone()),
@@ -50,6 +52,8 @@ impl Replica {
         let certified = self.tree.get_parent(&certified.hash).expect("the tree keeps the certified block");
         self.vote_state.readmit_at(certified, lock, view);
         self.adopted_locks = self.list_readmitted_locks();
+        // Stored locks would also refuse a resolution in the readmission's base, which every vote must extend.
+        self.adopted_locks.extend(CheckpointLock::list_unknown(certified));
         self.needs_sync = true;
         self.revision += 1;
     }

@@ -11,7 +11,7 @@ const LOCK_RULES: [LockRule; 2] = [LockRule::Reports, LockRule::Unlock];
 fn draft_readmission<'a>(forge: &Forge, reporters: impl Iterator<Item = &'a Replica> + Clone) -> ReadmissionPlan {
     let head = reporters.clone().map(Replica::get_snapshot).max_by_key(|head| head.head.header.get_position());
     let reports: Vec<_> = reporters.map(Replica::create_recovery_report).collect();
-    plan_readmission(&forge.fleet.context, head.unwrap(), &reports).unwrap()
+    plan_readmission(&forge.fleet.create_verifier(), head.unwrap(), &reports).unwrap()
 }
 
 fn sign_readmission(forge: &Forge, readmission: ReadmissionPlan) -> Item {
@@ -183,18 +183,19 @@ fn plan_from_the_highest_valid_report() {
             view_certificate: Some(Arc::unwrap_or_clone(certificate)),
             rejoins: rejoins.clone(),
             locked_anchors: Vec::new(),
+            witnessed_anchors: Vec::new(),
             blocks: Vec::new(),
         }
     };
     let mut reports = [create_report(1, QUORUM), create_report(0, QUORUM), create_report(2, &[3, 4])];
     reports[2].rejoins[0].request.satellite = NodeId(2);
     let head = forge.genesis.create_snapshot();
-    let readmission = plan_readmission(&forge.fleet.context, &head, &reports).unwrap();
+    let readmission = plan_readmission(&forge.fleet.create_verifier(), &head, &reports).unwrap();
     assert_eq!(
         (readmission.base, readmission.view, readmission.requests.len()),
         (chain[1].get_id(), create_view(3), 1)
     );
-    assert_eq!(plan_readmission(&forge.fleet.context, &head, &[]), Err(NoRejoinError { report_count: 0 }));
+    assert_eq!(plan_readmission(&forge.fleet.create_verifier(), &head, &[]), Err(NoRejoinError { report_count: 0 }));
 }
 
 #[test]
@@ -204,7 +205,7 @@ fn readmit_despite_a_report_with_the_request_of_an_earlier_start() {
         let config = ReplicaConfig { entropy: [seed; 32], ..forge.create_config(NodeId(1)) };
         Replica::new(config, StoredState::Lost, MissionTime::ZERO).create_recovery_report()
     });
-    let plan = plan_readmission(&forge.fleet.context, &forge.genesis.create_snapshot(), &reports).unwrap();
+    let plan = plan_readmission(&forge.fleet.create_verifier(), &forge.genesis.create_snapshot(), &reports).unwrap();
     let GovernanceAction::ReadmitSatellites(readmission) = plan.create_actions().remove(0) else { unreachable!() };
     // A satellite outbids only the requests that it is shown, so either nonce can be the current one.
     assert_eq!(reports.map(|report| readmission.has_request(NodeId(1), &report.rejoins[0].request.nonce)), [true; 2]);
@@ -220,8 +221,9 @@ fn report_blocks(forge: &Forge, satellite: u16, blocks: &[&TestBlock]) -> Recove
 #[test]
 fn plan_from_the_highest_block_that_can_be_final() {
     let forge = Forge::create_small(LockRule::Unlock);
-    let plan =
-        |reports: &[_]| plan_readmission(&forge.fleet.context, &forge.genesis.create_snapshot(), reports).unwrap();
+    let plan = |reports: &[_]| {
+        plan_readmission(&forge.fleet.create_verifier(), &forge.genesis.create_snapshot(), reports).unwrap()
+    };
     let chain = forge.build_chain(&forge.get_genesis_block(), 1, 2);
     let rival = forge.build_child(&forge.get_genesis_block(), 1, 1);
     let rejoins = [1, 2].map(|satellite| Item::Rejoin(report_blocks(&forge, satellite, &[]).rejoins.remove(0).into()));

@@ -49,6 +49,7 @@ fn finalize_one_branch_despite_rival_anchors() {
 #[test]
 fn finalize_one_branch_despite_false_claims() {
     let trees: &[&[BlockRow]] = &[
+        &[(0, 1, Plain, &[Anchor("a")]), (0, 2, Plain, &[Claims(&["b"])])],
         &[(0, 1, Plain, &[Anchor("a")]), (0, 2, Plain, &[Claims(&["b"])]), (2, 2, Plain, &[Resolution])],
         &[(0, 1, Plain, &[Anchor("a")]), (0, 2, Plain, &[Claims(&["b"])]), (2, 3, Plain, &[Resolution])],
         &[(0, 1, Plain, &[Anchor("b")]), (0, 1, Plain, &[Anchor("a")]), (2, 2, Plain, &[Claims(&["aa"])])],
