@@ -32,7 +32,7 @@ impl Client {
     }
 
     /// Asks the gateway of the entry's center or, if that one has no report and there is a WAN, one that has.
-    pub(crate) async fn fetch_votes(
+    pub async fn fetch_votes(
         &self,
         location: EntryLocation,
         reports: &LinkReports,

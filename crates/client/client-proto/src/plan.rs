@@ -5,6 +5,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use orbital_contact_plan::{ContactPlan, FleetPlan};
 use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
 use orbital_protocol::*;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,13 +29,32 @@ impl Client {
             _ => None,
         };
         let base = self.query_gateways(GatewayRequest::GetPlan, 1, decode_plan).await?.swap_remove(0).1;
-        let mut changes = PlanChangeSet::new(registry);
-        for signed in self.collect_plan_changes().await? {
+        let changes = self.insert_plan_changes(PlanChangeSet::new(registry), self.collect_plan_changes().await?);
+        Ok(FleetPlan::new(base, registry.contact_plan.digest, changes))
+    }
+
+    /// Does what [`Self::get_fleet_plan`] does, but neither downloads nor verifies again what `previous` holds.
+    pub async fn refresh_fleet_plan(&self, previous: Option<&FleetPlan>) -> Result<FleetPlan, ClientError> {
+        let registry = &self.get_session().get_head().state.registry;
+        let digest = registry.contact_plan.digest;
+        let Some(previous) = previous.filter(|previous| previous.get_base_digest() == digest) else {
+            return self.get_fleet_plan().await;
+        };
+        let listed = self.collect_plan_changes().await?;
+        let listed_changes = BTreeMap::from_iter(listed.iter().map(|signed| (signed.change.sequence, &signed.change)));
+        let mut verified = previous.changes.clone();
+        verified.set_registry(registry);
+        verified.retain_changes(|change| listed_changes.get(&change.sequence) == Some(&change));
+        Ok(FleetPlan::new(previous.get_base().clone(), digest, self.insert_plan_changes(verified, listed)))
+    }
+
+    fn insert_plan_changes(&self, mut changes: PlanChangeSet, listed: Vec<Arc<SignedPlanChange>>) -> PlanChangeSet {
+        for signed in listed {
             // A gateway may be behind or faulty.
             let _obsolete_or_invalid =
                 changes.insert_change(self.get_session().get_context(), MissionTime::ZERO, signed);
         }
-        Ok(FleetPlan::new(base, registry.contact_plan.digest, changes))
+        changes
     }
 
     /// Logs at `center` the changes that turn `plan` into `target` from `now` on, and waits until a gateway uses them.
@@ -48,6 +68,13 @@ impl Client {
         target: &ContactPlan,
         now: MissionTime,
     ) -> Result<Vec<PlanChange>, ClientError> {
+        let changes = plan.draft_changes(target, self.get_principal()?, now)?;
+        self.log_plan_changes(center, &changes).await?;
+        Ok(changes)
+    }
+
+    /// Signs `changes`, logs them at `center`, and waits until a gateway holds them.
+    pub async fn log_plan_changes(&self, center: NodeId, changes: &[PlanChange]) -> Result<(), ClientError> {
         let (planner, session) = (self.get_principal()?, self.get_session());
         if !session
             .get_head()
@@ -58,14 +85,13 @@ impl Client {
         {
             return Err(SubmissionError::MissingRole { client: planner, position: 0, roles: &[Role::Planner] }.into());
         }
-        let changes = plan.draft_changes(target, planner, now)?;
         let (submitter, timeout) = (self.open_submitter(center), self.get_timeouts().request);
         let create_timeout = |failure: &str| ClientError::Timeout {
             center,
             timeout_ms: timeout.as_millis(),
             failures: failure.to_owned(),
         };
-        for change in &changes {
+        for change in changes {
             let signed = change.clone().sign_change(session.get_context(), &*self.0.signer);
             let receipt = self.limit_time(timeout, submitter.submit_entries(vec![Entry::PlanChange(Box::new(signed))]));
             receipt.await.ok_or_else(|| create_timeout("a plan change has no receipt; repeat the update"))??;
@@ -79,11 +105,7 @@ impl Client {
             }
         };
         let is_in_force = self.limit_time(timeout, wait_for_gateway).await.is_some();
-        if is_in_force {
-            Ok(changes)
-        } else {
-            Err(create_timeout("the plan changes are logged, but no gateway uses them"))
-        }
+        if is_in_force { Ok(()) } else { Err(create_timeout("the plan changes are logged, but no gateway uses them")) }
     }
 
     /// Concatenates the unverified lists of the gateways that answer.

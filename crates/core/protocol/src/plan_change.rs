@@ -158,7 +158,7 @@ impl PlanChangeSet {
         codec::hash_value("orbital/1/plan-change-set", &Vec::from_iter(self.changes.keys()))
     }
 
-    fn retain_changes(&mut self, is_kept: impl Fn(&PlanChange) -> bool) {
+    pub fn retain_changes(&mut self, is_kept: impl Fn(&PlanChange) -> bool) {
         let previous_count = self.changes.len();
         self.changes.retain(|_, signed| is_kept(&signed.change));
         self.revision += (previous_count - self.changes.len()) as u64;

@@ -1,8 +1,9 @@
 //! Computes the changes that turn the fleet's plan into another.
 
+use crate::notice::is_notice;
 use crate::{
-    Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MAX_DIFFERENCE_CONTACT_COUNT, MissionTime, NodeId,
-    PlanDifference,
+    Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MAX_DIFFERENCE_CONTACT_COUNT, MissionTime, NodeId, Notice,
+    NoticeError, PlanDifference,
 };
 use orbital_protocol::{Hash, MAX_PLAN_DIFFERENCE_BYTES, PlanChange, PlanChangeSet, PrincipalId};
 use std::ops::Range;
@@ -47,6 +48,34 @@ impl FleetPlan {
         Self { current: base.apply_changes(&changes), base: (base, base_digest), changes }
     }
 
+    pub fn get_base(&self) -> &ContactPlan {
+        &self.base.0
+    }
+
+    pub fn get_base_digest(&self) -> Hash {
+        self.base.1
+    }
+
+    /// Lists the changes that are no notices, in the order in which they apply.
+    pub fn list_differences(&self) -> impl DoubleEndedIterator<Item = &PlanChange> {
+        self.changes.list_changes().map(|(_, signed)| &signed.change).filter(|change| !is_notice(change))
+    }
+
+    /// Checks that `added_count` more notices of `planner` evict no difference that matters. Half of the reserve stays
+    /// free for heartbeats.
+    pub fn check_notice_count(&self, planner: PrincipalId, added_count: usize) -> Result<(), NoticeError> {
+        let changes = self.changes.list_changes().map(|(_, signed)| &signed.change);
+        let notices = changes.filter(|change| change.planner == planner).filter_map(Notice::from_change);
+        let held_count = notices.filter(|(notice, _)| !matches!(notice, Notice::Heartbeat(_))).count();
+        let max_count = self.get_notice_reserve() / 2;
+        if held_count + added_count <= max_count { Ok(()) } else { Err(NoticeError::TooMany(max_count)) }
+    }
+
+    /// Returns the part of a planner's share on which its differences never rely.
+    fn get_notice_reserve(&self) -> usize {
+        self.changes.get_share() / 4
+    }
+
     /// Returns the changes after which the contacts that end after `now` are those of `target`.
     pub fn draft_changes(
         &self,
@@ -76,7 +105,11 @@ impl FleetPlan {
             .push(PlanDifference { cleared_starts: MissionTime::ZERO..MissionTime::MAX, ..PlanDifference::default() });
         let changes = self.wrap_differences(restatement, planner, now)?;
         let is_complete = self.predict_plan(&changes, planner).select_unfinished_contacts(now) == future;
-        if is_complete { Ok(changes) } else { Err(DraftError::TooLarge(self.changes.get_share())) }
+        if is_complete {
+            Ok(changes)
+        } else {
+            Err(DraftError::TooLarge(self.changes.get_share() - self.get_notice_reserve()))
+        }
     }
 
     /// Returns what `target` would revert of the changes to contacts that end after `now`.
@@ -105,7 +138,7 @@ impl FleetPlan {
         planner: PrincipalId,
         now: MissionTime,
     ) -> Result<Vec<PlanChange>, DraftError> {
-        let newest = self.changes.list_changes().next_back().map(|(_, signed)| &signed.change);
+        let newest = self.list_differences().next_back();
         let (last_sequence, last_planner) = newest.map_or((0, planner), |change| (change.sequence, change.planner));
         // A difference must outlive every contact that it clears, even one that an evictable change has removed.
         let known = self.collect_known_contacts();
@@ -124,12 +157,11 @@ impl FleetPlan {
         differences.into_iter().rev().zip(1..).map(wrap_difference).collect()
     }
 
-    /// Returns the plan of a node that has received `new_changes` of `planner`.
+    /// Returns the plan of a node that has received `new_changes` of `planner`, and as many notices as it may log.
     fn predict_plan(&self, new_changes: &[PlanChange], planner: PrincipalId) -> ContactPlan {
-        let mut changes =
-            Vec::from_iter(self.changes.list_changes().map(|(_, signed)| &signed.change).chain(new_changes));
+        let mut changes = Vec::from_iter(self.list_differences().chain(new_changes));
         let own_count = changes.iter().filter(|change| change.planner == planner).count();
-        let evicted_count = own_count.saturating_sub(self.changes.get_share());
+        let evicted_count = own_count.saturating_sub(self.changes.get_share() - self.get_notice_reserve());
         changes.extract_if(.., |change| change.planner == planner).take(evicted_count).for_each(drop);
         self.base.0.apply_differences(changes.into_iter().map(|change| &change.difference[..]))
     }

@@ -3,8 +3,10 @@
 //! - [`PlanFile`] is an ION `ionrc` file, HDTN JSON or a CSV pass list as written, with arbitrary node numbers.
 //! - [`ContactPlan`] is a fleet's plan in canonical form. Genesis names the digest of its encoding.
 //! - [`FleetPlan`] is that plan with the planners' changes, each of which holds a [`PlanDifference`].
+//! - [`Notice`] is a change that holds an outage, an operator's booking or a heartbeat of the planner service instead.
 //! - [`Topology`] computes when news can arrive, and when a quorum of votes can return, at the earliest.
 
+mod booking;
 mod difference;
 mod draft;
 mod duration;
@@ -14,6 +16,8 @@ mod ground_passes;
 mod hdtn;
 mod ionrc;
 mod names;
+mod notice;
+mod notice_summary;
 mod pass_list;
 mod pass_list_writer;
 mod plan;
@@ -23,6 +27,9 @@ mod topology;
 mod usability;
 mod utc;
 
+pub use booking::{
+    MAX_SCHEDULE_BYTES, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass, StationRefusal,
+};
 pub use difference::{MAX_ADDED_CONTACTS_PER_HOUR, MAX_DIFFERENCE_CONTACT_COUNT, PlanDifference};
 pub use draft::{DraftError, FleetPlan, RevertedChanges};
 pub use duration::parse_duration;
@@ -30,6 +37,8 @@ pub use estimate::{FinalityEstimate, WaitSummary, estimate_finality};
 pub use file::{ParseError, PlanContext, PlanFile, PlanFormat, ScheduledContact};
 pub use ground_passes::GroundPass;
 pub use names::NodeNames;
+pub use notice::{Heartbeat, InstanceReport, MAX_NOTICE_PASS_COUNT, NodePeriod, Notice, NoticeError, RequestRefusal};
+pub use notice_summary::{BookingRequest, BookingState, BookingStatus, NoticeSummary, ServiceState, ServiceStatus};
 pub use orbital_protocol::{MissionTime, NodeId};
 pub use pass_list::DEFAULT_BYTES_PER_S;
 pub use plan::{Contact, ContactPlan, PlanError, UNLIMITED_RATE};

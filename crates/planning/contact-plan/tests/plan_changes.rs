@@ -279,3 +279,26 @@ fn find_bookings_and_cancellations_that_an_older_plan_reverts() {
     let shifted = ContactPlan::new(changed.get_contacts().iter().map(delay_start));
     assert_eq!(find_reverted(&shifted, 0), RevertedChanges::default());
 }
+
+#[test]
+fn keep_notices_and_plan_when_share_is_full() {
+    let mut fixture = Fixture::new(create_plan(8, 600, 0), 32);
+    let start = MissionTime(HOUR_MS);
+    let insert_outage = |fixture: &mut Fixture, node| {
+        let notice = Notice::Outage(NodePeriod { node: NodeId(node), start, end: MissionTime::MAX });
+        let change = notice.create_change(PLANNERS[0], fixture.get_plan().get_base_digest(), MissionTime::ZERO);
+        assert!(PlanDifference::decode(&change.difference).is_err());
+        assert_eq!(fixture.insert_signed_change(change, PLANNERS[0]), Ok(true));
+    };
+    insert_outage(&mut fixture, 1);
+    for pass_count in 9..60 {
+        let expected = create_plan(pass_count, 600, 0);
+        fixture.update_plan(&expected, PLANNERS[0], MissionTime::ZERO).unwrap();
+        let changes = fixture.changes.clone();
+        (2..=4).for_each(|node| insert_outage(&mut fixture, node));
+        assert_eq!(fixture.get_plan().current, expected);
+        assert_eq!(NoticeSummary::from_changes(&fixture.changes, start).outages.len(), 4);
+        fixture.changes = changes;
+    }
+    assert_eq!(fixture.get_plan().check_notice_count(PLANNERS[0], 2), Err(NoticeError::TooMany(2)));
+}

@@ -1,0 +1,171 @@
+//! Outages, operators' bookings and the planner service's heartbeats, as the ledger holds them.
+//!
+//! A notice travels as a [`PlanChange`] whose difference has format version 2. Nodes store and flood it, and it changes
+//! no plan, because it does not decode as a [`PlanDifference`](crate::PlanDifference).
+
+use crate::{MissionTime, NodeId, PassBooking, ScheduleId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::{Hash, PlanChange, PrincipalId, Registry, codec};
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u8 = 2;
+/// A notice's sequence number is this plus its time. Differences count from 1, so a full share evicts them first.
+const FIRST_SEQUENCE: u64 = 1 << 52;
+/// This many passes fit in one plan change.
+pub const MAX_NOTICE_PASS_COUNT: usize = 512;
+const MAX_LEAD_DAY_COUNT: u64 = 366;
+
+/// Where notices of operators overlap, the later one holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Notice {
+    Outage(NodePeriod),
+    /// Removes this period from earlier outages.
+    OutageWithdrawal(NodePeriod),
+    /// The planner service books these passes, and never cancels them.
+    Book(Vec<PassBooking>),
+    /// The planner service cancels the passes that overlap these, and never books them.
+    Cancel(Vec<PassBooking>),
+    #[serde(skip_deserializing)]
+    Heartbeat(Heartbeat),
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct NodePeriod {
+    pub node: NodeId,
+    #[serde(rename = "start_ms")]
+    pub start: MissionTime,
+    #[serde(rename = "end_ms")]
+    pub end: MissionTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Heartbeat {
+    pub instance: String,
+    /// A claim to the lease, which the greatest term holds. `None`: the instance is a standby.
+    pub term: Option<u64>,
+    #[serde(rename = "expires_at_ms")]
+    pub expires_at: MissionTime,
+    #[serde(flatten)]
+    pub report: InstanceReport,
+}
+
+/// What an instance of the planner service reports about itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct InstanceReport {
+    /// Why it does not use the present content of its input files.
+    pub input_error: Option<String>,
+    /// Why its last planning cycle failed.
+    pub cycle_error: Option<String>,
+    /// The age of its oldest element set.
+    pub element_age_h: Option<u64>,
+    /// The schedules whose last request failed, each with the cause.
+    pub endpoint_errors: Vec<(ScheduleId, String)>,
+    /// The operators' requests that it could not apply.
+    #[serde(skip)]
+    pub refusals: Vec<RequestRefusal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestRefusal {
+    pub pass: PassBooking,
+    /// The time of the request, so that a repeated one is tried again.
+    pub issued_at: MissionTime,
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoticeError {
+    #[error("node {0} is not a satellite or center of the fleet")]
+    UnknownNode(NodeId),
+    #[error(
+        "satellite is {0} and peer is {1}; expected a satellite, and a center or a satellite with a greater number"
+    )]
+    InvalidNodes(NodeId, NodeId),
+    #[error("the period's end is not after its start")]
+    EmptyPeriod,
+    #[error("the period has already ended")]
+    PastPeriod,
+    #[error("the period ends more than {MAX_LEAD_DAY_COUNT} days from now")]
+    DistantPeriod,
+    #[error("bytes_per_s is 0")]
+    ZeroRate,
+    #[error("the request has {0} passes; expected 1 to {MAX_NOTICE_PASS_COUNT}")]
+    PassCount(usize),
+    #[error("the principal already has {0} outages and requests in force, which is its limit; use another planner")]
+    TooMany(usize),
+}
+
+impl Notice {
+    /// Returns the notice of `change`, if it is one, and the time at which it was issued.
+    pub fn from_change(change: &PlanChange) -> Option<(Self, MissionTime)> {
+        let issued_at = MissionTime(change.sequence.checked_sub(FIRST_SEQUENCE)?);
+        Some((codec::decode_versioned(FORMAT_VERSION, &change.difference).ok()?, issued_at))
+    }
+
+    /// Returns the change that `planner` signs. It expires when the notice has no more effect.
+    pub fn create_change(&self, planner: PrincipalId, base_plan: Hash, issued_at: MissionTime) -> PlanChange {
+        let expires_at = match self {
+            Self::Outage(period) | Self::OutageWithdrawal(period) => period.end,
+            Self::Book(passes) | Self::Cancel(passes) => passes.iter().map(|pass| pass.end).max().unwrap_or(issued_at),
+            Self::Heartbeat(heartbeat) => heartbeat.expires_at,
+        };
+        let sequence = FIRST_SEQUENCE.saturating_add(issued_at.0);
+        PlanChange {
+            planner,
+            base_plan,
+            sequence,
+            expires_at,
+            difference: codec::encode_versioned(FORMAT_VERSION, self),
+        }
+    }
+
+    pub fn validate_fields(&self, registry: &Registry, now: MissionTime) -> Result<(), NoticeError> {
+        match self {
+            Self::Outage(period) | Self::OutageWithdrawal(period) => period.validate_fields(registry, now),
+            Self::Book(passes) | Self::Cancel(passes) => {
+                if !(1..=MAX_NOTICE_PASS_COUNT).contains(&passes.len()) {
+                    return Err(NoticeError::PassCount(passes.len()));
+                }
+                passes.iter().try_for_each(|pass| pass.validate_fields(registry, now))
+            }
+            Self::Heartbeat(_) => Ok(()),
+        }
+    }
+}
+
+/// Also true for a kind of notice that only a later release decodes.
+pub(crate) fn is_notice(change: &PlanChange) -> bool {
+    change.sequence >= FIRST_SEQUENCE && change.difference.first() == Some(&FORMAT_VERSION)
+}
+
+impl NodePeriod {
+    fn validate_fields(&self, registry: &Registry, now: MissionTime) -> Result<(), NoticeError> {
+        if registry.get_node_keys(self.node).is_none() {
+            Err(NoticeError::UnknownNode(self.node))
+        } else if self.end <= self.start {
+            Err(NoticeError::EmptyPeriod)
+        } else if self.end <= now {
+            Err(NoticeError::PastPeriod)
+        } else if self.end.get_ms_since(now) > MAX_LEAD_DAY_COUNT * 86_400_000 {
+            Err(NoticeError::DistantPeriod)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl PassBooking {
+    pub fn validate_fields(&self, registry: &Registry, now: MissionTime) -> Result<(), NoticeError> {
+        if !self.satellite.is_satellite() || self.peer <= self.satellite {
+            return Err(NoticeError::InvalidNodes(self.satellite, self.peer));
+        }
+        if self.bytes_per_s == 0 {
+            return Err(NoticeError::ZeroRate);
+        }
+        let periods = self.get_nodes().map(|node| NodePeriod { node, start: self.start, end: self.end });
+        periods.iter().try_for_each(|period| period.validate_fields(registry, now))
+    }
+}

@@ -1,0 +1,174 @@
+//! What the notices in force amount to: outages, operators' requests and the state of the planner service.
+
+use crate::{ContactPlan, Heartbeat, MissionTime, NodeId, NodePeriod, Notice, PassBooking};
+use orbital_protocol::{PlanChangeSet, PrincipalId};
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default)]
+pub struct NoticeSummary {
+    /// Sorted. Those of one node do not overlap.
+    pub outages: Vec<NodePeriod>,
+    /// By their nodes. Those of one pair do not overlap.
+    requests: BTreeMap<[NodeId; 2], Vec<BookingRequest>>,
+    pub service: ServiceStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BookingRequest {
+    pub pass: PassBooking,
+    pub is_cancellation: bool,
+    pub principal: PrincipalId,
+    pub issued_at: MissionTime,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ServiceStatus {
+    pub state: ServiceState,
+    /// The newest heartbeat of each instance that is alive. If `state` is active, the first one holds the lease.
+    pub instances: Vec<Heartbeat>,
+    /// The greatest term of any heartbeat, and its instance.
+    #[serde(skip)]
+    pub newest_claim: Option<(u64, String)>,
+    /// When nodes discard the last of the heartbeats.
+    #[serde(skip)]
+    pub retained_until: MissionTime,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ServiceState {
+    /// No instance has run for some days.
+    #[default]
+    Unused,
+    Active,
+    /// No instance holds the lease.
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct BookingStatus {
+    #[serde(flatten)]
+    pub pass: PassBooking,
+    pub state: BookingState,
+    /// The operator whose request concerns the pass.
+    pub requested_by: Option<PrincipalId>,
+    /// Why that request was refused.
+    pub reason: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum BookingState {
+    Booked,
+    Requested,
+    Refused,
+    CancellationRequested,
+    CancellationRefused,
+    Cancelled,
+}
+
+impl NoticeSummary {
+    pub fn from_changes(changes: &PlanChangeSet, now: MissionTime) -> Self {
+        let mut summary = Self::default();
+        let mut heartbeats = Vec::new();
+        for change in changes.list_changes().map(|(_, signed)| &signed.change).filter(|change| now < change.expires_at)
+        {
+            let Some((notice, issued_at)) = Notice::from_change(change) else { continue };
+            let is_cancellation = matches!(notice, Notice::Cancel(_));
+            match notice {
+                Notice::Outage(period) => {
+                    summary.withdraw_outage(period);
+                    summary.outages.push(period);
+                }
+                Notice::OutageWithdrawal(period) => summary.withdraw_outage(period),
+                Notice::Book(passes) | Notice::Cancel(passes) => {
+                    for pass in passes.into_iter().filter(|pass| now < pass.end) {
+                        let requests = summary.requests.entry(pass.get_nodes()).or_default();
+                        requests.retain(|earlier| !earlier.pass.overlaps_pass(&pass));
+                        requests.push(BookingRequest { pass, is_cancellation, principal: change.planner, issued_at });
+                    }
+                }
+                Notice::Heartbeat(heartbeat) => {
+                    summary.service.retained_until = change.expires_at.max(summary.service.retained_until);
+                    heartbeats.push(heartbeat);
+                }
+            }
+        }
+        summary.outages.retain(|outage| outage.start.max(now) < outage.end);
+        summary.outages.sort_unstable();
+        summary.service.apply_heartbeats(heartbeats, now);
+        summary
+    }
+
+    pub fn list_requests(&self) -> impl Iterator<Item = &BookingRequest> {
+        self.requests.values().flatten()
+    }
+
+    /// Returns the newest request that overlaps `pass`.
+    pub fn find_request(&self, pass: &PassBooking) -> Option<&BookingRequest> {
+        self.requests.get(&pass.get_nodes())?.iter().rfind(|request| request.pass.overlaps_pass(pass))
+    }
+
+    /// Lists by start the passes of `plan`, and the requests that overlap none of them.
+    pub fn list_statuses(&self, plan: &ContactPlan) -> Vec<BookingStatus> {
+        let bookings = plan.list_bookings();
+        let requested = ContactPlan::from_bookings(self.list_requests().map(|request| request.pass));
+        let unplanned = requested.subtract_overlapping(&ContactPlan::from_bookings(bookings.iter().copied()));
+        let mut statuses = Vec::from_iter(bookings.into_iter().map(|pass| self.create_status(pass, true)));
+        statuses.extend(unplanned.list_bookings().into_iter().map(|pass| self.create_status(pass, false)));
+        statuses.sort_by_key(|status| status.pass);
+        statuses
+    }
+
+    fn create_status(&self, pass: PassBooking, is_planned: bool) -> BookingStatus {
+        let request = self.find_request(&pass);
+        let open_request = request.filter(|request| request.is_cancellation == is_planned);
+        let reason = open_request.and_then(|request| {
+            let mut refusals = self.service.get_active_instance()?.report.refusals.iter();
+            let refusal =
+                refusals.find(|refusal| refusal.pass == request.pass && refusal.issued_at == request.issued_at);
+            Some(refusal?.reason.clone())
+        });
+        let state = match (is_planned, open_request, &reason) {
+            (true, None, _) => BookingState::Booked,
+            (true, Some(_), None) => BookingState::CancellationRequested,
+            (true, Some(_), Some(_)) => BookingState::CancellationRefused,
+            (false, None, _) => BookingState::Cancelled,
+            (false, Some(_), None) => BookingState::Requested,
+            (false, Some(_), Some(_)) => BookingState::Refused,
+        };
+        BookingStatus { pass, state, requested_by: request.map(|request| request.principal), reason }
+    }
+
+    fn withdraw_outage(&mut self, period: NodePeriod) {
+        let overlaps = |outage: &mut NodePeriod| {
+            outage.node == period.node && outage.start < period.end && period.start < outage.end
+        };
+        for outage in Vec::from_iter(self.outages.extract_if(.., overlaps)) {
+            let remainders = [NodePeriod { end: period.start, ..outage }, NodePeriod { start: period.end, ..outage }];
+            self.outages.extend(remainders.into_iter().filter(|remainder| remainder.start < remainder.end));
+        }
+    }
+}
+
+impl ServiceStatus {
+    pub fn get_active_instance(&self) -> Option<&Heartbeat> {
+        if self.state == ServiceState::Active { self.instances.first() } else { None }
+    }
+
+    /// `heartbeats` are in the order of their issue.
+    fn apply_heartbeats(&mut self, heartbeats: Vec<Heartbeat>, now: MissionTime) {
+        if heartbeats.is_empty() {
+            return;
+        }
+        let claims = heartbeats.iter().filter(|heartbeat| heartbeat.term.is_some());
+        let newest = claims.max_by_key(|heartbeat| (heartbeat.term, &heartbeat.instance));
+        self.newest_claim = newest.and_then(|claim| Some((claim.term?, claim.instance.clone())));
+        let holder = newest.filter(|claim| now < claim.expires_at);
+        self.state = if holder.is_some() { ServiceState::Active } else { ServiceState::Down };
+        let mut others = BTreeMap::from_iter(heartbeats.iter().map(|heartbeat| (&heartbeat.instance, heartbeat)));
+        others.retain(|name, other| now < other.expires_at && holder.is_none_or(|holder| holder.instance != **name));
+        self.instances = holder.into_iter().chain(others.into_values()).cloned().collect();
+    }
+}
