@@ -61,7 +61,66 @@ groups:
         expr: orbital_gateway_plan_remaining_seconds < 48 * 3600
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "The contact plan of center {{ $labels.center }} ends within two days. Run `orbital plan update`." }
+        annotations: { summary: "The contact plan of center {{ $labels.center }} ends within two days. Check the planner service, or run `orbital plan update`." }
+      - alert: OrbitalCommandHeld
+        expr: orbital_commands_held > 0
+        labels: { severity: critical }
+        annotations: { summary: "A hazardous command waits on satellite {{ $labels.satellite }} for a confirmation." }
+      - alert: OrbitalCommandAtRisk
+        # The planner service has booked what it can within this time.
+        expr: orbital_commands_at_risk > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "A hazardous command for satellite {{ $labels.satellite }} is less than 90% likely to start in time." }
+      - alert: OrbitalCancellationAtRisk
+        expr: orbital_cancellations_at_risk > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "A cancellation is not expected on satellite {{ $labels.satellite }} before its command starts." }
+      - alert: OrbitalCommandOverdue
+        expr: orbital_commands_overdue > 0
+        labels: { severity: critical }
+        annotations: { summary: "A hazardous command for satellite {{ $labels.satellite }} is past its time, and is not known to be on board." }
+      - alert: OrbitalCommandMissed
+        expr: orbital_commands_missed > 0
+        labels: { severity: critical }
+        annotations: { summary: "Satellite {{ $labels.satellite }} has reported that a hazardous command did not start in time." }
+      - alert: OrbitalCommandsUnknown
+        expr: orbital_commands_unread_centers > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "The commands of {{ $value }} centers cannot be read, so alerts about them may be missing." }
+      - alert: OrbitalPlannerDown
+        # A standby takes over within 2 minutes after the lease has expired.
+        expr: orbital_planner_active == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "No planner is active. The fleet flies its last plan, and no lost pass is replaced." }
+      - alert: OrbitalPlannerWithoutStandby
+        expr: orbital_planner_instances == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "Only one instance of the planner service runs." }
+      - alert: OrbitalPlannerInputInvalid
+        expr: orbital_planner_input_error == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.planner }} refuses its input files. `orbital plan status` has the cause." }
+      - alert: OrbitalPlannerFailing
+        expr: orbital_planner_cycle_error == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "The planning cycles of {{ $labels.planner }} fail. `orbital plan status` has the cause." }
+      - alert: OrbitalBookingsFailing
+        expr: orbital_planner_failed_endpoints > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} stations take no bookings. `orbital plan status` names them." }
+      - alert: OrbitalElementsOld
+        expr: orbital_planner_element_age_seconds > 7 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.planner }} predicts passes from elements that are over a week old." }
       - alert: OrbitalClockOffset
         # A timed command with the default tolerance cannot start at an offset above 60 s.
         expr: orbital_gateway_max_clock_offset_seconds > 30
@@ -91,7 +150,7 @@ groups:
         labels: { severity: info }
         annotations: { summary: "Satellite {{ $labels.satellite }} missed its last planned pass. Its commands may be late." }
       - alert: OrbitalSatelliteDown
-        expr: orbital_satellite_down == 1
+        expr: orbital_satellite_down == 1 unless orbital_satellite_declared_outage == 1
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "Satellite {{ $labels.satellite }} keeps missing its passes. No command reaches it from the ground." }
@@ -101,10 +160,15 @@ groups:
         labels: { severity: info }
         annotations: { summary: "The station of center {{ $labels.center }} has heard no satellite since a missed pass." }
       - alert: OrbitalStationDown
-        expr: orbital_station_down == 1
+        expr: orbital_station_down == 1 unless orbital_station_declared_outage == 1
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "The passes of center {{ $labels.center }} fail. Expedite the commands that rely on them." }
+        annotations: { summary: "The passes of center {{ $labels.center }} fail. Call the station, and declare the outage." }
+      - alert: OrbitalStationMissesPasses
+        expr: orbital_station_failed_passes / (orbital_station_observed_passes >= 20) > 0.2
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "Over a fifth of the last 3 days' passes of center {{ $labels.center }} have failed." }
       - alert: OrbitalQuorumAtRisk
         expr: orbital_root_voting_satellites < orbital_root_quorum_size unless orbital_root_quorum_lost == 1
         for: 5m

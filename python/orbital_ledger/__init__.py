@@ -1,5 +1,6 @@
 """A client for the Orbital ledger that signs its own submissions and verifies every proof itself."""
 
+from .bookings import Booking
 from .client import Client, CommandStatus
 from .entries import Entry, Position, VerifiedEntry, create_command_record, create_operator_action, create_telemetry
 from .errors import ApiError, OrphanedError, ProofError, ReplacedKeyError
@@ -10,6 +11,7 @@ from .proof import Verifier
 
 __all__ = [
     "ApiError",
+    "Booking",
     "Campaign",
     "Client",
     "CommandStatus",

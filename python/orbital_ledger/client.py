@@ -14,6 +14,7 @@ from typing import Any, Self, TypedDict, Unpack
 import httpx
 
 from . import _native
+from .bookings import DEFAULT_BYTES_PER_S, Booking
 from .entries import Entry, Position, VerifiedEntry, compute_command_id
 from .errors import ApiError, ReplacedKeyError, require
 from .genesis import Genesis
@@ -22,7 +23,7 @@ from .orders import Campaign, OrderCodec, OrderReview
 from .proof import Verifier
 from .reader import RULED_STATUSES, LogReader
 from .submitter import Submitter
-from .transport import Json, Transport
+from .transport import RETRY_DELAY_S, Json, Transport
 
 TOKEN_LIFETIME_S = 900
 LONG_POLL_S = 20
@@ -233,6 +234,59 @@ class Client:
 
     def get_command(self, command_id: str) -> CommandStatus:
         return self._verify_report(command_id, self._fetch_report(command_id))
+
+    def list_bookings(
+        self, *, start: datetime | str | None = None, end: datetime | str | None = None, node: int | None = None
+    ) -> list[Booking]:
+        """Return the planned and the requested passes that overlap the period, by default from now on."""
+        parameters = self._convert_period({"from_utc": start, "to_utc": end, "node": node})
+        return [Booking.from_json(item) for item in self._fetch_bookings(parameters)["items"]]
+
+    def add_booking(
+        self,
+        satellite: int,
+        peer: int,
+        start: datetime | str,
+        end: datetime | str,
+        bytes_per_s: int = DEFAULT_BYTES_PER_S,
+    ) -> Booking:
+        """Ask the planner service to book a pass and to keep it. It needs the planner role.
+
+        The pass is "requested" until its station has answered, which list_bookings shows.
+        """
+        return self._request_booking("book", satellite, peer, start, end, bytes_per_s)
+
+    def cancel_booking(self, booking: Booking) -> Booking:
+        """Ask the planner service to cancel a pass and not to book it again, or withdraw a request for one."""
+        return self._request_booking(
+            "cancel", booking.satellite, booking.peer, booking.start, booking.end, booking.bytes_per_s
+        )
+
+    def _request_booking(
+        self, kind: str, satellite: int, peer: int, start: datetime | str, end: datetime | str, bytes_per_s: int
+    ) -> Booking:
+        start_ms = self.genesis.convert_to_mission_ms(start)
+        end_ms = self.genesis.convert_to_mission_ms(end)
+        nodes = {"satellite": min(satellite, peer), "peer": max(satellite, peer)}
+        period = {"from_ms": start_ms, "to_ms": end_ms, "node": satellite}
+        plan = self._fetch_bookings(period)
+        notice = json.dumps({kind: [nodes | {"start_ms": start_ms, "end_ms": end_ms, "bytes_per_s": bytes_per_s}]})
+        entry = self._key.sign_notice(
+            self._genesis, self.principal, bytes.fromhex(plan["base_plan"]), plan["time_ms"], notice
+        )
+        self._submitter.submit_entries("bookings", [json.loads(entry)])
+        # The request reaches the gateways, which the server asks, after its receipt.
+        deadline = time.monotonic() + self._transport.timeout_s
+        while time.monotonic() < deadline:
+            for item in self._fetch_bookings(period)["items"]:
+                has_kind = item["state"].startswith("cancel") == (kind == "cancel")
+                if has_kind and item["requested_by"] == self.principal and nodes.items() <= item.items():
+                    return Booking.from_json(item)
+            time.sleep(RETRY_DELAY_S)
+        raise ApiError("retry", "the request is logged, but no gateway has it, or a later one has replaced it")
+
+    def _fetch_bookings(self, parameters: Json) -> Json:
+        return self._transport.send_request("GET", "v1/bookings", parameters)
 
     def _select_campaign_commands(self, campaign_id: str, action_name: str, empty_reason: str) -> list[OrderReview]:
         campaign = self.get_campaign(campaign_id)

@@ -103,12 +103,13 @@ def format_plan():
     )
 
 
-def run_deployment(directory, center_count=1, speed=600):
+def run_deployment(directory, center_count=1, speed=600, has_planner=False):
     deployment = Deployment(directory)
     (deployment.directory / "plan.ionrc").write_text(format_plan())
     fleet = ("--satellite-count", len(SATELLITES), "--center-count", center_count)
     dictionary = ("--dictionary", REPOSITORY / "docs/example-dictionary.xml")
-    deployment.run_orbital("cluster", "init", *fleet, *dictionary, "--plan", "plan.ionrc", "--speed", speed)
+    planner = ("--opportunities", "plan.ionrc") if has_planner else ()
+    deployment.run_orbital("cluster", "init", *fleet, *dictionary, *planner, "--plan", "plan.ionrc", "--speed", speed)
     deployment.run_orbital("cluster", "up")
     try:
         deployment.start_main_server()

@@ -3,10 +3,12 @@
 import re
 import shutil
 import subprocess
+from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 import yaml
-from conftest import REPOSITORY, wait_until
+from conftest import BURN, REPOSITORY, Deployment, format_plan, run_deployment, wait_until
 
 from orbital_ledger import create_operator_action
 
@@ -26,6 +28,22 @@ CASES = {
     "OrbitalClockOffset": ({"orbital_gateway_max_clock_offset_seconds": 0}, "31x900"),
     "OrbitalBlobMissing": ({"orbital_gateway_missing_blobs": 0}, "1x900"),
     "OrbitalPlanEnding": ({"orbital_gateway_plan_remaining_seconds": 180_000}, "170000x900"),
+    "OrbitalCommandHeld": ({"orbital_commands_held": 0}, "1x900"),
+    "OrbitalCommandAtRisk": ({"orbital_commands_at_risk": 0}, "1x900"),
+    "OrbitalCancellationAtRisk": ({"orbital_cancellations_at_risk": 0}, "1x900"),
+    "OrbitalCommandOverdue": ({"orbital_commands_overdue": 0}, "1x900"),
+    "OrbitalCommandMissed": ({"orbital_commands_missed": 0}, "1x900"),
+    "OrbitalCommandsUnknown": ({"orbital_commands_unread_centers": 0}, "1x900"),
+    "OrbitalPlannerDown": ({"orbital_planner_active": 1}, "0x900"),
+    "OrbitalPlannerWithoutStandby": ({"orbital_planner_instances": 2}, "1x900"),
+    "OrbitalPlannerInputInvalid": ({"orbital_planner_input_error": 0}, "1x900"),
+    "OrbitalPlannerFailing": ({"orbital_planner_cycle_error": 0}, "1x900"),
+    "OrbitalBookingsFailing": ({"orbital_planner_failed_endpoints": 0}, "1x900"),
+    "OrbitalElementsOld": ({"orbital_planner_element_age_seconds": 86_400}, "700000x900"),
+    "OrbitalStationMissesPasses": (
+        {"orbital_station_failed_passes": 5, "orbital_station_observed_passes": 90},
+        "19x900",
+    ),
     "OrbitalOutcomeGap": ({"orbital_outcome_chain_missing_links": 0}, "2x900"),
     "OrbitalOutcomeChainBroken": (
         {"orbital_outcome_chain_branches": 0, "orbital_outcome_chain_lost_disks": 0},
@@ -53,8 +71,12 @@ MIRROR_METRICS = {
     "orbital_center_mirror_lag_seconds",
     "orbital_center_unmirrored_anchored_entries",
 }
+# Only a fleet with the planner service has these.
+PLANNER_METRICS = set(re.findall(r"orbital_planner_\w+", RULE_FILE.read_text()))
 FLEET_OF_FOUR = {"orbital_root_voting_satellites": 4, "orbital_root_quorum_size": 3, "orbital_root_satellites": 4}
 FURTHER_CASES = {
+    "OrbitalSatelliteDown": ({"orbital_satellite_declared_outage": 1, "orbital_satellite_down": 1}, "0x900"),
+    "OrbitalStationDown": ({"orbital_station_declared_outage": 1, "orbital_station_down": 1}, "0x900"),
     "OrbitalQuorumMargin": (FLEET_OF_FOUR, "3x900"),
     "OrbitalValidatorDown": ({"orbital_center_answering_validators": 7, "orbital_center_validators": 7}, "4x900"),
 }
@@ -69,7 +91,32 @@ def test_export_every_metric_that_a_rule_reads(deployment, operator):
     entry = operator.wait_until_ruled(operator.submit_entries([create_operator_action("measured")]))
     wait_until(lambda: read_metrics(deployment)["orbital_center_root_final_entries"] > entry.position.entry_index)
     missing = set(re.findall(r"orbital_\w+", RULE_FILE.read_text())) - read_metrics(deployment).keys()
-    assert missing == MIRROR_METRICS
+    assert missing == MIRROR_METRICS | PLANNER_METRICS
+
+
+@pytest.fixture
+def planned_deployment(tmp_path: Path) -> Iterator[Deployment]:
+    yield from run_deployment(tmp_path, speed=60, has_planner=True)
+
+
+def test_export_planner_metrics_and_commands_at_risk(planned_deployment: Deployment) -> None:
+    deployment = planned_deployment
+    wait_until(lambda: read_metrics(deployment).get("orbital_planner_instances") == 2)
+    # This fleet has a file of opportunities instead of elements.
+    assert PLANNER_METRICS - read_metrics(deployment).keys() == {"orbital_planner_element_age_seconds"}
+
+    # read_metrics keeps the series of the last satellite.
+    operator = deployment.create_client("operator-1")
+    command_id = operator.issue_command(4, BURN, execute_at_ms=operator.get_overview()["time_ms"] + 10 * 3_600_000)
+    deployment.create_client("operator-2").approve_command(command_id)
+    wait_until(lambda: read_metrics(deployment).get("orbital_commands_min_on_time_probability", 0) > 0.9)
+    assert read_metrics(deployment)["orbital_commands_at_risk"] == 0
+    deployment.kill_nodes("planner|emulator")
+    (deployment.directory / "late.ionrc").write_text("\n".join(format_plan().splitlines()[240:]))
+    deployment.run_orbital("plan", "update", "late.ionrc", "--from", "now", "--keep-changes", "--as", "planner")
+    wait_until(lambda: read_metrics(deployment)["orbital_commands_at_risk"] == 1)
+    operator.cancel_command(command_id)
+    wait_until(lambda: read_metrics(deployment)["orbital_cancellations_at_risk"] == 1)
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")

@@ -4,7 +4,7 @@ use orbital_testbed::{DemoOptions, run_demo};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
-/// Plan passes from TLEs, fly them on a full local cluster under load, and expedite a burn to execution.
+/// Plan passes from TLEs, fly them on a full local cluster under load, and deliver a burn in time while a station fails.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Where to write genesis.json, the burn's root-final proof.json, the TLEs and the plans.

@@ -22,6 +22,7 @@ mod key;
 mod log;
 mod mission_gate;
 mod plan;
+mod planner;
 mod relog;
 #[cfg(feature = "harness")]
 mod scenario;
@@ -72,6 +73,7 @@ pub enum Command {
     Gateway(gateway::Arguments),
     Satellite(satellite::Arguments),
     Serve(serve::Arguments),
+    Planner(planner::Arguments),
     Token(token::Arguments),
     MissionGate(mission_gate::Arguments),
     Plan(plan::Arguments),
@@ -114,6 +116,7 @@ impl Command {
             Self::Gateway(arguments) => gateway::run_command(arguments),
             Self::Satellite(arguments) => satellite::run_command(arguments),
             Self::Serve(arguments) => serve::run_command(arguments),
+            Self::Planner(arguments) => planner::run_command(arguments),
             Self::Token(arguments) => token::run_command(arguments),
             Self::MissionGate(arguments) => mission_gate::run_command(arguments),
             Self::Plan(arguments) => plan::run_command(arguments),

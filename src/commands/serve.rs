@@ -55,7 +55,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-async fn wait_for_new_addresses(watcher: &mut ConfigWatcher<ClientProfile>) {
+pub(super) async fn wait_for_new_addresses(watcher: &mut ConfigWatcher<ClientProfile>) {
     let ClientProfile { validators, gateways, .. } = watcher.get_config().clone();
     while watcher.poll_change().is_none_or(|profile| profile.validators == validators && profile.gateways == gateways) {
         tokio::time::sleep(CONFIG_POLL_INTERVAL).await;

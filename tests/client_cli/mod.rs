@@ -10,6 +10,7 @@ mod governance;
 mod history;
 mod history_timing;
 mod mission_gate;
+mod planner_service;
 mod workloads;
 
 use serde_json::Value;

@@ -5,6 +5,7 @@
 
 mod arm_satellite;
 mod mission_gate;
+mod planner;
 mod scenarios;
 
 use orbital_contact_plan::{Contact, ContactPlan};

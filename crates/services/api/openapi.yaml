@@ -112,6 +112,28 @@ paths:
           description: One item per direction, in order of start.
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Pass" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/bookings:
+    get:
+      operationId: listBookings
+      summary: The planned and the requested passes that overlap an interval, by default from now on; at most 20,000.
+      parameters:
+        - { name: from_ms, in: query, schema: { $ref: "#/components/schemas/Count" } }
+        - { name: to_ms, in: query, schema: { $ref: "#/components/schemas/Count" } }
+        - *from_utc
+        - *to_utc
+        - { name: node, in: query, description: A satellite or center., schema: { $ref: "#/components/schemas/Count" } }
+      responses:
+        "200":
+          description: One item per pass, in order of start.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time_ms, base_plan, items]
+                properties:
+                  base_plan: { $ref: "#/components/schemas/Hash" }
+                  items: { type: array, items: { $ref: "#/components/schemas/Booking" } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/blobs:
     post:
       operationId: uploadBlob
@@ -443,6 +465,13 @@ paths:
       summary: Log a submission of the command's cancellation. It holds only once the target has signed `cancelled`.
       requestBody: { $ref: "#/components/requestBodies/Submission" }
       responses: *submitted
+  /v1/centers/{center}/bookings:
+    parameters: [{ $ref: "#/components/parameters/Center" }]
+    post:
+      operationId: requestBookings
+      summary: Log a submission of notices that add or cancel bookings, or declare outages. Needs the planner role.
+      requestBody: { $ref: "#/components/requestBodies/Submission" }
+      responses: *submitted
 
 components:
   securitySchemes:
@@ -694,6 +723,14 @@ components:
         has_down_node: { type: boolean, description: Whether either end is down or unreachable now. }
       patternProperties: { _utc$: { type: [string, "null"], format: date-time } }
       additionalProperties: { $ref: "#/components/schemas/Count" }
+    Booking:
+      type: object
+      required: [start_ms, end_ms, start_utc, end_utc, satellite, peer, bytes_per_s, state, requested_by, reason]
+      properties:
+        peer: { type: integer, description: "A center, or the other satellite of a crosslink." }
+        state: { enum: [booked, requested, refused, cancellation-requested, cancellation-refused, cancelled] }
+        requested_by: { type: [integer, "null"], description: The principal whose request concerns the pass. }
+        reason: { type: [string, "null"], description: Why that request was refused. }
     NodeHealth:
       type: object
       required: [state, last_heard_at_ms, consecutive_miss_count, observed_pass_count, failed_pass_count, outage_probability]
@@ -713,8 +750,29 @@ components:
           properties: { state: { enum: [reachable, at-risk, lost, unknown] } }
     Overview:
       type: object
-      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, has_witness_votes, age_ms, head_age_ms, blocks_in_flight, centers, forks, health]
+      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, has_witness_votes, age_ms, head_age_ms, blocks_in_flight, centers, forks, health, planner, outages, command_alerts]
       properties:
+        planner:
+          description: The planner service. While it is active, its first instance books. Null if no gateway answers.
+          type: [object, "null"]
+          required: [state, instances]
+          properties:
+            state: { enum: [unused, active, down] }
+            instances:
+              type: array
+              items: { type: object, required: [instance, term, expires_at_ms, input_error, cycle_error, element_age_h, endpoint_errors] }
+        outages: { type: [array, "null"], items: { type: object, required: [node, start_ms, end_ms] } }
+        command_alerts:
+          description: The hazardous commands that need an operator. Null until the server has read the logs.
+          type: [object, "null"]
+          required: [items, unread_centers]
+          properties:
+            items:
+              type: array
+              items:
+                type: object
+                required: [id, satellite, kind, on_time_probability]
+                properties: { kind: { enum: [held, at-risk, cancellation-at-risk, overdue, missed] } }
         health: { $ref: "#/components/schemas/FleetHealth" }
         time_ms: { $ref: "#/components/schemas/Count" }
         age_ms: { type: integer, description: Wall milliseconds since the collection of the nodes' reports began. }

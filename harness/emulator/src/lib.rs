@@ -5,6 +5,8 @@
 
 mod channel;
 mod process;
+mod stations;
 
 pub use channel::{Channel, ChannelEvent, PassRecord};
 pub use process::{Emulator, read_pass_records};
+pub use stations::{ScheduleError, ScheduleUpdate, Stations, read_schedule_updates};

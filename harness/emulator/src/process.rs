@@ -1,16 +1,19 @@
 //! The emulator process: one UDP socket that is the modem of every node.
 
-use crate::{Channel, ChannelEvent, PassRecord};
+use crate::{Channel, ChannelEvent, PassRecord, Stations};
 use anyhow::Context;
 use orbital_config::{ClockConfig, ConfigFile, EmulatorConfig, MissionClock, RadioAddress, read_contact_plan};
+use orbital_contact_plan::ContactPlan;
 use orbital_link::modem::{FromModem, MAX_PACKET_SIZE, ModemPacket, ToModem};
 use orbital_protocol::{MissionTime, NodeId};
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 const PASS_FILE_NAME: &str = "passes.csv";
@@ -24,6 +27,11 @@ pub struct Emulator {
     channel: Channel,
     plan_path: PathBuf,
     plan_version: Option<(SystemTime, u64)>,
+    /// The content of the file at `plan_path`.
+    plan: ContactPlan,
+    stations: Option<Arc<Mutex<Stations>>>,
+    /// The number of the stations' updates that the channel has.
+    applied_update_count: usize,
     clock: MissionClock,
     /// The greatest time read from the clock.
     now: MissionTime,
@@ -43,10 +51,15 @@ impl Emulator {
         let pass_path = config.data_directory.join(PASS_FILE_NAME);
         let pass_file = (fs::create_dir_all(&config.data_directory).and_then(|()| File::create(&pass_path)))
             .with_context(|| format!("cannot create {}", pass_path.display()))?;
+        let plan = read_contact_plan(&config.plan)?;
+        let stations = config.stations.as_ref().map(|stations| Stations::open(stations, &config.data_directory));
         let mut emulator = Self {
             plan_path: config.plan.clone(),
             plan_version: read_file_version(&config.plan),
-            channel: Channel::new(&read_contact_plan(&config.plan)?, config.link, config.seed),
+            channel: Channel::new(&plan, config.link, config.seed),
+            plan,
+            stations: stations.transpose()?.map(|stations| Arc::new(Mutex::new(stations))),
+            applied_update_count: 0,
             clock: MissionClock::new(ClockConfig::read_file(&config.clock)?, 0),
             now: MissionTime(0),
             socket,
@@ -62,6 +75,14 @@ impl Emulator {
     pub fn set_radios(&mut self, radios: &[RadioAddress]) {
         self.addresses = radios.iter().map(|radio| (radio.node, radio.address)).collect();
         self.nodes = radios.iter().map(|radio| (radio.address, radio.node)).collect();
+    }
+
+    pub fn get_stations(&self) -> Option<&Arc<Mutex<Stations>>> {
+        self.stations.as_ref()
+    }
+
+    pub fn get_clock(&self) -> MissionClock {
+        self.clock
     }
 
     pub fn get_address(&self) -> std::io::Result<SocketAddr> {
@@ -93,17 +114,23 @@ impl Emulator {
         Ok(())
     }
 
-    /// An edit of the plan file stands for a booking or a cancellation at a station.
+    /// Follows edits of the plan file, and the stations' bookings.
     fn reload_changed_plan(&mut self) {
         let version = read_file_version(&self.plan_path);
-        if version == self.plan_version {
+        let stations = self.stations.as_ref().map(|stations| stations.lock());
+        let update_count = stations.as_ref().map_or(0, |stations| stations.get_update_count());
+        if version != self.plan_version {
+            self.plan_version = version;
+            match read_contact_plan(&self.plan_path) {
+                Ok(plan) => self.plan = plan,
+                Err(error) => tracing::warn!(%error, "keeping the previous plan"),
+            }
+        } else if update_count == self.applied_update_count {
             return;
         }
-        self.plan_version = version;
-        match read_contact_plan(&self.plan_path) {
-            Ok(plan) => self.channel.replace_plan(self.now, &plan),
-            Err(error) => tracing::warn!(%error, "keeping the previous plan"),
-        }
+        self.applied_update_count = update_count;
+        let booked_plan = stations.map(|stations| stations.apply_bookings(&self.plan));
+        self.channel.replace_plan(self.now, booked_plan.as_ref().unwrap_or(&self.plan));
     }
 
     /// Uses `poll` because a socket's read timeout is rounded up to a scheduler tick, which is seconds of mission time.

@@ -111,6 +111,7 @@ fn carry_datagram_over_udp_only_in_contact_direction() {
         data_directory: directory.path().join("data"),
         seed: 1,
         link: LinkConditions::default(),
+        stations: None,
         radios: radios.collect(),
     };
     let mut emulator = Emulator::open(&config).unwrap();

@@ -3,6 +3,7 @@
 use orbital_client::{Client, Session, SessionOptions};
 use orbital_cluster::Cluster;
 use orbital_config::{ClientProfile, GatewayAddress, MissionClock, ValidatorAddress};
+use orbital_contact_plan::UtcScale;
 use orbital_protocol::{Fleet, Genesis, KeyOwner, LogId, MissionTime, NodeId, PrincipalId, SecretKeys};
 use orbital_scenario::{Observer, Operators, Scenario};
 use parking_lot::Mutex;
@@ -34,6 +35,17 @@ impl Context {
     /// Calls the observer with the current time.
     pub fn update_observer<T>(&self, update: impl FnOnce(&mut Observer, MissionTime) -> T) -> T {
         update(&mut self.observer.lock(), self.clock.get_time())
+    }
+
+    /// Formats `time` as UTC, in whole seconds.
+    pub fn format_time(&self, time: MissionTime) -> String {
+        let utc = UtcScale::from_genesis(&self.genesis);
+        utc.format_time(utc.round_to_second(time))
+    }
+
+    /// Creates a client with the planner role that reaches every center.
+    pub fn create_planner_client(&self) -> Client {
+        self.create_client(self.planner, self.profile.validators.clone(), self.profile.gateways.clone())
     }
 
     pub fn list_validators(&self, center: NodeId) -> Vec<ValidatorAddress> {

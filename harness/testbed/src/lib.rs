@@ -12,10 +12,12 @@ mod operators;
 mod processes;
 mod records;
 mod run;
+mod station_server;
 mod testbed;
 mod wan;
 
 pub use byzantine::{FLEET_KEY_FILE, run_byzantine_gateway, run_byzantine_satellite, run_colluding_gateway};
 pub use demo::{DemoOptions, run_demo};
 pub use run::run_scenario;
+pub use station_server::start_station_server;
 pub use testbed::{RunOptions, Testbed};

@@ -98,7 +98,7 @@ impl ProcessGroup {
             ProcessId::Validator { .. } => ValidatorConfig::update_file(&path, |config| update(&mut config.node))?,
             ProcessId::Gateway(_) => GatewayConfig::update_file(&path, |config| update(&mut config.node))?,
             ProcessId::Satellite(_) => SatelliteConfig::update_file(&path, |config| update(&mut config.node))?,
-            ProcessId::Emulator => {}
+            ProcessId::Emulator | ProcessId::Planner(_) => {}
         }
         Ok(())
     }
@@ -133,7 +133,7 @@ fn compute_launch(conditions: &Conditions, id: ProcessId) -> Option<Launch> {
         strategy: conditions.get_center_strategy(node).filter(|_| is_byzantine),
     };
     match id {
-        ProcessId::Emulator => Some(Launch::default()),
+        ProcessId::Emulator | ProcessId::Planner(_) => Some(Launch::default()),
         ProcessId::Validator { center, number } => {
             conditions.is_validator_online(center, number).then(|| create_launch(center, false))
         }

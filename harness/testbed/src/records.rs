@@ -3,12 +3,13 @@
 use crate::context::Context;
 use orbital_cluster::{Cluster, ProcessId};
 use orbital_config::NodeFiles;
-use orbital_emulator::read_pass_records;
+use orbital_contact_plan::ContactPlan;
+use orbital_emulator::{read_pass_records, read_schedule_updates};
 use orbital_protocol::{MissionTime, NodeId};
 use orbital_relay::NodeEvent;
 use orbital_relay::driver::read_events;
 use orbital_satellite::read_executions;
-use orbital_scenario::{FaultKind, Observer, Scenario};
+use orbital_scenario::{BookingKind, FaultKind, Observer, Scenario};
 use orbital_workload::measure_allocated_bytes;
 use std::collections::BTreeMap;
 
@@ -27,6 +28,26 @@ impl ClockPeriod {
         let (events, executions) = (read_events(&directory)?, read_executions(&directory)?);
         Ok(Self { offset_ms, first_event_index: events.len(), first_execution_index: executions.len() })
     }
+}
+
+/// Observes what the emulator's stations have accepted from the planner service, at the times of their answers.
+pub(crate) fn observe_bookings(context: &Context) -> anyhow::Result<()> {
+    if context.scenario.planner.is_none() {
+        return Ok(());
+    }
+    let mut observer = context.observer.lock();
+    let mut plan = context.scenario.plan.clone();
+    for update in read_schedule_updates(&context.cluster.get_data_directory(ProcessId::Emulator))? {
+        for (kind, passes) in [(BookingKind::Cancel, &update.cancelled), (BookingKind::Book, &update.booked)] {
+            for pass in passes {
+                observer.observe_booking(update.time, kind, pass.start..pass.end, pass.get_nodes());
+            }
+        }
+        let [cancelled, booked] = [update.cancelled, update.booked].map(ContactPlan::from_bookings);
+        plan = plan.subtract_overlapping(&cancelled).merge_plan(&booked);
+    }
+    observer.replace_contacts(context.scenario.select_actual_contacts(&plan));
+    Ok(())
 }
 
 /// Observes the bytes of each pass, and returns the number of passes in which each node could transmit.

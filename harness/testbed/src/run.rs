@@ -2,7 +2,6 @@
 
 use crate::{RunOptions, Testbed};
 use indicatif::{ProgressBar, ProgressStyle};
-use orbital_contact_plan::UtcScale;
 use orbital_protocol::MissionTime;
 use orbital_scenario::{Report, Scenario};
 
@@ -32,9 +31,7 @@ impl Testbed {
         format!("{}  root height {height}, {entry_count} workload entries", self.format_time(self.get_time()))
     }
 
-    /// Formats `time` as UTC, in whole seconds.
     pub(crate) fn format_time(&self, time: MissionTime) -> String {
-        let utc = UtcScale::from_genesis(&self.context.genesis);
-        utc.format_time(utc.round_to_second(time))
+        self.context.format_time(time)
     }
 }

@@ -52,7 +52,7 @@ impl Wan {
                 ProcessId::Gateway(center) => GatewayConfig::update_file(&path, |config| {
                     wan.redirect_addresses(center, &mut config.validators, &mut config.gateways);
                 })?,
-                ProcessId::Emulator | ProcessId::Satellite(_) => {}
+                ProcessId::Emulator | ProcessId::Satellite(_) | ProcessId::Planner(_) => {}
             }
         }
         Ok(wan)

@@ -1,6 +1,7 @@
 //! `orbital cluster init`: turns the options of the command line into a new cluster directory.
 
 use super::AddressArguments;
+use super::planner_arguments::PlannerArguments;
 use crate::commands::input::parse_role;
 use crate::commands::plan::loader::NameOptions;
 use anyhow::Context;
@@ -79,6 +80,8 @@ pub struct InitArguments {
     /// The same in UTC, as in 2031-05-04T12:00:00Z.
     #[arg(long, value_name = "UTC", value_parser = parse_timestamp, conflicts_with = "mission_start_unix_ms")]
     mission_start: Option<jiff::Timestamp>,
+    #[command(flatten)]
+    planner: PlannerArguments,
 }
 
 fn parse_principal(text: &str) -> Result<(String, Vec<Role>), String> {
@@ -97,11 +100,17 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     clock.origin_unix_ms = mission_start_unix_ms.unwrap_or(clock.origin_unix_ms);
     let utc = UtcScale::new(clock.origin_unix_ms);
     let mut loader = arguments.name_options.create_fleet_loader(utc)?;
-    let plan = arguments.plan.as_deref().map_or_else(|| generate_plan(&arguments), |path| loader.read_plan(path))?;
-    if arguments.plan.is_some() {
+    let now = MissionClock::new(clock, 0).get_time();
+    let (planner, predicted_plan) = arguments.planner.read_files(&mut loader, now, arguments.plan.is_none())?;
+    let plan = match (&arguments.plan, predicted_plan) {
+        (Some(path), _) => loader.read_plan(path)?,
+        (None, Some(plan)) => plan,
+        (None, None) => generate_plan(&arguments)?,
+    };
+    if arguments.plan.is_some() || planner.is_some() {
         let satellites = Vec::from_iter((1..=satellite_count).map(NodeId));
         let centers = Vec::from_iter((NodeId::FIRST_CENTER.0..).take(center_count.into()).map(NodeId));
-        plan.check_usability(&satellites, &centers, !no_wan, MissionClock::new(clock, 0).get_time())
+        plan.check_usability(&satellites, &centers, !no_wan, now)
             .map_err(|error| anyhow::Error::msg(error.format_message(utc)))?;
         if let Some(overlap) = crate::commands::plan::update::describe_overlap(&plan, &plan, utc) {
             eprintln!("warning: {overlap}");
@@ -111,6 +120,7 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     let mut options = ClusterOptions {
         actual: arguments.actual.as_deref().map(|path| loader.read_plan(path)).transpose()?,
         link: LinkConditions { delay_ms: arguments.link_delay_ms, loss: arguments.link_loss, bit_error_rate: 0.0 },
+        planner,
         speed,
         hosts: arguments.addresses.hosts,
         placements: arguments.addresses.placement,
@@ -151,6 +161,12 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
         plan_hours / 24.0,
         plan_hours / speed
     );
+    if options.planner.is_some() {
+        println!(
+            "The planner service continues it, and rereads the files in {}.",
+            cluster.get_planning_directory().display()
+        );
+    }
     println!("Client profile: {}", cluster.get_profile_path(&options.spec.principals[0].0).display());
     if options.public_key_directory.is_some() {
         println!("Each node and principal needs its own key as secret.key beside its configuration.");

@@ -2,6 +2,7 @@
 
 mod init;
 mod membership;
+mod planner_arguments;
 
 use anyhow::{Context, bail, ensure};
 use init::{InitArguments, initialize_cluster};

@@ -1,7 +1,7 @@
 //! The health of satellites and stations as text.
 
 use orbital_client::{FleetHealth, NodeHealth, QuorumHealth, QuorumState};
-use orbital_contact_plan::PlanContext;
+use orbital_contact_plan::{NodeNames, PlanContext};
 use orbital_protocol::NodeId;
 
 pub(super) fn format_quorum(health: &FleetHealth) -> String {
@@ -30,9 +30,7 @@ pub(super) fn format_nodes(health: &FleetHealth, context: &PlanContext) -> Vec<S
 
 pub(super) fn format_node(health: &FleetHealth, context: &PlanContext, node: NodeId) -> String {
     let NodeHealth { state, last_heard_at, observed_pass_count, failed_pass_count, .. } = health.get_node(node);
-    let kind = if node.is_center() { "station" } else { "satellite" };
-    let name = context.names.get_name(node).map(|name| format!(" ({})", name.escape_debug())).unwrap_or_default();
-    let mut facts = vec![format!("{kind} {node}{name} is {state}")];
+    let mut facts = vec![format!("{} is {state}", format_node_name(&context.names, node))];
     if health.non_voting_satellites.contains(&node) {
         facts.push("it does not vote".to_owned());
     }
@@ -44,4 +42,10 @@ pub(super) fn format_node(health: &FleetHealth, context: &PlanContext, node: Nod
     }
     facts.extend(last_heard_at.and_then(|time| context.format_utc(time)).map(|time| format!("last contact at {time}")));
     facts.join("; ")
+}
+
+pub(super) fn format_node_name(names: &NodeNames, node: NodeId) -> String {
+    let kind = if node.is_center() { "station" } else { "satellite" };
+    let name = names.get_name(node).map(|name| format!(" ({})", name.escape_debug())).unwrap_or_default();
+    format!("{kind} {node}{name}")
 }

@@ -6,8 +6,10 @@ mod health;
 mod inspect;
 pub mod loader;
 mod optimize;
+mod outage;
 mod planning_options;
-mod predict;
+pub mod predict;
+mod service_text;
 mod status;
 pub mod update;
 mod wait_plot;
@@ -29,6 +31,7 @@ enum Command {
     Expedite(Box<expedite::Arguments>),
     Status(status::Arguments),
     Update(update::Arguments),
+    Outage(outage::Arguments),
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -40,6 +43,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Optimize(arguments) => optimize::run_command(arguments),
         Command::Expedite(arguments) => expedite::run_command(*arguments),
         Command::Status(arguments) => status::run_command(arguments),
+        Command::Outage(arguments) => outage::run_command(arguments),
         Command::Update(arguments) => update::run_command(arguments),
     }
 }

@@ -9,7 +9,7 @@ use orbital_orbits::{
     GroundPasses, OpportunityOptions, Predictor, Satellite, Station, convert_passes, number_satellites,
     parse_selected_elements, parse_stations,
 };
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// In a low orbit, pass times are typically off by seconds to minutes at this distance from the epoch.
@@ -83,13 +83,8 @@ fn parse_distance(text: &str) -> Result<f64, &'static str> {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { start, duration, bytes_per_s, .. } = arguments;
     let mut names = arguments.name_options.read_names()?;
-    let satellites = parse_selected_elements(&read_text(&arguments.elements)?, &names)
-        .and_then(|element_sets| number_satellites(element_sets, &names, start))
-        .map_err(|reason| anyhow!("{}: {reason}", arguments.elements.display()))?;
-    let stations = parse_stations(&read_text(&arguments.stations)?, &names)
-        .map_err(|reason| anyhow!("{}: {reason}", arguments.stations.display()))?;
+    let (satellites, stations) = read_orbits(&arguments.elements, &arguments.stations, &mut names, start)?;
     check_element_ages(&satellites, &arguments)?;
-    add_names(&mut names, &satellites, &stations);
     let loader = PlanLoader::new(PlanContext { epoch: Some(start), names });
 
     let predictor = Predictor::new(&satellites, &stations, start, duration)?;
@@ -130,6 +125,22 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         write_text(path, &loader.get_context().names.format_table())?;
     }
     Ok(())
+}
+
+/// Reads both files, and adds the names in them to `names`.
+pub fn read_orbits(
+    element_path: &Path,
+    station_path: &Path,
+    names: &mut NodeNames,
+    start: Timestamp,
+) -> anyhow::Result<(Vec<Satellite>, Vec<Station>)> {
+    let satellites = parse_selected_elements(&read_text(element_path)?, names)
+        .and_then(|element_sets| number_satellites(element_sets, names, start))
+        .map_err(|reason| anyhow!("{}: {reason}", element_path.display()))?;
+    let stations = parse_stations(&read_text(station_path)?, names)
+        .map_err(|reason| anyhow!("{}: {reason}", station_path.display()))?;
+    add_names(names, &satellites, &stations);
+    Ok((satellites, stations))
 }
 
 fn check_element_ages(satellites: &[Satellite], arguments: &Arguments) -> anyhow::Result<()> {

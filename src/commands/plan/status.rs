@@ -2,8 +2,9 @@
 
 use super::health::{format_nodes, format_quorum};
 use super::loader::NameOptions;
+use super::service_text::{format_outage, format_service};
 use crate::commands::client_session::ClientArguments;
-use orbital_contact_plan::UtcScale;
+use orbital_contact_plan::{NoticeSummary, UtcScale};
 use orbital_protocol::{MissionTime, PLAN_END_WARNING_MS};
 use std::path::PathBuf;
 
@@ -29,19 +30,25 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         let registry = &session.client.get_session().get_head().state.registry;
         let ends_at = plan.current.compute_quorum_end(&registry.committee);
-        let (pass_count, change_count) = (remaining.list_passes().count(), plan.changes.list_changes().len());
+        let (pass_count, change_count) = (remaining.list_passes().count(), plan.list_differences().count());
         let health = session.client.get_fleet_health(&plan.current, now).await;
+        let NoticeSummary { service, outages, .. } = NoticeSummary::from_changes(&plan.changes, now);
         let result = serde_json::json!({
             "base_plan": registry.contact_plan.digest, "change_count": change_count, "remaining_pass_count": pass_count,
-            "ends_at": ends_at, "is_ending": is_ending(ends_at, now), "health": health,
+            "ends_at": ends_at, "is_ending": is_ending(ends_at, now), "health": health, "planner": service,
+            "outages": outages,
         });
         let end = describe_plan_end(session.utc, ends_at, now);
         let quorum = format_quorum(&health);
-        let nodes = format_nodes(&health, loader.get_context()).join("\n  ");
+        let mut nodes = format_nodes(&health, loader.get_context());
+        nodes.extend(outages.iter().map(|outage| format_outage(outage, &loader.get_context().names, session.utc)));
+        let nodes = nodes.join("\n  ");
+        let service = format_service(&service);
         session.print_result(
             &result,
             format!(
-                "{pass_count} passes remain, under {change_count} changes by planners.\n{end}\n{quorum}\n  {nodes}"
+                "{pass_count} passes remain, under {change_count} changes by planners.\n{end}\n{service}\n\
+                 {quorum}\n  {nodes}"
             ),
         )
     })

@@ -1,10 +1,14 @@
 //! `orbital plan update`.
 
 use super::loader::{NameOptions, PlanLoader};
+use super::outage::log_notices;
 use super::status::describe_plan_end;
 use crate::commands::client_session::{ClientArguments, ClientSession};
 use anyhow::{Context, bail, ensure};
-use orbital_contact_plan::{Contact, ContactPlan, FleetPlan, RevertedChanges, UtcScale};
+use orbital_contact_plan::{
+    Contact, ContactPlan, FleetPlan, MAX_NOTICE_PASS_COUNT, Notice, NoticeSummary, RevertedChanges, ServiceState,
+    UtcScale,
+};
 use orbital_orders::{TimeArgument, parse_time};
 use orbital_planner::{Violation, check_added_passes, list_passes};
 use orbital_protocol::{MissionTime, Role};
@@ -55,7 +59,8 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     let (client, now) = (&session.client, session.get_time()?);
     let (plan, registry) = (client.get_fleet_plan().await?, &client.get_session().get_head().state.registry);
     let previous = plan.current.select_unfinished_contacts(now);
-    let target = read_target(arguments, &plan, session.utc, now)?.select_unfinished_contacts(now);
+    let (target, listed) = read_target(arguments, &plan, session.utc, now)?;
+    let target = target.select_unfinished_contacts(now);
     // The plan may still have passes of a retired satellite, but a change adds none.
     let is_registered = |contact: &Contact| {
         [contact.sender, contact.receiver].iter().all(|&node| registry.get_node_keys(node).is_some())
@@ -74,12 +79,15 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
         bail!("{overlap}; cancel one of them, or pass --allow-overlaps if the node has several radios");
     }
 
-    let changes = if arguments.dry_run {
-        plan.draft_changes(&target, client.get_principal()?, now)?
-    } else {
+    let changes = plan.draft_changes(&target, client.get_principal()?, now)?;
+    if !arguments.dry_run {
         session.require_role(Role::Planner)?;
-        client.update_contact_plan(session.center, &plan, &target, now).await?
-    };
+        let notices = create_notices(&plan, &listed, &added, &removed, now);
+        if !notices.is_empty() {
+            log_notices(session, &plan, &notices).await?;
+        }
+        client.log_plan_changes(session.center, &changes).await?;
+    }
     let [added_count, removed_count] = [added, removed].map(|plan| plan.list_passes().count());
     let byte_count: usize = changes.iter().map(|change| change.difference.len()).sum();
     let ends_at = target.compute_quorum_end(&registry.committee);
@@ -96,6 +104,28 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     session.print_result(&result, format!("{effect}\n{}", describe_plan_end(session.utc, ends_at, now)))
 }
 
+/// Returns the requests that keep the planner service from reverting the changes to `listed` passes, and that replace
+/// earlier requests for any changed pass.
+fn create_notices(
+    plan: &FleetPlan,
+    listed: &ContactPlan,
+    added: &ContactPlan,
+    removed: &ContactPlan,
+    now: MissionTime,
+) -> Vec<Notice> {
+    let summary = NoticeSummary::from_changes(&plan.changes, now);
+    if summary.service.state == ServiceState::Unused {
+        return Vec::new();
+    }
+    let requested = listed.merge_plan(&ContactPlan::from_bookings(summary.list_requests().map(|request| request.pass)));
+    let split_passes = |changed: &ContactPlan| {
+        let passes = changed.select_overlapping(&requested).list_bookings();
+        Vec::from_iter(passes.chunks(MAX_NOTICE_PASS_COUNT).map(<[_]>::to_vec)).into_iter()
+    };
+    let cancellations = split_passes(&removed.subtract_overlapping(added)).map(Notice::Cancel);
+    cancellations.chain(split_passes(added).map(Notice::Book)).collect()
+}
+
 /// Describes a pass of `added` that overlaps another pass of `plan` on one radio.
 pub fn describe_overlap(plan: &ContactPlan, added: &ContactPlan, utc: UtcScale) -> Option<String> {
     let Err(Violation::RadioConflict { radio, first, second }) = check_added_passes(plan, added) else { return None };
@@ -104,12 +134,14 @@ pub fn describe_overlap(plan: &ContactPlan, added: &ContactPlan, utc: UtcScale) 
     Some(format!("{radio} has passes with both {first_peer} and {second_peer} at {}", utc.format_time(second.start)))
 }
 
+/// Returns the new plan, and the passes of `--cancel` and `--add`.
 fn read_target(
     arguments: &Arguments,
     plan: &FleetPlan,
     utc: UtcScale,
     now: MissionTime,
-) -> anyhow::Result<ContactPlan> {
+) -> anyhow::Result<(ContactPlan, ContactPlan)> {
+    let mut listed = ContactPlan::default();
     let mut loader = arguments.name_options.create_fleet_loader(utc)?;
     let mut target = plan.current.select_unfinished_contacts(now);
     if let Some(path) = &arguments.file {
@@ -132,11 +164,14 @@ fn read_target(
             );
         }
         target = target.subtract_overlapping(&cancelled);
+        listed = cancelled;
     }
     if let Some(path) = &arguments.add {
-        target = target.merge_plan(&select_unfinished_passes(&loader.read_plan(path)?, path, now)?);
+        let added = select_unfinished_passes(&loader.read_plan(path)?, path, now)?;
+        target = target.merge_plan(&added);
+        listed = listed.merge_plan(&added);
     }
-    Ok(target)
+    Ok((target, listed))
 }
 
 fn replace_passes(

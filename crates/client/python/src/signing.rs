@@ -1,9 +1,10 @@
 //! Encodes and signs tokens, commands and submissions.
 
 use crate::{create_value_error, format_json, parse_json, verifier::Genesis};
+use orbital_contact_plan::Notice;
 use orbital_protocol::{
-    AccessToken, BootId, CommandOrder, Entry, LogId, NodeId, PrincipalId, SecretKeys, SignedCommand, Signer,
-    Submission, SubmissionStream, codec,
+    AccessToken, BootId, CommandOrder, Entry, Hash, LogId, MissionTime, NodeId, PrincipalId, SecretKeys, SignedCommand,
+    Signer, Submission, SubmissionStream, codec,
 };
 use pyo3::prelude::*;
 
@@ -31,6 +32,19 @@ impl SigningKey {
         let mut command: SignedCommand = parse_json("command", command_json)?;
         command.add_signature(&genesis.context, PrincipalId(principal), &self.0);
         Ok(format_json(&Entry::Command(Box::new(command))))
+    }
+
+    fn sign_notice(
+        &self,
+        genesis: &Genesis,
+        principal: u32,
+        base_plan: [u8; 32],
+        now_ms: u64,
+        notice_json: &str,
+    ) -> PyResult<String> {
+        let notice: Notice = parse_json("notice", notice_json)?;
+        let change = notice.create_change(PrincipalId(principal), Hash(base_plan), MissionTime(now_ms));
+        Ok(format_json(&Entry::PlanChange(Box::new(change.sign_change(&genesis.context, &self.0)))))
     }
 
     /// Returns the submission, which starts a new stream, and the tag of that stream.

@@ -18,6 +18,20 @@ pub fn write_key_file(path: &Path, seed: &KeySeed) -> Result<(), ConfigError> {
         .map_err(|cause| ConfigError::Write { path: path.to_owned(), cause })
 }
 
+/// Creates a file with mode 0600 that holds `secret` as a bearer token.
+pub fn write_token_file(path: &Path, secret: &[u8; 32]) -> Result<(), ConfigError> {
+    create_private_file(path, format!("{}\n", hex::encode(secret)).as_bytes())
+        .map_err(|cause| ConfigError::Write { path: path.to_owned(), cause })
+}
+
+pub fn read_token_file(path: &Path) -> Result<String, ConfigError> {
+    let token = crate::read_text(path)?.trim().to_owned();
+    if token.is_empty() || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return Err(ConfigError::from_reason(path, "expected one token of printable ASCII characters"));
+    }
+    Ok(token)
+}
+
 /// Writes a new secret key to `path`, and its public keys to `PATH.pub`. Returns the latter path.
 pub fn generate_key_files(path: &Path) -> Result<PathBuf, ConfigError> {
     let keys = SecretKeys::generate();

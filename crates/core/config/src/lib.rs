@@ -21,6 +21,7 @@ mod files;
 mod keys;
 mod logging;
 mod nodes;
+mod planner;
 mod watcher;
 
 pub use clock::{ClockConfig, MissionClock, UptimeClock, get_unix_time};
@@ -29,12 +30,16 @@ pub use files::{
     ConfigFile, FormatVersion, read_contact_plan, read_genesis, read_known_genesis, read_node_names, read_text,
     read_toml, write_text,
 };
-pub use keys::{KeySeed, generate_key_files, read_key_file, read_public_keys, read_secret_keys, write_key_file};
+pub use keys::{
+    KeySeed, generate_key_files, read_key_file, read_public_keys, read_secret_keys, read_token_file, write_key_file,
+    write_token_file,
+};
 pub use logging::initialize_logging;
 pub use nodes::{
     ArchiveConfig, ClientProfile, CounterConfig, EmulatorConfig, ForwardingConfig, GatewayAddress, GatewayConfig,
-    LinkConditions, MirrorConfig, NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, ValidatorAddress,
-    ValidatorConfig,
+    LinkConditions, Maintenance, MirrorConfig, NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, StationsConfig,
+    ValidatorAddress, ValidatorConfig,
 };
 pub use orbital_contact_plan::{UtcScale, format_duration};
+pub use planner::{BookingEndpoint, PlannerConfig, SlotConfig};
 pub use watcher::{CONFIG_POLL_INTERVAL, ConfigWatcher};

@@ -301,12 +301,52 @@ pub struct EmulatorConfig {
     pub seed: u64,
     #[serde(default)]
     pub link: LinkConditions,
+    /// Without this table, the emulator takes no bookings.
+    pub stations: Option<StationsConfig>,
     pub radios: Vec<RadioAddress>,
+}
+
+/// The emulator's `[stations]` table. It serves the booking interface on the TCP port of `listen`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StationsConfig {
+    /// Gives the UTC of mission times.
+    pub genesis: PathBuf,
+    pub token_file: PathBuf,
+    /// The passes that the stations hold at first.
+    pub booked: PathBuf,
+    /// The passes that occur if they are booked later. Default: all.
+    pub available: Option<PathBuf>,
+    /// A station refuses to book or cancel a pass that starts sooner than this.
+    pub lead_s: u32,
+    /// The time that a radio needs between two passes.
+    pub slew_s: u32,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub maintenance: Vec<Maintenance>,
+}
+
+impl StationsConfig {
+    pub fn new(genesis: PathBuf, token_file: PathBuf, booked: PathBuf) -> Self {
+        Self { genesis, token_file, booked, available: None, lead_s: 900, slew_s: 60, maintenance: Vec::new() }
+    }
+}
+
+/// A period in which a station refuses every pass, also one that it has accepted before.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Maintenance {
+    pub center: NodeId,
+    pub start_s: u32,
+    pub end_s: u32,
 }
 
 impl ConfigFile for EmulatorConfig {
     fn get_paths(&mut self) -> Vec<&mut PathBuf> {
-        vec![&mut self.clock, &mut self.plan, &mut self.data_directory]
+        let mut paths = vec![&mut self.clock, &mut self.plan, &mut self.data_directory];
+        if let Some(StationsConfig { genesis, token_file, booked, available, .. }) = &mut self.stations {
+            paths.extend([genesis, token_file, booked].into_iter().chain(available));
+        }
+        paths
     }
 
     fn validate_fields(&self) -> Result<(), String> {

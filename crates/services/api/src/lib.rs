@@ -5,6 +5,7 @@
 
 mod batches;
 mod branch_indexer;
+mod command_alerts;
 mod connections;
 mod error;
 mod forecasts;

@@ -1,7 +1,9 @@
 //! The overview in the OpenMetrics text format.
 
+use crate::command_alerts::{AlertKind, CommandAlerts};
 use crate::overview::{CenterOverview, Overview};
 use orbital_client::{FleetHealth, NodeHealth, NodeState, QuorumState, ValidatorStatus};
+use orbital_contact_plan::{InstanceReport, ServiceState, ServiceStatus};
 use orbital_net::gateway::GatewayStatus;
 use orbital_protocol::{ChainStatus, NodeId};
 use prometheus_client::{
@@ -36,6 +38,9 @@ const FLEET_METRICS: &[Metric<Overview>] = &[
     }),
     ("root_head_age_seconds", "Wall time since validators last confirmed the head", |overview| {
         Some(overview.head_age_ms? / 1000)
+    }),
+    ("commands_unread_centers", "Centers whose commands the other command metrics may lack", |overview| {
+        Some(overview.command_alerts.as_ref()?.unread_centers.len() as u64)
     }),
     ("forks_pending", "Forks on which the root has not ruled", |overview| {
         Some(overview.report.forks.iter().filter(|fork| !fork.is_ruled).count() as u64)
@@ -136,6 +141,56 @@ const NODE_METRICS: &[Metric<NodeHealth>] = &[
     }),
 ];
 
+const OUTAGE_METRICS: &[Metric<bool>] =
+    &[("declared_outage", "1 during an outage that an operator has declared", |is_declared| {
+        Some((*is_declared).into())
+    })];
+
+/// The source is the kinds of one satellite's alerts.
+const COMMAND_METRICS: &[Metric<Vec<AlertKind>>] = &[
+    ("commands_held", "Hazardous commands that wait on board for a confirmation", |kinds| {
+        count_alerts(kinds, AlertKind::Held)
+    }),
+    (
+        "commands_at_risk",
+        "Hazardous commands that start in time with a probability below 0.9, or lack a forecast",
+        |kinds| count_alerts(kinds, AlertKind::AtRisk),
+    ),
+    ("commands_overdue", "Hazardous commands past their last start time that are not known to have arrived", |kinds| {
+        count_alerts(kinds, AlertKind::Overdue)
+    }),
+    ("commands_missed", "Hazardous commands of the last day that did not start in time", |kinds| {
+        count_alerts(kinds, AlertKind::Missed)
+    }),
+    (
+        "cancellations_at_risk",
+        "Cancellations that are not expected on board before their timed command starts",
+        |kinds| count_alerts(kinds, AlertKind::CancellationAtRisk),
+    ),
+];
+
+const PLANNER_METRICS: &[Metric<ServiceStatus>] = &[
+    ("planner_active", "1 if an instance of the planner service holds the lease", |service| {
+        Some((service.state == ServiceState::Active).into())
+    }),
+    ("planner_instances", "Instances of the planner service that are alive", |service| {
+        Some(service.instances.len() as u64)
+    }),
+];
+
+const INSTANCE_METRICS: &[Metric<InstanceReport>] = &[
+    ("planner_input_error", "1 if the instance refuses its input files", |report| {
+        Some(report.input_error.is_some().into())
+    }),
+    ("planner_cycle_error", "1 if its last planning cycle failed", |report| Some(report.cycle_error.is_some().into())),
+    ("planner_failed_endpoints", "Stations whose last request failed", |report| {
+        Some(report.endpoint_errors.len() as u64)
+    }),
+    ("planner_element_age_seconds", "Age of its oldest element set", |report| {
+        Some(report.element_age_h?.saturating_mul(3600))
+    }),
+];
+
 const CHAIN_METRICS: &[Metric<ChainStatus>] = &[
     ("outcome_chain_missing_links", "Links that the satellite has signed and the gateway lacks", |chain| {
         Some(chain.missing_link_count)
@@ -177,7 +232,13 @@ pub(crate) fn format_metrics(overview: &Overview) -> String {
     register_metrics(&mut registry, FLEET_METRICS, &[(Vec::new(), overview)]);
     register_metrics(&mut registry, CENTER_METRICS, &centers);
     register_metrics(&mut registry, GATEWAY_METRICS, &gateways);
-    register_health(&mut registry, &overview.report.health, &gateways);
+    register_health(&mut registry, overview, &gateways);
+    if let Some(alerts) = &overview.command_alerts {
+        register_commands(&mut registry, &overview.report.health, alerts);
+    }
+    if let Some(service) = overview.report.planner.as_ref().filter(|service| service.state != ServiceState::Unused) {
+        register_planner(&mut registry, service);
+    }
     register_metrics(&mut registry, CHAIN_METRICS, &chains);
     register_metrics(&mut registry, VALIDATOR_METRICS, &validators);
     let mut text = String::new();
@@ -185,7 +246,40 @@ pub(crate) fn format_metrics(overview: &Overview) -> String {
     text
 }
 
-fn register_health(registry: &mut Registry, health: &FleetHealth, gateways: &[(Labels, &GatewayStatus)]) {
+fn count_alerts(kinds: &[AlertKind], counted_kind: AlertKind) -> Option<u64> {
+    Some(kinds.iter().filter(|kind| **kind == counted_kind).count() as u64)
+}
+
+fn register_commands(registry: &mut Registry, health: &FleetHealth, alerts: &CommandAlerts) {
+    let label_satellite = |satellite: &NodeId| vec![("satellite", satellite.to_string())];
+    let list_kinds = |satellite: &NodeId| {
+        Vec::from_iter(alerts.items.iter().filter(|alert| alert.satellite == *satellite).map(|alert| alert.kind))
+    };
+    let kinds = Vec::from_iter(health.satellites.keys().map(list_kinds));
+    register_metrics(
+        registry,
+        COMMAND_METRICS,
+        &Vec::from_iter(health.satellites.keys().map(label_satellite).zip(&kinds)),
+    );
+    let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+    for satellite in health.satellites.keys() {
+        let commands = alerts.probabilities.iter().filter(|(target, _)| target == satellite);
+        if let Some(probability) = commands.map(|(_, probability)| *probability).reduce(f64::min) {
+            family.get_or_create(&label_satellite(satellite)).set(probability);
+        }
+    }
+    registry.register("commands_min_on_time_probability", "The least among its approved hazardous commands", family);
+}
+
+fn register_planner(registry: &mut Registry, service: &ServiceStatus) {
+    register_metrics(registry, PLANNER_METRICS, &[(Vec::new(), service)]);
+    let instances = service.instances.iter();
+    let sources = instances.map(|heartbeat| (vec![("planner", heartbeat.instance.clone())], &heartbeat.report));
+    register_metrics(registry, INSTANCE_METRICS, &Vec::from_iter(sources));
+}
+
+fn register_health(registry: &mut Registry, overview: &Overview, gateways: &[(Labels, &GatewayStatus)]) {
+    let health = &overview.report.health;
     let voter_counts = Vec::from_iter(gateways.iter().map(|(_, gateway)| {
         gateway.satellite_last_vote_heights.iter().filter(|(satellite, _)| health.is_voting(*satellite)).count() as u64
     }));
@@ -197,6 +291,12 @@ fn register_health(registry: &mut Registry, health: &FleetHealth, gateways: &[(L
         let label_node = |node: &NodeId| vec![(label, node.to_string())];
         let sources = Vec::from_iter(nodes.keys().map(label_node).zip(nodes.values()));
         register_metrics(registry.sub_registry_with_prefix(prefix), NODE_METRICS, &sources);
+        let Some(outages) = &overview.report.outages else { continue };
+        let is_declared =
+            |node: &NodeId| outages.iter().any(|outage| outage.node == *node && outage.start <= overview.time_ms);
+        let declarations = Vec::from_iter(nodes.keys().map(is_declared));
+        let sources = Vec::from_iter(nodes.keys().map(label_node).zip(&declarations));
+        register_metrics(registry.sub_registry_with_prefix(prefix), OUTAGE_METRICS, &sources);
     }
 }
 

@@ -1,8 +1,9 @@
 //! The state of the fleet, collected once a second for the console, the metrics and the health check.
 
-use crate::{indexer::Indexer, state::ServerState};
+use crate::{command_alerts::CommandAlerts, indexer::Indexer, state::ServerState};
 use futures::future::join_all;
 use orbital_client::{Client, ClientError, EntryLocation, FleetHealth, MirrorReport, Refusal, ValidatorStatus};
+use orbital_contact_plan::{NodePeriod, NoticeSummary, ServiceStatus};
 use orbital_net::gateway::{BlockVotes, GatewayStatus};
 use orbital_protocol::*;
 use serde::Serialize;
@@ -32,6 +33,8 @@ pub(crate) struct Overview {
     pub age_ms: u64,
     /// The report of the gateway with the newest head. `None` if none answers; newer heads may then exist in orbit.
     pub blocks_in_flight: Option<Vec<BlockVotes>>,
+    /// `None` until the logs have been read once.
+    pub command_alerts: Option<Arc<CommandAlerts>>,
     #[serde(flatten)]
     pub report: Arc<FleetReport>,
 }
@@ -44,6 +47,9 @@ pub(crate) struct FleetReport {
     pub centers: Vec<CenterOverview>,
     pub forks: Vec<ForkOverview>,
     pub health: FleetHealth,
+    /// `None` if no gateway answers, like `outages`.
+    pub planner: Option<ServiceStatus>,
+    pub outages: Option<Vec<NodePeriod>>,
     #[serde(skip)]
     pub next_passes: BTreeMap<NodeId, Downlink>,
 }
@@ -78,6 +84,7 @@ impl Overview {
             blocks_in_flight: gateways
                 .max_by_key(|gateway| gateway.root_height)
                 .map(|gateway| gateway.blocks_in_flight.clone()),
+            command_alerts: state.command_alerts.lock().clone(),
             report,
         }
     }
@@ -153,7 +160,7 @@ pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
         let registry = state.client.get_session().get_head().state.registry.clone();
         let active_centers = state.centers.iter().filter(|center| registry.is_center_active(**center));
         let centers = join_all(active_centers.map(|center| collect_center(&state, *center)));
-        let (centers, (health, next_passes)) = tokio::join!(centers, collect_health(&state));
+        let (centers, (health, next_passes, notices)) = tokio::join!(centers, collect_health(&state));
         let head = state.client.get_session().get_head();
         let logs = head.state.chain.logs.keys().filter(|log| state.centers.contains(&log.center));
         let forks = join_all(logs.map(|log| collect_fork(&state.client, &head, *log))).await;
@@ -162,24 +169,28 @@ pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
             centers: add_mirror_reports(&head, centers.into_iter().flatten().collect()),
             forks: forks.into_iter().flatten().collect(),
             health,
+            outages: notices.as_ref().map(|notices| notices.outages.clone()),
+            planner: notices.map(|notices| notices.service),
             next_passes,
         })));
         tokio::time::sleep(REFRESH_INTERVAL).await;
     }
 }
 
-async fn collect_health(state: &ServerState) -> (FleetHealth, BTreeMap<NodeId, Downlink>) {
+async fn collect_health(state: &ServerState) -> (FleetHealth, BTreeMap<NodeId, Downlink>, Option<NoticeSummary>) {
     let now = state.clock.get_time();
     let (plan, reports) =
-        tokio::join!(timeout(STATUS_TIMEOUT, state.get_contact_plan()), state.client.fetch_link_reports());
+        tokio::join!(timeout(STATUS_TIMEOUT, state.get_fleet_plan()), state.client.fetch_link_reports());
+    let plan = plan.ok().and_then(Result::ok);
+    let notices = plan.as_ref().map(|plan| NoticeSummary::from_changes(&plan.changes, now));
     // Without a plan, the reports still show the missed passes, and no pass is offered as next.
-    let plan = plan.ok().and_then(Result::ok).unwrap_or_default();
+    let plan = plan.map(|plan| plan.current.clone()).unwrap_or_default();
     let head = state.client.get_session().get_head();
     let health = FleetHealth::from_reports(now, &head.state.registry, &plan, &reports);
     let downlinks = health.find_next_downlinks(now, &plan).into_iter();
     let next_passes = downlinks
         .map(|(satellite, contact)| (satellite, Downlink { center: contact.receiver, start_ms: contact.start }));
-    (health, next_passes.collect())
+    (health, next_passes.collect(), notices)
 }
 
 fn add_mirror_reports(head: &RootSnapshot, centers: Vec<CenterOverview>) -> Vec<CenterOverview> {

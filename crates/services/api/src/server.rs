@@ -96,6 +96,7 @@ impl Server {
             indexers: Default::default(),
             fleet_report: watch::Sender::new(None),
             plan: Default::default(),
+            command_alerts: Default::default(),
             history_permits: Semaphore::new(MAX_CONCURRENT_HISTORY_COUNT),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             subscription_permits: Arc::new(Semaphore::new(MAX_SUBSCRIPTION_COUNT)),
@@ -124,6 +125,7 @@ impl Server {
         let state = Arc::clone(&self.state);
         tokio::spawn(async move { state.heads.follow_heads().await });
         tokio::spawn(overview::refresh_overview(Arc::clone(&self.state)));
+        tokio::spawn(crate::command_alerts::refresh_command_alerts(Arc::clone(&self.state)));
         let tls = self.tls.map(|tls| tls.get_inner().into());
         match serve_connections(self.listener, tls, routes::create_router(self.state), Default::default()).await {}
     }

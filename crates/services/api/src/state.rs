@@ -1,6 +1,7 @@
 //! What all requests share.
 
 use crate::{
+    command_alerts::CommandAlerts,
     error::{ApiError, ApiResult},
     forecasts::ForecastCache,
     freshness::HeadTracker,
@@ -10,7 +11,7 @@ use crate::{
 };
 use orbital_client::{Client, CommandFollower, CommandProgress};
 use orbital_config::{MissionClock, UtcScale};
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, FleetPlan};
 use orbital_orders::Dictionaries;
 use orbital_protocol::{CommandOrder, Hash, Hashed, LogId, NodeId, Registry, codec::hash_value};
 use parking_lot::Mutex;
@@ -38,7 +39,8 @@ pub(crate) struct ServerState {
     pub indexers: Mutex<HashMap<LogId, Arc<Indexer>>>,
     pub heads: HeadTracker,
     pub fleet_report: watch::Sender<Option<Arc<FleetReport>>>,
-    pub plan: Mutex<Option<(Hash, Arc<ContactPlan>)>>,
+    pub plan: Mutex<Option<(Hash, Arc<FleetPlan>)>>,
+    pub command_alerts: Mutex<Option<Arc<CommandAlerts>>>,
     pub commands: CommandFollower,
     pub history_permits: Semaphore,
     pub forecasts: ForecastCache<CommandProgress>,
@@ -107,11 +109,23 @@ impl ServerState {
 
     /// Returns the plan that the root head names with the planners' changes, from the gateways.
     pub async fn get_contact_plan(&self) -> ApiResult<Arc<ContactPlan>> {
+        Ok(Arc::new(self.get_fleet_plan().await?.current.clone()))
+    }
+
+    /// Returns the plan as of the gateways' last reports.
+    pub async fn get_fleet_plan(&self) -> ApiResult<Arc<FleetPlan>> {
         let id = self.compute_plan_version();
         if let Some((_, plan)) = self.plan.lock().clone().filter(|(cached_id, _)| *cached_id == id) {
             return Ok(plan);
         }
-        let plan = Arc::new(self.client.get_contact_plan().await?);
+        self.refresh_fleet_plan().await
+    }
+
+    /// Returns the plan that the gateways have now.
+    pub async fn refresh_fleet_plan(&self) -> ApiResult<Arc<FleetPlan>> {
+        let id = self.compute_plan_version();
+        let previous = self.plan.lock().clone().map(|(_, plan)| plan);
+        let plan = Arc::new(self.client.refresh_fleet_plan(previous.as_deref()).await?);
         *self.plan.lock() = Some((id, Arc::clone(&plan)));
         Ok(plan)
     }

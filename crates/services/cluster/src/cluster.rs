@@ -64,7 +64,7 @@ impl Cluster {
         &self.directory
     }
 
-    /// Lists the emulator, the validators, the gateways and the satellites, in this order.
+    /// Lists the emulator, the validators, the gateways, the satellites and the planners, in this order.
     pub fn get_process_ids(&self) -> Vec<ProcessId> {
         self.manifest.processes.keys().copied().collect()
     }

@@ -5,9 +5,10 @@ use crate::cluster::{
     ACTUAL_PLAN_FILE, CLOCK_FILE, DATA_DIRECTORY, DICTIONARY_FILE, GENESIS_FILE, KEY_FILE, MANIFEST_FILE, Manifest,
     PLAN_FILE,
 };
+use crate::planner_files::find_planner_name;
 use crate::process_files::ProcessWriter;
 use crate::public_keys::read_genesis_keys;
-use crate::{Cluster, ClusterError, PortReservation, ProcessId};
+use crate::{Cluster, ClusterError, PlannerFiles, PortReservation, ProcessId};
 use orbital_config::{
     ClientProfile, ClockConfig, ConfigFile, EmulatorConfig, FormatVersion, LinkConditions, write_key_file, write_text,
 };
@@ -36,6 +37,8 @@ pub struct ClusterOptions {
     pub dictionary: Option<String>,
     /// What the emulator replays. `None`: the plan.
     pub actual: Option<ContactPlan>,
+    /// `None`: the cluster has no planner service.
+    pub planner: Option<PlannerFiles>,
     pub link: LinkConditions,
     pub link_seed: u64,
     /// Mission seconds per wall second. The mission starts when the cluster is created.
@@ -58,6 +61,7 @@ impl ClusterOptions {
             plan,
             dictionary: None,
             actual: None,
+            planner: None,
             link: LinkConditions::default(),
             link_seed: 0,
             speed: 1.0,
@@ -96,7 +100,9 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
         placements: options.placements.clone(),
         first_port: options.first_port,
     };
-    let addresses = placement.assign_addresses(&list_processes(&genesis), &mut ports)?;
+    let mut ids = list_processes(&genesis);
+    ids.extend(options.planner.iter().flat_map(|files| 1..=files.instance_count).map(ProcessId::Planner));
+    let addresses = placement.assign_addresses(&ids, &mut ports)?;
     let manifest = Manifest { version: FormatVersion, port_blocks: ports.get_blocks(), processes: addresses.0.clone() };
     let cluster = Cluster { directory: directory.to_owned(), manifest, ports: Some(Arc::new(ports)) };
 
@@ -118,6 +124,9 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
         config.link = options.link;
     })?;
     write_profiles(&cluster, &addresses, &genesis)?;
+    if let Some(files) = &options.planner {
+        cluster.write_planner_files(files, &genesis.registry, has_secret_keys)?;
+    }
     // The manifest comes last, so that an interrupted creation cannot be opened.
     cluster.manifest.write_file(&directory.join(MANIFEST_FILE))?;
     Ok(cluster)
@@ -127,6 +136,9 @@ fn validate_options(options: &ClusterOptions, genesis: &Genesis, clock: &ClockCo
     genesis.validate(&StandardScheme::default()).map_err(|error| error.to_string())?;
     clock.validate_fields()?;
     options.link.validate_fields()?;
+    if options.planner.is_some() {
+        find_planner_name(&genesis.registry)?;
+    }
     let mut names = std::collections::BTreeSet::new();
     for (name, _) in &options.spec.principals {
         let is_file_name =
@@ -159,7 +171,7 @@ fn write_keys(cluster: &Cluster, options: &ClusterOptions, genesis: &Genesis) ->
     let write_key = |path: PathBuf, owner| write_key_file(&path, &options.create_fleet().derive_seed(owner));
     for id in cluster.get_process_ids() {
         let owner = match id {
-            ProcessId::Emulator => continue,
+            ProcessId::Emulator | ProcessId::Planner(_) => continue,
             ProcessId::Validator { center, number } => KeyOwner::Validator(LogId { center, epoch: 0 }, number),
             ProcessId::Gateway(center) => KeyOwner::Gateway(center),
             ProcessId::Satellite(satellite) => KeyOwner::Satellite(satellite),

@@ -5,8 +5,10 @@ use crate::cluster::MANIFEST_FILE;
 use crate::process_files::ProcessWriter;
 use crate::{Cluster, ClusterError, Placement, PortReservation, ProcessId};
 use orbital_config::{
-    ClientProfile, ConfigFile, EmulatorConfig, GatewayAddress, GatewayConfig, ValidatorAddress, ValidatorConfig,
+    ClientProfile, ConfigFile, EmulatorConfig, GatewayAddress, GatewayConfig, PlannerConfig, ValidatorAddress,
+    ValidatorConfig,
 };
+use orbital_contact_plan::ScheduleId;
 use orbital_protocol::NodeId;
 use std::fs;
 
@@ -89,6 +91,12 @@ impl Cluster {
                 })?,
                 ProcessId::Gateway(_) if node.is_center() => GatewayConfig::update_file(&path, |config| {
                     replace_peers(&peers, &mut config.validators, &mut config.gateways);
+                })?,
+                ProcessId::Planner(_) if node.is_center() => PlannerConfig::update_file(&path, |config| {
+                    config.endpoints.remove(&ScheduleId::Station(node));
+                    if !addresses.0.is_empty() {
+                        config.endpoints.extend(self.create_emulator_endpoint(ScheduleId::Station(node)));
+                    }
                 })?,
                 _ => {}
             }

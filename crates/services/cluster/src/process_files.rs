@@ -72,9 +72,12 @@ impl ProcessWriter<'_> {
                 data_directory: DATA_DIRECTORY.into(),
                 seed: 0,
                 link: Default::default(),
+                stations: None,
                 radios: peers.list_radios(),
             }
             .write_file(&path)?,
+            // `Cluster::write_planner_files` writes the configuration of all instances.
+            ProcessId::Planner(_) => {}
         }
         Ok(())
     }

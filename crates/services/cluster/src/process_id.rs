@@ -8,9 +8,14 @@ use std::str::FromStr;
 #[serde(try_from = "String", into = "String")]
 pub enum ProcessId {
     Emulator,
-    Validator { center: NodeId, number: ValidatorId },
+    Validator {
+        center: NodeId,
+        number: ValidatorId,
+    },
     Gateway(NodeId),
     Satellite(NodeId),
+    /// An instance of the planner service, from 1.
+    Planner(u8),
 }
 
 impl ProcessId {
@@ -21,6 +26,7 @@ impl ProcessId {
             Self::Validator { .. } => "validator",
             Self::Gateway(_) => "gateway",
             Self::Satellite(_) => "satellite",
+            Self::Planner(_) => "planner",
         }
     }
 
@@ -28,7 +34,7 @@ impl ProcessId {
     pub fn get_center(self) -> Option<NodeId> {
         match self {
             Self::Validator { center, .. } | Self::Gateway(center) => Some(center),
-            Self::Emulator | Self::Satellite(_) => None,
+            Self::Emulator | Self::Satellite(_) | Self::Planner(_) => None,
         }
     }
 
@@ -43,6 +49,7 @@ impl fmt::Display for ProcessId {
         let role = self.get_role();
         match self {
             Self::Emulator => formatter.pad(role),
+            Self::Planner(number) => formatter.pad(&format!("{role}-{number}")),
             Self::Validator { center, number } => formatter.pad(&format!("{role}-{}-{number}", center.0)),
             Self::Gateway(node) | Self::Satellite(node) => formatter.pad(&format!("{role}-{}", node.0)),
         }
@@ -61,10 +68,13 @@ impl FromStr for ProcessId {
             }
             ["gateway", center] => parse_node(center).map(Self::Gateway),
             ["satellite", satellite] => parse_node(satellite).map(Self::Satellite),
+            ["planner", number] => number.parse().ok().map(Self::Planner),
             _ => None,
         };
         id.ok_or_else(|| {
-            format!("`{name}` is not emulator, validator-CENTER-NUMBER, gateway-CENTER or satellite-NUMBER")
+            format!(
+                "`{name}` is not emulator, validator-CENTER-NUMBER, gateway-CENTER, satellite-NUMBER or planner-NUMBER"
+            )
         })
     }
 }
@@ -89,7 +99,7 @@ mod tests {
 
     #[test]
     fn parse_printed_names() {
-        for name in ["emulator", "validator-1001-3", "gateway-1002", "satellite-31"] {
+        for name in ["emulator", "validator-1001-3", "gateway-1002", "satellite-31", "planner-2"] {
             assert_eq!(name.parse::<ProcessId>().unwrap().to_string(), name);
         }
         assert!("validator-1001".parse::<ProcessId>().is_err());

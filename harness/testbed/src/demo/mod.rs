@@ -1,7 +1,8 @@
 //! `orbital demo`: from TLEs to an optimized plan, and one urgent burn from submission to execution on that plan, on a
-//! full local cluster under telemetry load.
+//! full local cluster under telemetry load. Meanwhile a station fails, and the planner service replaces its passes.
 
 mod planning;
+mod station_failure;
 
 use crate::{RunOptions, Testbed};
 use anyhow::{Context, bail, ensure};
@@ -14,9 +15,12 @@ use orbital_protocol::{
     CommandId, Entry, EntryProof, EntryStatus, FleetSpec, KeyOwner, MissionTime, NodeId, OutcomeKind, RootVerifier,
     SignedCommand, StandardScheme,
 };
-use orbital_scenario::{CommandKind, EntryKey, FleetSize, GroundNetwork, Scenario, ScenarioCommand, Subject};
+use orbital_scenario::{
+    CommandKind, EntryKey, FleetSize, GroundNetwork, PlannerSetup, Scenario, ScenarioCommand, Subject,
+};
 use orbital_workload::Workload;
-use planning::{DemoPasses, expedite_burn, plan_passes};
+use planning::{DemoPasses, plan_passes, report_forecasts};
+use station_failure::StationFailure;
 use std::cell::Cell;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -27,16 +31,20 @@ const FLEET: FleetSize = FleetSize {
     satellite_count: WalkerFleet::DEFAULT.satellite_count,
     center_count: WalkerFleet::DEFAULT.station_count,
 };
-/// The burn runs after about 5 hours. The rest is for a machine so slow that it misses passes.
+/// The burn is due after 4.5 hours. The rest is for a machine so slow that it misses passes.
 const PLAN_DURATION: Duration = Duration::from_secs(3 * 86_400);
 /// With the console the cluster stays up until the plan ends: 3 hours at the default speed.
 const CONSOLE_PLAN_DURATION: Duration = Duration::from_secs(30 * 86_400);
 /// Entries per second and center with the console: about 0.4 GB of disk per hour.
 const CONSOLE_RATE: u32 = 50;
 const TOKEN_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
-/// By this time a quorum has certified the start of each gateway, so the fast path is open.
-const BURN: ScenarioCommand =
-    ScenarioCommand::new(MissionTime::from_seconds(3 * 3600), NodeId::FIRST_CENTER, NodeId(4), CommandKind::Burn);
+const BURN: ScenarioCommand = ScenarioCommand {
+    execute_time: Some(BURN_TIME),
+    ..ScenarioCommand::new(MissionTime::from_seconds(3600), NodeId::FIRST_CENTER, NodeId(4), CommandKind::Burn)
+};
+const BURN_TIME: MissionTime = MissionTime::from_seconds(16_200);
+/// On such a machine the burn runs late, instead of never.
+const BURN_TOLERANCE_MS: u64 = 2 * 86_400_000;
 /// Entries per second and center: today's load on a machine with 32 cores, and less in proportion on a smaller one.
 const FULL_RATE: usize = 20_000;
 const FULL_RATE_CORE_COUNT: usize = 32;
@@ -82,6 +90,11 @@ impl Terminal {
     }
 }
 
+/// Prints a stage from a background task.
+fn print_event(context: &crate::context::Context, status_line: &ProgressBar, text: &str) {
+    status_line.suspend(|| println!("{}  {text}", context.format_time(context.clock.get_time())));
+}
+
 pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     if let Some(directory) = &options.output_directory {
         std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
@@ -91,9 +104,10 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     let workload = create_workload(options.rate.or(has_console.then_some(CONSOLE_RATE)))?;
     let duration = if has_console { CONSOLE_PLAN_DURATION } else { PLAN_DURATION };
     let DemoPasses { opportunities, plan } = plan_passes(duration, options.output_directory.as_deref(), &terminal)?;
-    let scenario = create_scenario(plan, duration);
+    let failure = StationFailure::select_station(&plan);
+    let scenario = create_scenario(plan, &opportunities, failure, duration);
     terminal.print_line(&format!(
-        "Starting 31 satellites, 6 centers of 7 validators and a gateway each, and the link emulator.\n\
+        "Starting 31 satellites, 6 centers of 7 validators and a gateway each, the planner service and the link emulator.\n\
          Each center takes {} telemetry digests per second. The mission clock (UTC) runs {} times faster.",
         HumanCount(workload.rate as u64),
         options.speed
@@ -112,12 +126,16 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
         terminal.print_line(&format!("Console: {url}"));
     }
 
+    let recovery =
+        testbed.runtime.spawn(failure.report_recovery(testbed.context.clone(), terminal.status_line.clone()));
     let (command, key) = submit_burn(&mut testbed, &terminal)?;
-    expedite_burn(&mut testbed, opportunities, command, &terminal)?;
+    let forecasts =
+        testbed.runtime.spawn(report_forecasts(testbed.context.clone(), command, terminal.status_line.clone()));
     let center = testbed.centers[&BURN.center].clone();
     let follow_entry = async move { center.follow_entry(key).await };
     let answer =
         testbed.run_operation(follow_entry, |testbed| terminal.show_status(testbed, "the satellites are voting"))?;
+    forecasts.abort();
     ensure!(answer.entry.status == EntryStatus::RootFinal, "the burn is {}, expected root-final", answer.entry.status);
     let format_wait = |time: MissionTime| format_duration(time.get_ms_since(BURN.submit_time));
     let (height, final_time) = (answer.proof.root_record.head.header.height, testbed.get_time());
@@ -138,12 +156,14 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
         &testbed,
         outcome.time,
         &format!(
-            "executed: satellite {} verified the proof and ran the burn, {} after submission",
+            "executed: satellite {} verified the proof and ran the burn, {} after its time",
             BURN.satellite,
-            format_wait(outcome.time)
+            format_duration(outcome.time.get_ms_since(BURN_TIME))
         ),
     );
     terminal.print_stage(&testbed, testbed.get_time(), "logged: the satellite's signed report is in the ground ledger");
+
+    testbed.run_operation(recovery, |testbed| terminal.show_status(testbed, "waiting for the planner service"))??;
 
     let directory = options.output_directory.as_deref().unwrap_or(testbed.get_cluster().get_directory());
     write_and_verify_proof(directory, &testbed.context.genesis.to_json(), &answer.proof)?;
@@ -203,17 +223,25 @@ fn start_console(testbed: &Testbed, opportunities: &ContactPlan, listen: SocketA
     Ok(url)
 }
 
-fn create_scenario(plan: ContactPlan, duration: Duration) -> Scenario {
+fn create_scenario(
+    plan: ContactPlan,
+    opportunities: &ContactPlan,
+    failure: StationFailure,
+    duration: Duration,
+) -> Scenario {
     Scenario {
         fleet: FLEET,
         duration: MissionTime::ZERO + duration,
         seed: 1,
-        actual: plan.clone(),
+        actual: failure.remove_contacts(&plan),
         plan,
         commands: vec![BURN],
         link: LinkConditions { delay_ms: 20, loss: 0.02, bit_error_rate: 1e-6 },
         ground: GroundNetwork { wan: true, wan_delay_ms: 60 },
-        planner: None,
+        planner: Some(PlannerSetup {
+            opportunities: opportunities.clone(),
+            actual: failure.remove_contacts(opportunities),
+        }),
         faults: Vec::new(),
     }
 }
@@ -237,6 +265,7 @@ fn submit_burn(testbed: &mut Testbed, terminal: &Terminal) -> anyhow::Result<(Co
     })?;
     let (context, center) = (testbed.context.clone(), testbed.centers[&BURN.center].clone());
     let mut command = SignedCommand::create_unsigned(context.scenario.create_order(0, 0).0);
+    command.order.extensions.tolerance_ms = Some(BURN_TOLERANCE_MS);
     let mut log_command = |testbed: &mut Testbed, operator, subject| {
         let signer = context.fleet.create_signer(KeyOwner::Principal(operator));
         command.add_signature(center.get_client().get_session().get_context(), operator, &*signer);
@@ -252,7 +281,11 @@ fn submit_burn(testbed: &mut Testbed, terminal: &Terminal) -> anyhow::Result<(Co
     terminal.print_stage(
         testbed,
         time,
-        &format!("submitted: operator-1 orders an urgent burn of satellite {}", BURN.satellite),
+        &format!(
+            "submitted: operator-1 orders a burn of satellite {} for {}",
+            BURN.satellite,
+            testbed.format_time(BURN_TIME)
+        ),
     );
     let (key, latency, time) = log_command(testbed, FleetSpec::SECOND_OPERATOR, Subject::Command(0))?;
     let text = format!(

@@ -1,28 +1,25 @@
-//! The demo's passes: predicted from TLEs, optimized, and extended for the burn.
+//! The demo's passes, predicted from TLEs and optimized, and the burn's forecast on them.
 
-use super::{BURN, Terminal};
-use crate::Testbed;
+use super::{BURN, BURN_TIME, Terminal, print_event};
 use crate::context::Context;
-use anyhow::Context as _;
+use indicatif::ProgressBar;
+use orbital_client::CommandStage;
 use orbital_config::{format_duration, write_text};
 use orbital_contact_plan::{ContactPlan, NodeNames, PlanContext};
 use orbital_orbits::{OpportunityOptions, Predictor, WalkerFleet, number_satellites, parse_elements, parse_stations};
-use orbital_planner::{
-    BookingRules, ExpediteOptions, ExpediteReport, OptimizeOptions, Pass, WaitingCommand, create_baseline,
-    expedite_command, list_passes, optimize_plan,
-};
+use orbital_planner::{BookingRules, OptimizeOptions, create_baseline, list_passes, optimize_plan};
 use orbital_protocol::{CommandId, MissionTime};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::task::block_in_place;
 
 /// A fixed epoch gives every run the same geometry.
 const EPOCH: &str = "2030-01-01T00:00:00Z";
-const SEARCH_TIME_LIMIT: Duration = Duration::from_secs(15);
+const SEARCH_TIME_LIMIT: Duration = Duration::from_secs(8);
+const FORECAST_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct DemoPasses {
-    pub opportunities: Arc<ContactPlan>,
+    pub opportunities: ContactPlan,
     pub plan: ContactPlan,
 }
 
@@ -70,66 +67,36 @@ pub(super) fn plan_passes(
             plan.write_pass_list(&context, &mut std::fs::File::create(directory.join(name))?)?;
         }
     }
-    Ok(DemoPasses { opportunities: Arc::new(opportunities), plan: report.plan })
+    Ok(DemoPasses { opportunities, plan: report.plan })
 }
 
-pub(super) fn expedite_burn(
-    testbed: &mut Testbed,
-    opportunities: Arc<ContactPlan>,
-    command: CommandId,
-    terminal: &Terminal,
-) -> anyhow::Result<()> {
-    let booking = book_extra_passes(testbed.context.clone(), opportunities, command);
-    let report = testbed.run_operation(booking, |testbed| terminal.show_status(testbed, "choosing extra passes"))??;
-    let format_wait = |time: Option<MissionTime>| {
-        time.map(|time| format_duration(time.get_ms_since(BURN.submit_time))).context("no pass delivers the burn")
-    };
-    let summary = format!(
-        "expedited: the planner logs {} extra passes, to have the burn on board after {} instead of {}",
-        report.bookings.len(),
-        format_wait(report.with_bookings.on_board)?,
-        format_wait(report.without_bookings.on_board)?
-    );
-    terminal.print_stage(testbed, testbed.get_time(), &summary);
-    for booking in &report.bookings {
-        let Pass { start, satellite, peer, .. } = booking.pass;
-        let note = if booking.gain_ms == 0 { ", as a backup" } else { "" };
-        let relation = if booking.pass.is_crosslink() { "with satellite" } else { "over center" };
-        let start = testbed.format_time(start);
-        terminal.print_line(&format!("    {start} satellite {satellite} {relation} {peer}{note}"));
-    }
-    Ok(())
-}
-
-/// Chooses the passes from the running fleet's votes, books them with the link emulator, and logs the plan's change.
-async fn book_extra_passes(
-    context: Arc<Context>,
-    opportunities: Arc<ContactPlan>,
-    id: CommandId,
-) -> anyhow::Result<ExpediteReport> {
-    let client =
-        context.create_client(context.planner, context.profile.validators.clone(), context.profile.gateways.clone());
-    client.refresh_head(BURN.center).await?;
-    let (plan, command_report) = (client.get_fleet_plan().await?, client.get_command_report(BURN.center, id).await?);
-    let (progress, head) = (client.get_command_votes(&command_report).await?, client.get_session().get_head());
-    let now = context.clock.get_time();
-    let (registry, clock_speed) = (&head.state.registry, context.clock.get_speed());
-    let health = client.get_fleet_health(&plan.current, now).await;
-    let command =
-        WaitingCommand::from_progress(registry, progress, &health, now, clock_speed, BURN.center, BURN.satellite)?;
-    let mut options = ExpediteOptions { allows_crosslinks: true, ..ExpediteOptions::default() };
-    let report = loop {
-        let report = block_in_place(|| expedite_command(&plan.current, &opportunities, &command, &options))?;
-        // On the accelerated clock, a slow machine can compute for longer than the lead time.
-        let elapsed_ms = context.clock.get_time().get_ms_since(now);
-        if elapsed_ms < options.lead_ms {
-            break report;
+/// Prints the burn's first forecast, and each later one that changes whether it is on board in time.
+pub(super) async fn report_forecasts(context: Arc<Context>, id: CommandId, status_line: ProgressBar) {
+    let client = context.create_planner_client();
+    let forecast_arrival = async || -> anyhow::Result<Option<MissionTime>> {
+        let report = client.get_command_report(BURN.center, id).await?;
+        if report.stage != CommandStage::AwaitingRoot {
+            return Ok(None);
         }
-        options.lead_ms = 3 * elapsed_ms;
+        let forecast =
+            client.forecast_command(&report, &client.get_contact_plan().await?, context.clock.get_time()).await?;
+        Ok(forecast.and_then(|forecast| forecast.uplinked.expected))
     };
-    let extended = report.extend_plan(&plan.current, &opportunities);
-    context.observer.lock().add_contacts(&extended);
-    write_text(&context.cluster.get_actual_plan_path(), &extended.format_ionrc())?;
-    client.update_contact_plan(BURN.center, &plan, &extended, now).await?;
-    Ok(report)
+    let mut was_in_time = None;
+    loop {
+        if let Ok(Some(arrival)) = forecast_arrival().await {
+            let is_in_time = arrival <= BURN_TIME;
+            let verdict = match (was_in_time.replace(is_in_time), is_in_time) {
+                (None, true) => Some("which is in time"),
+                (None | Some(true), false) => Some("which is too late"),
+                (Some(false), true) => Some("in time on the planner service's new schedule"),
+                _ => None,
+            };
+            if let Some(verdict) = verdict {
+                let wait = format_duration(arrival.get_ms_since(BURN.submit_time));
+                print_event(&context, &status_line, &format!("forecast: on board {wait} after submission, {verdict}"));
+            }
+        }
+        tokio::time::sleep(FORECAST_INTERVAL).await;
+    }
 }

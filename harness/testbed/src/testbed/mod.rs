@@ -9,7 +9,9 @@ use crate::processes::ProcessGroup;
 use crate::wan::Wan;
 use anyhow::{Context as _, ensure};
 use orbital_client::Client;
-use orbital_cluster::{Cluster, ClusterOptions, ProcessId, TemporaryDirectory, create_cluster};
+use orbital_cluster::{
+    Cluster, ClusterOptions, OpportunitySource, PlannerFiles, ProcessId, TemporaryDirectory, create_cluster,
+};
 use orbital_config::{ClientProfile, ConfigFile, write_key_file};
 use orbital_protocol::{
     Entry, FleetSpec, GovernanceAction, GovernanceOperation, KeyOwner, LogId, MissionTime, NodeId, NodeKeys, Role,
@@ -300,6 +302,12 @@ fn create_context(
     let mut cluster_options = ClusterOptions {
         spec: scenario.create_fleet_spec(),
         actual: Some(scenario.actual.clone()),
+        planner: scenario.planner.as_ref().map(|setup| PlannerFiles {
+            instance_count: 1,
+            source: OpportunitySource::Passes(setup.opportunities.clone()),
+            names: Default::default(),
+            available: Some(setup.actual.clone()),
+        }),
         link: scenario.link,
         link_seed: scenario.seed,
         speed: options.speed,

@@ -23,6 +23,7 @@ impl Testbed {
             satellites.map(|node| (node, self.processes.read_usage(ProcessId::Satellite(node)))).collect();
         // No pass follows the end of the run, so the last checks take no mission time.
         self.processes.kill_process(ProcessId::Emulator);
+        records::observe_bookings(&self.context)?;
         let pass_counts = records::observe_passes(&self.context)?;
         records::observe_nodes(&self.context, &self.processes.clock_periods)?;
         self.read_centers()?;

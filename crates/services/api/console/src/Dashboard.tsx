@@ -1,9 +1,11 @@
 import type { VNode } from "preact";
 import { CampaignList } from "./commands/Campaigns";
+import { CommandAlerts } from "./commands/CommandAlerts";
 import { CommandDialog } from "./commands/CommandDialog";
 import { CommandList } from "./commands/CommandList";
 import { OutageAlerts, QuorumStatus, StationTable } from "./fleet/health";
 import { PassChart } from "./fleet/PassChart";
+import { PlannerAlerts, PlannerStatus, PlannerTables } from "./fleet/planner";
 import { CenterTable, ForkReport, SatelliteTable } from "./fleet/tables";
 import { VoteChart } from "./fleet/VoteChart";
 import { Lookup } from "./lookup/Lookup";
@@ -20,7 +22,7 @@ export function Dashboard(): VNode {
   const query = usePolledQuery<Overview>("overview", { refetchInterval: OVERVIEW_INTERVAL_MS });
   const error = useLastError(query);
   if (!query.data) return <Placeholder error={error} />;
-  const { age_ms, head, head_age_ms, forks } = query.data;
+  const { age_ms, head, head_age_ms, forks, planner, outages } = query.data;
   const source = { query, sourceAgeMs: age_ms };
   return (
     <OverviewContext.Provider value={query}>
@@ -44,6 +46,11 @@ export function Dashboard(): VNode {
         <Panel id="stations" title="Stations" {...source}>
           <StationTable />
         </Panel>
+        {planner && (planner.state !== "unused" || !!outages?.length) && (
+          <Panel id="planner" title="Planner" {...source}>
+            <PlannerTables />
+          </Panel>
+        )}
         <Panel id="votes" title="Root blocks in flight" {...source}>
           <VoteChart />
           <Fields values={{ [`Final head #${head.height}`]: <code>{head.hash}</code> }} />
@@ -71,10 +78,12 @@ function Summary(): VNode {
           "Root head": `#${head.height}`,
           Proposer: head.height === 0 ? "no block yet" : `${proposer}, term ${head.view.term}`,
           Quorum: <QuorumStatus />,
+          Planner: <PlannerStatus />,
           "Accelerated clock": clock_speed !== 1 && `${clock_speed}×; UTC runs ahead of the wall clock`,
         }}
       />
       <OutageAlerts />
+      <PlannerAlerts />
       {planEndMs - time_ms < PLAN_END_WARNING_MS && (
         <Alert>
           The contact plan {planEndMs > time_ms ? "ends" : "ended"} at <Time timeMs={planEndMs} />. Extend it with{" "}
@@ -84,6 +93,7 @@ function Summary(): VNode {
       {blocks_in_flight === null && (
         <Alert>No gateway answers. Newer root heads and outcomes may exist in orbit.</Alert>
       )}
+      <CommandAlerts />
     </>
   );
 }

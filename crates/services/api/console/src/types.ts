@@ -25,6 +25,24 @@ export interface Overview {
   centers: Center[];
   forks: Fork[];
   health: FleetHealth;
+  planner: { state: "unused" | "active" | "down"; instances: PlannerInstance[] } | null;
+  outages: { node: number; start_ms: number; end_ms: number }[] | null;
+  command_alerts: { items: CommandAlert[] } | null;
+}
+
+export interface PlannerInstance {
+  instance: string;
+  input_error: string | null;
+  cycle_error: string | null;
+  element_age_h: number | null;
+  endpoint_errors: [string, string][];
+}
+
+export interface CommandAlert {
+  id: string;
+  satellite: number;
+  kind: "held" | "at-risk" | "cancellation-at-risk" | "overdue" | "missed";
+  on_time_probability: number | null;
 }
 
 export interface FleetHealth {
@@ -168,6 +186,7 @@ export interface Command extends CommandRequest {
     root_final: Estimate;
     uplinked: Estimate;
     executed: Estimate;
+    on_time_probability: number;
     warning: string | null;
     awaited: Awaited | null;
   } | null;

@@ -48,15 +48,9 @@ pub(super) async fn describe_commands(
     caller: Caller,
     reports: Vec<CommandReport>,
 ) -> Vec<CommandBody> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for report in reports.iter().filter(|report| report.expects_forecast()) {
-        let extensions = &report.command.order.extensions;
-        groups.entry((report.location.log, extensions.issued_at.unwrap_or(report.issued_at))).or_default().push(report);
-    }
-    let forecasts = Vec::from_iter(groups.values().map(|group| forecast_group(state, group)));
     let orders = Vec::from_iter(reports.iter().map(|report| &report.command.order));
     let (results, (dictionaries, registry), targets) = tokio::join!(
-        stream::iter(forecasts).buffered(CONCURRENT_READ_COUNT).concat(),
+        forecast_reports(state, &reports),
         state.load_dictionaries(&orders),
         read_targets(state, &reports)
     );
@@ -72,6 +66,20 @@ pub(super) async fn describe_commands(
         report,
     };
     reports.into_iter().map(create_body).collect()
+}
+
+/// Omits the commands that expect no forecast, and those for which no gateway answers in time.
+pub(crate) async fn forecast_reports(
+    state: &ServerState,
+    reports: &[CommandReport],
+) -> BTreeMap<CommandId, CommandProgress> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for report in reports.iter().filter(|report| report.expects_forecast()) {
+        let extensions = &report.command.order.extensions;
+        groups.entry((report.location.log, extensions.issued_at.unwrap_or(report.issued_at))).or_default().push(report);
+    }
+    let forecasts = Vec::from_iter(groups.values().map(|group| forecast_group(state, group)));
+    stream::iter(forecasts).buffered(CONCURRENT_READ_COUNT).concat().await
 }
 
 /// Returns, for each cancellation or confirmation that awaits approval, the report of the command that it names.

@@ -12,7 +12,7 @@ use orbital_protocol::{Hashed, MissionTime, NodeId, PassResult, Registry};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-const MAX_PASS_COUNT: usize = 20_000;
+pub(super) const MAX_PASS_COUNT: usize = 20_000;
 
 pub(super) async fn get_overview(State(state): SharedState) -> Json<Overview> {
     Json(state.get_overview().await)

@@ -1,6 +1,7 @@
 //! The routes, and authentication for all of them except the health check and the static files.
 
 mod actions;
+mod bookings;
 mod campaigns;
 mod command_detail;
 mod command_lists;
@@ -31,6 +32,7 @@ use axum::{
     response::Response,
     routing::{MethodRouter, get, post},
 };
+pub(crate) use commands::forecast_reports;
 use events::EventFormat;
 use orbital_config::get_unix_time;
 use orbital_protocol::{
@@ -76,6 +78,8 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route_layer(require_token(HeadPolicy::LastConfirmed));
     Router::new()
         .route("/v1/passes", get(fleet::list_passes))
+        .route("/v1/bookings", get(bookings::list_bookings))
+        .route("/v1/centers/{center}/bookings", post(bookings::request_bookings))
         .route("/v1/commands", get(command_lists::list_fleet_commands))
         .route("/v1/commands/{id}", get(command_detail::get_command_detail))
         .route("/v1/commands/{id}/expediting", get(expediting::get_expediting_gain))

@@ -4,7 +4,7 @@ import type { VNode } from "preact";
 import { setSelection, type Selection } from "../fragment";
 import type { Awaited, Command, CommandRequest, CommandSigner } from "../types";
 import { Alert } from "../ui/elements";
-import { formatCount } from "../ui/format";
+import { formatCount, formatProbability } from "../ui/format";
 import { Status, type Severity } from "../ui/Status";
 import { Time } from "../ui/Time";
 
@@ -121,7 +121,7 @@ export function Forecast({
   if (event === "uplinked" && command.stage === "accepted") return <>reached</>;
   if (!command.forecast) return <>unknown</>;
   const timeMs = command.forecast[event].expected_ms;
-  const { awaited, warning } = command.forecast;
+  const { awaited, warning, on_time_probability } = command.forecast;
   return (
     <>
       {timeMs === null ? (
@@ -129,6 +129,7 @@ export function Forecast({
       ) : (
         <Time timeMs={timeMs} />
       )}{" "}
+      {event === "executed" && timeMs !== null && <small>{formatProbability(on_time_probability)} on time</small>}{" "}
       {event === "executed" && timeMs !== null && warning && <Status severity="bad" text={warning} />}
     </>
   );

@@ -56,7 +56,8 @@ export function QuorumStatus(): VNode {
 
 /** Says what each outage means for commands. */
 export function OutageAlerts(): VNode {
-  const { quorum, satellites, stations } = useOverview().health;
+  const { health, planner } = useOverview();
+  const { quorum, satellites, stations } = health;
   const listDownNodes = (nodes: Record<number, NodeHealth>): string =>
     Object.entries(nodes)
       .flatMap(([id, { state }]) => (state === "down" || state === "unreachable" ? [id] : []))
@@ -70,8 +71,8 @@ export function OutageAlerts(): VNode {
       {downSatellites && <Alert>Silent satellites: {downSatellites}. Commands and cancellations for them wait.</Alert>}
       {downStations && (
         <Alert>
-          Silent stations: {downStations}. Commands wait for passes elsewhere; <code>orbital plan expedite</code> finds
-          extra ones.
+          Silent stations: {downStations}. Commands wait for passes elsewhere;{" "}
+          {planner?.state === "active" ? "the planner service" : <code>orbital plan expedite</code>} finds extra ones.
         </Alert>
       )}
     </>

@@ -1,5 +1,8 @@
 export const formatCount = (count: number | null): string => count?.toLocaleString("en-US") ?? "unknown";
 
+/** Rounds down, so that only a forecast without a late trial reads 100%. */
+export const formatProbability = (probability: number): string => `${Math.floor(100 * probability)}%`;
+
 export function formatDuration(durationMs: number | null): string {
   if (durationMs === null || !Number.isFinite(durationMs)) return "unknown";
   const seconds = Math.floor(durationMs / 1000);

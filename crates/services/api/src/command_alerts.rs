@@ -1,0 +1,129 @@
+//! The hazardous commands that need an operator, for the metrics and the console.
+
+use crate::{routes::forecast_reports, state::ServerState};
+use orbital_client::{CommandProgress, CommandReport, CommandStage, UnreadLog};
+use orbital_protocol::{CommandClass, CommandId, MissionTime, NodeId, OutcomeKind};
+use serde::Serialize;
+use std::{sync::Arc, time::Duration};
+
+/// In mission time.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(15);
+/// In wall time.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_ON_TIME_PROBABILITY: f64 = 0.9;
+/// A command that has not run is reported for this long after its last start time or its outcome, whichever is later.
+const REPORTED_PERIOD_MS: u64 = 86_400_000;
+/// An order that awaits approval, or has no forecast, is reported from this long before its last start time.
+const WARNING_PERIOD_MS: u64 = 12 * 3_600_000;
+/// This many commands are forecast, those with the first deadlines.
+const MAX_FORECAST_COUNT: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum AlertKind {
+    /// It waits on board for a confirmation.
+    Held,
+    /// It is not likely enough to start in time.
+    AtRisk,
+    /// Its cancellation is not expected on board before it starts.
+    CancellationAtRisk,
+    /// Its last start time has passed, and its target has reported neither that it has it nor an outcome.
+    Overdue,
+    /// Its target has reported that it did not start in time.
+    Missed,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct CommandAlert {
+    pub id: CommandId,
+    pub satellite: NodeId,
+    pub kind: AlertKind,
+    pub on_time_probability: Option<f64>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct CommandAlerts {
+    pub items: Vec<CommandAlert>,
+    /// The centers whose commands may be missing.
+    pub unread_centers: Vec<NodeId>,
+    /// The target and the probability of each approved command that has a forecast.
+    #[serde(skip)]
+    pub probabilities: Vec<(NodeId, f64)>,
+}
+
+pub(crate) async fn refresh_command_alerts(state: Arc<ServerState>) {
+    loop {
+        let alerts = collect_alerts(&state).await;
+        *state.command_alerts.lock() = Some(Arc::new(alerts));
+        tokio::time::sleep(state.clock.convert_to_wall_duration(REFRESH_INTERVAL).max(MIN_REFRESH_INTERVAL)).await;
+    }
+}
+
+async fn collect_alerts(state: &ServerState) -> CommandAlerts {
+    let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
+    unread_logs.retain(|unread| !unread.is_remainder_read);
+    let catalog = state.commands.lock_catalog().await;
+    let now = state.clock.get_time();
+    let mut reports = Vec::from_iter(catalog.list_reports().filter(|report| is_watched(report, now)).cloned());
+    drop(catalog);
+    reports.sort_by_key(|report| (report.command.order.get_start_deadline(), report.id));
+    let due_count = reports.partition_point(|report| report.command.order.get_start_deadline() < now);
+    let forecast_end = reports.len().min(due_count + MAX_FORECAST_COUNT);
+    let results = forecast_reports(state, &reports[due_count..forecast_end]).await;
+    let unread_centers = UnreadLog::list_centers(&unread_logs);
+    let mut alerts = CommandAlerts { items: Vec::new(), unread_centers, probabilities: Vec::new() };
+    for report in &reports {
+        let progress = results.get(&report.id).copied().unwrap_or_default();
+        let satellite = report.command.order.satellite;
+        let on_time_probability = progress.forecast.map(|forecast| forecast.on_time_probability);
+        if report.is_authorized {
+            alerts.probabilities.extend(on_time_probability.map(|probability| (satellite, probability)));
+        }
+        if let Some(kind) = classify_command(report, &progress, now) {
+            alerts.items.push(CommandAlert { id: report.id, satellite, kind, on_time_probability });
+        }
+    }
+    alerts
+}
+
+/// A cancellation or confirmation is watched through the command that it names.
+fn is_watched(report: &CommandReport, now: MissionTime) -> bool {
+    let order = &report.command.order;
+    let last_time =
+        report.outcomes.iter().map(|outcome| outcome.time).fold(order.get_start_deadline(), MissionTime::max);
+    let needs_operator =
+        matches!(report.stage, CommandStage::Reported(OutcomeKind::Held | OutcomeKind::Missed | OutcomeKind::Expired));
+    let is_on_forked_log = matches!(report.stage, CommandStage::Contested | CommandStage::Orphaned);
+    report.get_class_at(now) == CommandClass::Hazardous
+        && (needs_operator || is_on_forked_log || report.stage.is_under_way())
+        && now.get_ms_since(last_time) < REPORTED_PERIOD_MS
+        && order.compute_target_id().is_none()
+}
+
+fn classify_command(report: &CommandReport, progress: &CommandProgress, now: MissionTime) -> Option<AlertKind> {
+    let order = &report.command.order;
+    let deadline = order.get_start_deadline();
+    if let Some(cancellation) = report.find_authorized_cancellation() {
+        let is_late = match progress.cancellation_arrival {
+            Some(arrival) => arrival > order.execute_at?,
+            None => order.execute_at?.get_ms_since(now) < WARNING_PERIOD_MS,
+        };
+        let is_open = report.is_authorized && report.stage.is_under_way() && cancellation.stage.awaits_delivery();
+        return (is_open && is_late).then_some(AlertKind::CancellationAtRisk);
+    }
+    let is_near = deadline.get_ms_since(now) < WARNING_PERIOD_MS;
+    match report.stage {
+        CommandStage::Reported(OutcomeKind::Held) => Some(AlertKind::Held),
+        CommandStage::Reported(OutcomeKind::Missed | OutcomeKind::Expired) => Some(AlertKind::Missed),
+        CommandStage::Reported(_) if progress.forecast.is_none() => None,
+        CommandStage::AwaitingApproval if !is_near || deadline < now => None,
+        _ if deadline < now => Some(AlertKind::Overdue),
+        _ => {
+            let probability = progress.forecast.map(|forecast| forecast.on_time_probability);
+            probability
+                .map_or(is_near, |probability| probability < MIN_ON_TIME_PROBABILITY)
+                .then_some(AlertKind::AtRisk)
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The hazardous commands and cancellations that still need passes.
+
+use futures::future::join_all;
+use orbital_client::{Client, CommandFollower, CommandReport, CommandStage, EntryLocation, LinkReports};
+use orbital_planner::OpenCommand;
+use orbital_protocol::{CommandClass, MissionTime, VoteProgress};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A dead center or gateway delays a cycle by this much. A longer read of a log continues in the background.
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// The planner gets this many commands, those with the first deadlines.
+const MAX_COMMAND_COUNT: usize = 64;
+/// The memory for the orders of one principal: about 25,000 small ones.
+const MAX_SHARE_BYTES: usize = 64 << 20;
+
+pub(crate) struct CommandWatcher {
+    client: Client,
+    follower: CommandFollower,
+    /// The votes of the last cycle, which stand in while a gateway does not answer.
+    last_votes: BTreeMap<EntryLocation, VoteProgress>,
+}
+
+impl CommandWatcher {
+    pub fn new(client: Client) -> Self {
+        Self { follower: client.follow_commands_with_limit(MAX_SHARE_BYTES), client, last_votes: BTreeMap::new() }
+    }
+
+    pub async fn read_logs(&self) {
+        for unread in self.follower.read_logs(READ_TIMEOUT).await {
+            tracing::debug!(log = %unread.log, reason = unread.reason, "commands of this log may be missing");
+        }
+    }
+
+    pub async fn list_open_commands(&mut self, now: MissionTime, reports: &LinkReports) -> Vec<OpenCommand> {
+        let catalog = self.follower.lock_catalog().await;
+        let mut commands = Vec::from_iter(catalog.list_reports().filter_map(|report| find_open_order(report, now)));
+        drop(catalog);
+        commands.sort_by_key(|(location, command)| (command.deadline, *location));
+        commands.truncate(MAX_COMMAND_COUNT);
+        let voted = commands.iter_mut().filter(|(_, command)| !command.progress.is_final);
+        join_all(voted.map(async |(location, command)| command.progress = self.fetch_votes(*location, reports).await))
+            .await;
+        self.last_votes = commands.iter().map(|(location, command)| (*location, command.progress.clone())).collect();
+        commands.into_iter().map(|(_, command)| command).collect()
+    }
+
+    async fn fetch_votes(&self, location: EntryLocation, reports: &LinkReports) -> VoteProgress {
+        match tokio::time::timeout(2 * READ_TIMEOUT, self.client.fetch_votes(location, reports)).await {
+            Ok(Ok(progress)) => progress,
+            _ => self.last_votes.get(&location).cloned().unwrap_or_default(),
+        }
+    }
+}
+
+/// Returns the order that must reach the target: the command's cancellation if it has one, and otherwise the command.
+fn find_open_order(report: &CommandReport, now: MissionTime) -> Option<(EntryLocation, OpenCommand)> {
+    let order = &report.command.order;
+    let deadline = order.execute_at.unwrap_or(order.not_after);
+    let (stage, location, logged_at) = match report.find_open_cancellation() {
+        Some(request) if request.is_authorized => (request.stage, request.location, request.issued_at),
+        _ => (report.stage, report.location, report.logged_at),
+    };
+    let is_open = report.is_authorized && stage.awaits_delivery() && now < deadline;
+    if report.class != CommandClass::Hazardous || !is_open {
+        return None;
+    }
+    let progress = VoteProgress { is_final: stage != CommandStage::AwaitingRoot, ..VoteProgress::default() };
+    Some((
+        location,
+        OpenCommand { center: location.log.center, target: order.satellite, logged_at, deadline, progress },
+    ))
+}

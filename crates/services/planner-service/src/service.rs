@@ -1,0 +1,237 @@
+//! The planning cycle.
+
+use crate::commands::CommandWatcher;
+use crate::inputs::InputFiles;
+use crate::lease::{HeartbeatTask, InstanceState};
+use crate::ledger::Ledger;
+use crate::requests::RequestContext;
+use crate::settlement::PlanEdit;
+use crate::stations::{RequestScope, Stations};
+use crate::{MAX_REPORT_TEXT_BYTES, truncate_text};
+use anyhow::ensure;
+use orbital_client::{Client, LinkReports};
+use orbital_config::{ClientProfile, PlannerConfig};
+use orbital_contact_plan::{ContactPlan, FleetPlan, InstanceReport, NodePeriod, NoticeSummary, UtcScale};
+use orbital_planner::{
+    BookingAction, BookingRules, Decision, OpenCommand, Outage, Pass, Planner, PlannerInput, PlannerOptions,
+    list_passes,
+};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::task::block_in_place;
+
+const CYCLE_INTERVAL_MS: u64 = 30_000;
+const MIN_WALL_CYCLE_INTERVAL: Duration = Duration::from_millis(400);
+/// The time for a request to reach its station.
+const TRANSIT_MS: u64 = 30_000;
+const MIN_WALL_TRANSIT: Duration = Duration::from_millis(200);
+const MAX_SEARCH_MARGIN_MS: u64 = 3_600_000;
+
+struct Service {
+    ledger: Arc<Ledger>,
+    state: Arc<parking_lot::Mutex<InstanceState>>,
+    report: InstanceReport,
+    utc: UtcScale,
+    /// Its `lead_ms` includes the transit time.
+    options: PlannerOptions,
+    planner: Planner,
+    /// The term of the last cycle. `None`: this instance was a standby.
+    term: Option<u64>,
+    /// The mission time that recent searches have taken, with a margin.
+    search_margin_ms: u64,
+    files: InputFiles,
+    stations: Stations,
+    commands: CommandWatcher,
+}
+
+/// Fails only at the start. It must run in a multi-threaded runtime, whose end stops its tasks.
+pub async fn run_service(config: &PlannerConfig, profile: &ClientProfile) -> anyhow::Result<Infallible> {
+    let client = Client::from_profile(profile)?;
+    let utc = UtcScale::from_genesis(client.get_session().get_genesis());
+    let ledger = Arc::new(Ledger::new(client.clone(), profile.read_clock()?, profile.center));
+    let mut options = create_options(config);
+    options.lead_ms += ledger.extend_duration_ms(TRANSIT_MS, MIN_WALL_TRANSIT);
+    let mut service = Service {
+        ledger: ledger.clone(),
+        state: Arc::default(),
+        report: InstanceReport::default(),
+        utc,
+        options,
+        planner: Planner::new(options),
+        term: None,
+        search_margin_ms: 0,
+        files: InputFiles::new(config.clone(), utc, options.horizon_ms),
+        stations: Stations::new(config.endpoints.clone(), utc)?,
+        commands: CommandWatcher::new(client),
+    };
+    tracing::info!(instance = config.instance, "started as a standby");
+    service.run_cycle().await;
+    let instance = config.instance.clone();
+    tokio::spawn(
+        HeartbeatTask { ledger: ledger.clone(), instance, state: service.state.clone(), claimed_term: None }
+            .send_heartbeats(),
+    );
+    loop {
+        ledger.sleep_for_ms(ledger.extend_duration_ms(CYCLE_INTERVAL_MS, MIN_WALL_CYCLE_INTERVAL)).await;
+        service.run_cycle().await;
+    }
+}
+
+fn create_options(config: &PlannerConfig) -> PlannerOptions {
+    let defaults = PlannerOptions::default();
+    let select_ms = |seconds: Option<u32>, default_ms| seconds.map_or(default_ms, |seconds| 1000 * u64::from(seconds));
+    PlannerOptions {
+        rules: BookingRules {
+            slew_ms: select_ms(config.slew_s, defaults.rules.slew_ms),
+            min_interval_ms: select_ms(config.min_interval_s, defaults.rules.min_interval_ms),
+            max_interval_ms: select_ms(config.max_interval_s, defaults.rules.max_interval_ms),
+        },
+        lead_ms: select_ms(config.lead_s, defaults.lead_ms),
+        horizon_ms: select_ms(config.horizon_s, defaults.horizon_ms),
+        urgent_passes_per_day: config.urgent_passes_per_day.map_or(defaults.urgent_passes_per_day, usize::from),
+        rebooks_crosslinks: config.rebooks_crosslinks.unwrap_or(defaults.rebooks_crosslinks),
+        ..defaults
+    }
+}
+
+/// Stores the error of `result` in `reported`, and logs it if it is new.
+fn report_error(reported: &mut Option<String>, result: anyhow::Result<()>, consequence: &str) {
+    let message = result.err().map(|error| format!("{error:#}"));
+    let truncated = message.as_deref().map(|message| truncate_text(message, MAX_REPORT_TEXT_BYTES));
+    if let Some(message) = message
+        && *reported != truncated
+    {
+        tracing::error!("{message}; {consequence}");
+    }
+    *reported = truncated;
+}
+
+impl Service {
+    async fn run_cycle(&mut self) {
+        let result = self.update_plan().await;
+        report_error(&mut self.report.cycle_error, result, "the next cycle tries again");
+        self.state.lock().report = Some(self.report.clone());
+    }
+
+    async fn update_plan(&mut self) -> anyhow::Result<()> {
+        // A standby reads the commands too, so that it has them when it takes over.
+        let (plan, ()) = tokio::join!(self.ledger.read_plan(), self.commands.read_logs());
+        let plan = plan?;
+        block_in_place(|| self.refresh_inputs(&plan.current));
+        let Some(term) = self.follow_lease() else { return Ok(()) };
+        let reports = self.ledger.client.fetch_link_reports().await;
+        let now = self.ledger.clock.get_time();
+        let commands = self.commands.list_open_commands(now, &reports).await;
+        let (target, decision) = block_in_place(|| self.decide_target(now, &plan, &reports, &commands));
+
+        let mut edit = PlanEdit { current: &plan.current, target, slew_ms: self.options.rules.slew_ms };
+        let now = self.ledger.clock.get_time();
+        let first_start = now.add_ms(self.options.lead_ms);
+        edit.revert_bookings(|pass| pass.start < first_start);
+        edit.revert_cancellations(|pass| pass.start < first_start);
+        self.check_lease(term)?;
+        let result = self.stations.negotiate_edit(&mut edit, RequestScope { now, term, first_start }).await;
+        self.report.endpoint_errors = self.stations.list_errors();
+        result?;
+        if edit.target == plan.current {
+            return Ok(());
+        }
+        // An operator may have changed the plan during the search. The next cycle then decides on that plan.
+        let newest = self.ledger.read_plan().await?;
+        if newest.current.select_unfinished_contacts(now) != plan.current.select_unfinished_contacts(now) {
+            tracing::info!("discarded a decision, because the plan has changed meanwhile");
+            return Ok(());
+        }
+        self.check_lease(term)?;
+        self.ledger.log_changes(&newest.draft_changes(&edit.target, self.ledger.client.get_principal()?, now)?).await?;
+        self.log_edit(&edit, &decision);
+        Ok(())
+    }
+
+    fn refresh_inputs(&mut self, plan: &ContactPlan) {
+        let now = self.ledger.clock.get_time();
+        let result = self.files.refresh_inputs(now, &self.ledger.client.get_session().get_head().state.registry, plan);
+        report_error(&mut self.report.input_error, result, "the last valid input files stay in use");
+        self.report.element_age_h = self.files.compute_element_age_h(now);
+    }
+
+    fn follow_lease(&mut self) -> Option<u64> {
+        let term = self.state.lock().get_term(self.ledger.clock.get_time());
+        if std::mem::replace(&mut self.term, term) != term {
+            tracing::info!(term, "this instance is now {}", if term.is_some() { "active" } else { "a standby" });
+            self.report.endpoint_errors.clear();
+            self.report.refusals.clear();
+        }
+        term
+    }
+
+    fn check_lease(&self, term: u64) -> anyhow::Result<()> {
+        let held_term = self.state.lock().get_term(self.ledger.clock.get_time());
+        ensure!(held_term == Some(term), "the lease of term {term} has expired during the cycle");
+        Ok(())
+    }
+
+    /// Returns the plan with the operators' requests and the planner's decision, and that decision.
+    fn decide_target(
+        &mut self,
+        now: orbital_protocol::MissionTime,
+        plan: &FleetPlan,
+        reports: &LinkReports,
+        commands: &[OpenCommand],
+    ) -> (ContactPlan, Decision) {
+        let registry = &self.ledger.client.get_session().get_head().state.registry;
+        let notices = &NoticeSummary::from_changes(&plan.changes, now);
+        let context = RequestContext {
+            registry,
+            notices,
+            station_refusals: &self.stations.refusals,
+            first_start: now.add_ms(self.options.lead_ms),
+            slew_ms: self.options.rules.slew_ms,
+        };
+        let (requested, refusals) = context.apply_requests(&plan.current);
+        self.report.refusals = refusals;
+        // Without valid input files nothing is offered, and outages and requests still apply.
+        let inputs = self.files.get_inputs();
+        let opportunities = &inputs.map(|inputs| inputs.opportunities.clone()).unwrap_or_default();
+        let (pinned, mut excluded) = context.list_fixed_passes(&requested, opportunities);
+        excluded.extend(list_passes(
+            &opportunities.filter_contacts(|contact| self.stations.is_unreachable(&contact.into())),
+        ));
+        let outages =
+            Vec::from_iter(notices.outages.iter().map(|&NodePeriod { node, start, end }| Outage { node, start, end }));
+        self.planner.set_lead_ms(self.options.lead_ms + self.search_margin_ms);
+        let decision = self.planner.decide_bookings(&PlannerInput {
+            now,
+            registry,
+            plan: &requested,
+            budget: inputs.and_then(|inputs| inputs.budget.as_ref()).unwrap_or(plan.get_base()),
+            opportunities,
+            reports,
+            outages: &outages,
+            commands,
+            pinned: &pinned,
+            excluded: &excluded,
+        });
+        if !decision.changes.is_empty() {
+            let search_ms = self.ledger.clock.get_time().get_ms_since(now);
+            self.search_margin_ms = (search_ms * 3 / 2).max(self.search_margin_ms / 2).min(MAX_SEARCH_MARGIN_MS);
+            tracing::debug!(search_ms, change_count = decision.changes.len(), "decided");
+        }
+        (decision.apply_changes(&requested, opportunities), decision)
+    }
+
+    fn log_edit(&self, edit: &PlanEdit<'_>, decision: &Decision) {
+        let reasons = BTreeMap::from_iter(decision.changes.iter().map(|change| (change.pass, change.reason)));
+        for (action, passes) in
+            [(BookingAction::Cancel, edit.list_cancellations()), (BookingAction::Book, edit.list_bookings())]
+        {
+            for pass @ Pass { satellite, peer, .. } in passes {
+                let start = self.utc.format_time(pass.start);
+                let reason = reasons.get(&pass).map_or("OperatorOrStation".to_owned(), |reason| format!("{reason:?}"));
+                tracing::info!(?action, %satellite, %peer, start, reason, "changed a booking");
+            }
+        }
+    }
+}

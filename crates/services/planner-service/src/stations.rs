@@ -1,0 +1,213 @@
+//! Gives each station its schedule, and reduces a plan to what the stations hold.
+
+use crate::requests::StationRefusals;
+use crate::settlement::{PlanEdit, convert_booking};
+use crate::truncate_text;
+use anyhow::{Context, ensure};
+use futures::future::join_all;
+use orbital_config::{BookingEndpoint, read_token_file};
+use orbital_contact_plan::{
+    MAX_SCHEDULE_BYTES, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass, StationRefusal,
+    UtcScale,
+};
+use orbital_planner::Pass;
+use orbital_protocol::{MissionTime, escape_text};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::time::Duration;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// An unchanged schedule is sent again this often, so that a station can withdraw a pass.
+const REPEAT_INTERVAL_MS: u64 = 10 * 60_000;
+/// A refusal can change the schedules of other stations, which then need another request.
+const MAX_ROUND_COUNT: usize = 4;
+const MAX_ERROR_BYTES: usize = 100;
+
+/// The values that all requests of one cycle share.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestScope {
+    pub now: MissionTime,
+    pub term: u64,
+    pub first_start: MissionTime,
+}
+
+pub(crate) struct Stations {
+    http: reqwest::Client,
+    utc: UtcScale,
+    endpoints: BTreeMap<ScheduleId, BookingEndpoint>,
+    /// Per schedule, the last request that succeeded, or the cause of the last failure.
+    results: BTreeMap<ScheduleId, Result<(RequestScope, Vec<PassBooking>), String>>,
+    pub refusals: StationRefusals,
+}
+
+/// The passes of a [`ScheduleResponse`], each with its reason.
+struct Objections {
+    refused: BTreeMap<PassBooking, String>,
+    retained: BTreeMap<PassBooking, String>,
+}
+
+impl Stations {
+    pub fn new(endpoints: BTreeMap<ScheduleId, BookingEndpoint>, utc: UtcScale) -> anyhow::Result<Self> {
+        let mut needs_certificates = false;
+        for (schedule, endpoint) in &endpoints {
+            let url = parse_url(endpoint).with_context(|| format!("endpoints.{schedule}.url is `{}`", endpoint.url))?;
+            needs_certificates |= url.scheme() == "https";
+        }
+        let mut builder =
+            reqwest::Client::builder().timeout(REQUEST_TIMEOUT).redirect(reqwest::redirect::Policy::none());
+        if !needs_certificates {
+            builder = builder.tls_certs_only([]);
+        }
+        Ok(Self {
+            http: builder.no_proxy().build()?,
+            utc,
+            endpoints,
+            results: BTreeMap::new(),
+            refusals: BTreeMap::new(),
+        })
+    }
+
+    /// Returns whether the last request for the schedule of `pass` failed.
+    pub fn is_unreachable(&self, pass: &Pass) -> bool {
+        matches!(self.results.get(&ScheduleId::from_peer(pass.peer)), Some(Err(_)))
+    }
+
+    pub fn list_errors(&self) -> Vec<(ScheduleId, String)> {
+        self.results.iter().filter_map(|(schedule, result)| Some((*schedule, result.as_ref().err()?.clone()))).collect()
+    }
+
+    /// Afterwards, every booking of `edit` has been accepted. A cancellation holds unless its station has refused it,
+    /// because a later request repeats it.
+    pub async fn negotiate_edit(&mut self, edit: &mut PlanEdit<'_>, scope: RequestScope) -> anyhow::Result<()> {
+        self.refusals.retain(|pass, _| pass.end > scope.now);
+        let mut failed_schedules = BTreeSet::new();
+        let mut refused_passes = BTreeSet::new();
+        for _ in 0..=MAX_ROUND_COUNT {
+            let mut requests = self.list_due_requests(edit, scope);
+            requests.retain(|(schedule, _)| !failed_schedules.contains(schedule));
+            if requests.is_empty() {
+                return Ok(());
+            }
+            let responses =
+                join_all(requests.iter().map(|(schedule, passes)| self.send_schedule(*schedule, passes, scope))).await;
+            for ((schedule, passes), response) in requests.into_iter().zip(responses) {
+                match response {
+                    Ok(Objections { refused, retained }) => {
+                        refused_passes.extend(refused.keys().map(convert_booking));
+                        let retained_passes = BTreeSet::from_iter(retained.keys().map(convert_booking));
+                        edit.revert_cancellations(|pass| retained_passes.contains(pass));
+                        self.record_refusals(refused.into_iter().chain(retained), scope.now);
+                        self.results.insert(schedule, Ok((scope, passes)));
+                    }
+                    Err(error) => {
+                        tracing::warn!(%schedule, "cannot send the schedule: {error:#}");
+                        failed_schedules.insert(schedule);
+                        self.results
+                            .insert(schedule, Err(truncate_text(&error.root_cause().to_string(), MAX_ERROR_BYTES)));
+                    }
+                }
+            }
+            edit.revert_bookings(|pass| refused_passes.contains(pass) || self.is_unreachable(pass));
+            edit.remove_passes(&refused_passes);
+        }
+        anyhow::bail!("the stations have not agreed on a schedule in {MAX_ROUND_COUNT} rounds")
+    }
+
+    fn record_refusals(&mut self, refusals: impl Iterator<Item = (PassBooking, String)>, now: MissionTime) {
+        for (pass, reason) in refusals {
+            let start = self.utc.format_time(pass.start);
+            tracing::warn!(satellite = %pass.satellite, peer = %pass.peer, start, reason, "a station refused a change");
+            self.refusals.insert(pass, (now, reason));
+        }
+    }
+
+    fn list_due_requests(&self, edit: &PlanEdit<'_>, scope: RequestScope) -> Vec<(ScheduleId, Vec<PassBooking>)> {
+        let is_changeable = |pass: &&PassBooking| pass.start >= scope.first_start;
+        let mut schedules = BTreeMap::from_iter(self.endpoints.keys().map(|schedule| (*schedule, Vec::new())));
+        for pass in edit.target.list_bookings().iter().filter(is_changeable) {
+            schedules.entry(ScheduleId::from_peer(pass.peer)).and_modify(|passes| passes.push(*pass));
+        }
+        let is_due = |(schedule, passes): &(ScheduleId, Vec<PassBooking>)| match self.results.get(schedule) {
+            Some(Ok((last, sent))) => {
+                last.term != scope.term
+                    || scope.now.get_ms_since(last.now) >= REPEAT_INTERVAL_MS
+                    || sent.iter().filter(is_changeable).ne(passes)
+            }
+            _ => true,
+        };
+        schedules.into_iter().filter(is_due).collect()
+    }
+
+    async fn send_schedule(
+        &self,
+        schedule: ScheduleId,
+        passes: &[PassBooking],
+        scope: RequestScope,
+    ) -> anyhow::Result<Objections> {
+        let endpoint = &self.endpoints[&schedule];
+        let body = ScheduleRequest {
+            term: scope.term,
+            from_utc: self.utc.format_time(scope.first_start),
+            passes: passes.iter().map(|pass| StationPass::from_booking(*pass, self.utc)).collect(),
+        };
+        let token = read_token_file(&endpoint.token_file).map_err(|error| anyhow::anyhow!("token_file: {error}"))?;
+        let request = self.http.put(&endpoint.url).bearer_auth(token).header("content-type", "application/json");
+        let mut response = request.body(serde_json::to_vec(&body)?).send().await?;
+        let mut bytes = Vec::new();
+        while let Some(chunk) = response.chunk().await? {
+            ensure!(bytes.len() + chunk.len() <= MAX_SCHEDULE_BYTES, "the response exceeds {MAX_SCHEDULE_BYTES} bytes");
+            bytes.extend(chunk);
+        }
+        let status = response.status();
+        ensure!(status.is_success(), "HTTP status {status}: {}", sanitize_text(&String::from_utf8_lossy(&bytes)));
+        let ScheduleResponse { refused, retained } =
+            serde_json::from_slice(&bytes).map_err(|error| anyhow::anyhow!("invalid response: {error}"))?;
+        // A station has a say only in its own passes.
+        let mut objections =
+            Objections { refused: self.parse_refusals(refused)?, retained: self.parse_refusals(retained)? };
+        let is_requested = |pass| passes.binary_search(pass).is_ok();
+        ensure!(objections.refused.keys().all(is_requested), "the response refuses a pass that the request lacks");
+        objections.retained.retain(|pass, _| ScheduleId::from_peer(pass.peer) == schedule);
+        Ok(objections)
+    }
+
+    fn parse_refusals(&self, refusals: Vec<StationRefusal>) -> anyhow::Result<BTreeMap<PassBooking, String>> {
+        let parse_refusal = |StationRefusal { pass, reason }| Ok((pass.to_booking(self.utc)?, sanitize_text(&reason)));
+        refusals.into_iter().map(parse_refusal).collect::<Result<_, String>>().map_err(anyhow::Error::msg)
+    }
+}
+
+fn sanitize_text(text: &str) -> String {
+    escape_text(&truncate_text(text.trim(), MAX_ERROR_BYTES))
+}
+
+fn parse_url(endpoint: &BookingEndpoint) -> anyhow::Result<reqwest::Url> {
+    let url = reqwest::Url::parse(&endpoint.url)?;
+    let address = url.host_str().and_then(|host| host.trim_matches(['[', ']']).parse::<IpAddr>().ok());
+    let allows_plain_http = endpoint.allows_plain_http || address.is_some_and(|address| address.is_loopback());
+    ensure!(
+        url.scheme() == "https" || (url.scheme() == "http" && allows_plain_http),
+        "expected https://, or http:// with a loopback address"
+    );
+    Ok(url)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn require_tls_beyond_loopback() {
+        for (url, allows_plain_http, is_valid) in [
+            ("https://station.invalid/schedule", false, true),
+            ("http://127.0.0.1:8000/", false, true),
+            ("http://[::1]:8000/", false, true),
+            ("http://station.invalid/", false, false),
+            ("http://station.invalid/", true, true),
+            ("station.invalid", true, false),
+        ] {
+            let endpoint = BookingEndpoint { url: url.to_owned(), token_file: "token".into(), allows_plain_http };
+            assert_eq!(parse_url(&endpoint).is_ok(), is_valid, "{url}");
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! `orbital planner` on real processes, with the stations of the link emulator.
+
+use super::{TestCluster, get_error, get_stdout};
+use orbital_cluster::wait_until;
+use orbital_config::{PlannerConfig, read_contact_plan, read_genesis, read_toml};
+use orbital_contact_plan::{ContactPlan, PassBooking, ScheduleId, ScheduleRequest, StationPass, UtcScale};
+use orbital_planner::check_added_passes;
+use orbital_protocol::{MissionTime, NodeId};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(240);
+const HOUR_MS: u64 = 3_600_000;
+
+impl TestCluster {
+    /// Four satellites and two centers, each of which sees another satellite every 10 minutes. A sixth is booked.
+    fn start_with_planners() -> Self {
+        let cluster = Self { directory: tempfile::tempdir().unwrap() };
+        let create_pass = |slot: u16, station: u16| {
+            let start = MissionTime::from_seconds(600 * u64::from(slot));
+            let satellite = NodeId(1 + (slot + 2 * station) % 4);
+            PassBooking {
+                start,
+                end: start.add_ms(480_000),
+                satellite,
+                peer: NodeId(1001 + station),
+                bytes_per_s: 2000,
+            }
+        };
+        let offered =
+            ContactPlan::from_bookings((0..720).flat_map(|slot| [create_pass(slot, 0), create_pass(slot, 1)]));
+        let plan = ContactPlan::from_bookings((0..720).step_by(3).map(|slot| create_pass(slot, slot / 12 % 2)));
+        cluster.write_file("offered.ionrc", offered.format_ionrc());
+        cluster.write_file("plan.ionrc", plan.format_ionrc());
+        get_stdout(cluster.run_orbital(
+            "cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --opportunities offered.ionrc --speed 600",
+        ));
+        get_stdout(cluster.run_orbital("cluster up"));
+        cluster
+    }
+
+    #[track_caller]
+    fn wait_for_plan_status(&self, is_expected: impl Fn(&Value) -> bool) -> Value {
+        let mut status = Value::Null;
+        let has_status = wait_until(TIMEOUT, || {
+            std::thread::sleep(Duration::from_millis(200));
+            status = self.run_json("plan status --output current.ionrc");
+            is_expected(&status)
+        });
+        assert!(has_status, "{:#}", status["planner"]);
+        status
+    }
+
+    /// Returns the plan of the last [`Self::wait_for_plan_status`].
+    fn read_current_plan(&self) -> ContactPlan {
+        read_contact_plan(&self.directory.path().join("current.ionrc")).unwrap()
+    }
+
+    /// Waits until `is_expected` holds for the plan, and the stations hold exactly its passes.
+    #[track_caller]
+    fn wait_for_plan(&self, is_expected: impl Fn(&[PassBooking]) -> bool) {
+        self.wait_for_plan_status(|_| {
+            let plan = self.read_current_plan();
+            assert_eq!(check_added_passes(&plan, &plan), Ok(()));
+            let passes = plan.list_bookings();
+            let held = self.read_station_passes();
+            is_expected(&passes) && held.range(passes[0]..).eq(&passes)
+        });
+    }
+
+    fn read_station_passes(&self) -> BTreeSet<PassBooking> {
+        let directory = self.directory.path().join("cluster");
+        let mut held = BTreeSet::from_iter(read_contact_plan(&directory.join("plan.ionrc")).unwrap().list_bookings());
+        for update in orbital_emulator::read_schedule_updates(&directory.join("emulator/data")).unwrap() {
+            assert!(update.cancelled.iter().all(|pass| held.remove(pass)), "{update:?}");
+            assert!(update.booked.iter().all(|pass| held.insert(*pass)), "{update:?}");
+        }
+        held
+    }
+
+    fn signal_node(&self, name: &Value, signal: Signal) {
+        let status: Value = serde_json::from_slice(&self.run_orbital("cluster status --json").stdout).unwrap();
+        let node = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == *name).unwrap();
+        kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+    }
+
+    /// Gives station 1001 a schedule that has only `pass` from its start on, and returns the HTTP status and the body.
+    fn send_schedule(&self, term: &Value, pass: PassBooking, token: Option<&str>) -> (u16, String) {
+        let directory = self.directory.path().join("cluster/planner-1");
+        let config: PlannerConfig = read_toml(&directory.join("node.toml")).unwrap();
+        let endpoint = &config.endpoints[&ScheduleId::Station(NodeId(1001))];
+        let valid_token = orbital_config::read_token_file(&directory.join(&endpoint.token_file)).unwrap();
+        let utc = UtcScale::from_genesis(&read_genesis(&directory.join("../genesis.json")).unwrap());
+        let passes = vec![StationPass::from_booking(pass, utc)];
+        let body = ScheduleRequest { term: term.as_u64().unwrap(), from_utc: utc.format_time(pass.start), passes };
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let http = reqwest::Client::builder().no_proxy().build().unwrap();
+            let request = http.put(&endpoint.url).bearer_auth(token.unwrap_or(&valid_token));
+            let request = request.header("content-type", "application/json").body(serde_json::to_vec(&body).unwrap());
+            let response = request.send().await.unwrap();
+            (response.status().as_u16(), response.text().await.unwrap())
+        })
+    }
+}
+
+fn has_pass(passes: &[PassBooking], node: u16, hours: std::ops::Range<u64>) -> bool {
+    passes.iter().any(|pass| pass.get_nodes().contains(&NodeId(node)) && hours.contains(&(pass.start.0 / HOUR_MS)))
+}
+
+fn has_instances(status: &Value, count: usize) -> bool {
+    status["planner"]["state"] == "active" && status["planner"]["instances"].as_array().unwrap().len() == count
+}
+
+#[test]
+fn take_over_without_double_booking_and_fly_last_plan() {
+    let cluster = TestCluster::start_with_planners();
+    let first = cluster.wait_for_plan_status(|status| has_instances(status, 2))["planner"]["instances"][0].clone();
+    cluster.run_json("plan outage 1001 --from 288000 --duration 8h --as planner");
+    cluster.wait_for_plan(|passes| !has_pass(passes, 1001, 80..88));
+
+    // The active instance stops after a station has accepted a schedule, and before it has logged that schedule.
+    cluster.signal_node(&first["instance"], Signal::STOP);
+    let start = MissionTime(100 * HOUR_MS);
+    let pass =
+        PassBooking { start, end: start.add_ms(300_000), satellite: NodeId(1), peer: NodeId(1001), bytes_per_s: 2000 };
+    assert_eq!(cluster.send_schedule(&first["term"], pass, Some("other")).0, 401);
+    assert_eq!(cluster.send_schedule(&first["term"], PassBooking { peer: NodeId(1002), ..pass }, None).0, 400);
+    for _ in 0..2 {
+        assert_eq!(cluster.send_schedule(&first["term"], pass, None), (200, r#"{"refused":[],"retained":[]}"#.into()));
+    }
+    assert!(cluster.read_station_passes().contains(&pass));
+    cluster.run_json("plan outage 3 --from 324000 --duration 8h --as planner");
+    cluster.wait_for_plan(|passes| !has_pass(passes, 3, 90..98) && has_pass(passes, 1001, 101..120));
+    assert_eq!(cluster.send_schedule(&first["term"], pass, None).0, 409);
+
+    cluster.signal_node(&first["instance"], Signal::CONT);
+    let instances = cluster.wait_for_plan_status(|status| has_instances(status, 2))["planner"]["instances"].clone();
+    assert_eq!((&instances[1]["instance"], &instances[1]["term"]), (&first["instance"], &Value::Null));
+    cluster.signal_node(&instances[0]["instance"], Signal::KILL);
+    cluster.run_json("plan outage 1002 --from 396000 --duration 8h --as planner");
+    cluster.wait_for_plan(|passes| !has_pass(passes, 1002, 110..118));
+
+    cluster.signal_node(&first["instance"], Signal::KILL);
+    let id = cluster.approve_new_command("--satellite 2 --apid 0x100 --data 01");
+    cluster.wait_for_plan_status(|status| status["planner"]["state"] == "down");
+    cluster.wait_for_status(&id, |status| status["stage"] == "executed");
+    cluster.wait_for_plan_status(|status| status["outages"].as_array().unwrap().len() == 3);
+    assert!(!has_pass(&cluster.read_current_plan().list_bookings(), 1001, 80..88));
+}
+
+#[test]
+fn keep_operators_pass_through_outage_and_withdraw_outage() {
+    let cluster = TestCluster::start_with_planners();
+    cluster.wait_for_plan_status(|status| status["planner"]["state"] == "active");
+    cluster.write_file("added.ionrc", "a contact +288600 +289080 1001 2 2000\na contact +288600 +289080 2 1001 2000\n");
+    cluster.run_json("plan update --add added.ionrc --as planner");
+    for (arguments, expected) in [
+        ("1001 --duration 8h", "needs the role Planner"),
+        ("1003 --duration 8h --as planner", "node 1003 is not"),
+        ("1001 --from +2h --to +1h --as planner", "not after its start"),
+        ("1001 --withdraw --as planner", "no declared outage"),
+    ] {
+        let error = get_error(cluster.run_client(&format!("plan outage {arguments}")));
+        assert!(error.contains(expected), "{error}");
+    }
+    cluster.run_json("plan outage 1001 --from 288000 --duration 8h --as planner");
+    cluster.wait_for_plan(|passes| !has_pass(passes, 1001, 81..88) && has_pass(passes, 1001, 80..81));
+    cluster.run_json("plan outage 1001 --withdraw --from 302400 --as planner");
+    let outages = cluster.run_json("plan status")["outages"].take();
+    assert_eq!((outages.as_array().unwrap().len(), &outages[0]["end_ms"]), (1, &Value::from(84 * HOUR_MS)));
+}
+
+#[test]
+fn renew_plan_from_elements_after_invalid_file() {
+    let cluster = TestCluster { directory: tempfile::tempdir().unwrap() };
+    let start = jiff::Timestamp::from_second(orbital_config::get_unix_time().as_secs() as i64).unwrap();
+    let orbits = "--elements fleet.tle --stations stations.csv";
+    for arguments in [
+        &format!("plan generate --output-directory . --epoch {start} --satellites 4 --planes 2 --centers 1"),
+        &format!("plan predict {orbits} --start {start} --duration 36h --opportunities offered.csv"),
+        "plan baseline --opportunities offered.csv --output plan.csv",
+        &format!(
+            "cluster init --satellite-count 4 --center-count 1 --plan plan.csv {orbits} --planner-count 1 --speed 60 \
+             --mission-start {start}"
+        ),
+    ] {
+        get_stdout(cluster.run_orbital(arguments));
+    }
+    let elements = std::fs::read(cluster.directory.path().join("fleet.tle")).unwrap();
+    cluster.write_file("cluster/planning/elements.txt", &elements[..200]);
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway,emulator,planner"));
+    let status = cluster.wait_for_plan_status(|status| status["planner"]["instances"][0]["input_error"].is_string());
+    assert!(status["ends_at"].as_u64() <= Some(36 * HOUR_MS));
+    let text = get_stdout(cluster.run_client("plan status"));
+    assert!(text.contains("WARNING: planner-1: elements.txt: "), "{text}");
+
+    cluster.write_file("cluster/planning/elements.txt", elements);
+    cluster.wait_for_plan_status(|status| {
+        status["ends_at"].as_u64() >= Some(66 * HOUR_MS) && status["planner"]["instances"][0]["input_error"].is_null()
+    });
+    cluster.wait_for_plan(|passes| (1..=4).all(|satellite| has_pass(passes, satellite, 48..72)));
+}
