@@ -42,6 +42,7 @@ were not measured with it.
 | | [readmission](readmission.md) | Restarting a root that has lost more than a third of its disks |
 | Planning | [pass-prediction](pass-prediction.md) | Passes from orbital elements, and plans that keep their UTC times |
 | | [plan-changes](plan-changes.md) | Differences that bypass the root, and bounds on a malicious planner |
+| | [planner-service](planner-service.md) | Notices that old nodes ignore, whole schedules for stations, and a lease without a store |
 | | [pass-optimizer](pass-optimizer.md) | A cheap objective for the wait, a lower bound, and what missed passes cost |
 | | [expediting](expediting.md) | The fewest extra passes for one command, and backups against misses |
 | | [forecast](forecast.md) | Predicting the time of finality and of the uplink |
