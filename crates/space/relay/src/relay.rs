@@ -388,10 +388,9 @@ impl Protocols {
             return Some(Message::Briefing(self.courier.create_briefing(now, peer, head_position)));
         }
         traffic.renew_budget_if_due(now);
-        let remaining_bytes =
-            traffic.get_remaining_bytes(self.replica.get_final_state().registry.committee.members.len());
-        self.replica.set_budget_exhausted(peer, remaining_bytes == 0);
-        self.courier.set_pass_budget(peer, remaining_bytes);
+        let satellite_count = self.replica.get_final_state().registry.committee.members.len();
+        self.replica.set_budget_state(peer, traffic.get_budget_state(satellite_count));
+        self.courier.set_pass_budget(peer, traffic.get_remaining_bytes(satellite_count));
         let urgency = if traffic.is_courier_turn() { Urgency::Normal } else { Urgency::Immediate };
         let message = (self.courier.poll_message(now, peer, urgency).map(Message::Courier))
             .or_else(|| self.replica.poll_message(now, peer).map(Message::Root))

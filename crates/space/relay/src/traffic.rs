@@ -1,6 +1,7 @@
 //! How one session is divided between the root and the courier, and how much of a pass is left to the mission.
 
 use orbital_protocol::MissionTime;
+use orbital_root::BudgetState;
 
 /// Root traffic has a pass to itself for this many bytes, so that the gate verifies commands under the newest head.
 const ROOT_HEAD_START_BYTES: usize = 16 * 1024;
@@ -11,6 +12,9 @@ const ROOT_WEIGHT: usize = 3;
 const PASS_BUDGET_BYTES: usize = 140_000;
 /// Votes and outcomes grow with the fleet, so the budget is at least this many bytes per satellite.
 const BUDGET_BYTES_PER_SATELLITE: usize = 4_000;
+/// Blocks that the peer lacks are sent up to this percentage of the budget. With the votes and the peer's commands after
+/// them, a pass of 31 satellites stays below 200 kB.
+const BLOCK_LIMIT_PERCENT: usize = 120;
 /// A longer contact gets a new budget this often.
 const BUDGET_INTERVAL_MS: u64 = 900_000;
 
@@ -45,6 +49,18 @@ impl Traffic {
 
     /// Returns the bytes of frames that the budget still allows.
     pub fn get_remaining_bytes(&self, satellite_count: usize) -> usize {
-        PASS_BUDGET_BYTES.max(BUDGET_BYTES_PER_SATELLITE * satellite_count).saturating_sub(self.frame_bytes)
+        compute_budget_bytes(satellite_count).saturating_sub(self.frame_bytes)
     }
+
+    pub fn get_budget_state(&self, satellite_count: usize) -> BudgetState {
+        match self.frame_bytes * 100 / compute_budget_bytes(satellite_count) {
+            0..100 => BudgetState::Available,
+            100..BLOCK_LIMIT_PERCENT => BudgetState::Exhausted,
+            _ => BudgetState::AtBlockLimit,
+        }
+    }
+}
+
+fn compute_budget_bytes(satellite_count: usize) -> usize {
+    PASS_BUDGET_BYTES.max(BUDGET_BYTES_PER_SATELLITE * satellite_count)
 }

@@ -49,7 +49,7 @@ pub use message::Message;
 pub use proposer::{Authorization, Proposer, compute_sequencer_quorum, get_first_view, order_proposers};
 pub use readmission::{NoRejoinError, ReadmissionPlan, RecoveryReport, plan_readmission};
 pub use replica::{Proposal, ProposalError, Replica, Standing, Status};
-pub use session::SessionKind;
+pub use session::{BudgetState, SessionKind};
 pub use summary::Summary;
 pub use view_change::{Complaint, Complaints, Justification, Report, SignedReport, ViewCertificate};
 

@@ -25,6 +25,18 @@ pub enum SessionKind {
     Wan,
 }
 
+/// How much of its byte budget a pass has used.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum BudgetState {
+    #[default]
+    Available,
+    /// The peer gets no complaints that may lack an honest signer, only merged anchors, no block twice, and no old blocks
+    /// that it is not known to lack.
+    Exhausted,
+    /// In addition, the peer gets no blocks. It votes for those that it has, and gets the others in its next pass.
+    AtBlockLimit,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Session {
     /// Absent while the transmitter toward the peer is down. Reception needs no transmitter.
@@ -43,8 +55,7 @@ pub(crate) struct Session {
     pub has_sent_registry: bool,
     /// Whether this one-way pass sends the blocks from the oldest on, however many they are.
     pub is_sending_all_blocks: bool,
-    /// See [`crate::Replica::set_budget_exhausted`].
-    pub is_budget_exhausted: bool,
+    pub budget: BudgetState,
     /// The highest block that the peer has listed or been sent. A replayed summary does not lower it.
     pub highest_block: Position,
     /// The last block from this peer. Its branch is exempt from eviction, since a certificate may follow.

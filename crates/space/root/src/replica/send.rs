@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::{
-    Complaints, Item, Message, Position, SessionKind, Summary,
+    BudgetState, Complaints, Item, Message, Position, SessionKind, Summary,
     item::ItemKey,
     message::MAX_BATCH_SIZE,
     session::Session,
@@ -24,14 +24,22 @@ const STALL_TIMEOUT_MS: u64 = 6 * 60 * crate::MINUTE_MS;
 struct SendLimits {
     kind: SessionKind,
     block_streak: usize,
-    is_budget_exhausted: bool,
+    budget: BudgetState,
     /// The blocks up to this position are sent only within the budget. `None`: all blocks are.
     last_budgeted_block: Option<Position>,
 }
 
 impl SendLimits {
     fn allows_block(self, block: BlockId) -> bool {
-        !self.is_budget_exhausted || self.last_budgeted_block.is_some_and(|last| Position::from(block) > last)
+        match self.budget {
+            BudgetState::Available => true,
+            BudgetState::Exhausted => self.last_budgeted_block.is_some_and(|last| Position::from(block) > last),
+            BudgetState::AtBlockLimit => false,
+        }
+    }
+
+    fn is_budget_exhausted(self) -> bool {
+        self.budget != BudgetState::Available
     }
 }
 
@@ -43,13 +51,10 @@ impl Replica {
         }
     }
 
-    /// While the byte budget of its pass is exhausted, `peer` gets no complaints that may lack an honest signer,
-    /// only merged anchors, no block twice, and no old blocks that it is not known to lack.
-    pub fn set_budget_exhausted(&mut self, peer: NodeId, is_exhausted: bool) {
-        if let Some(session) =
-            self.sessions.get_mut(&peer).filter(|session| session.is_budget_exhausted != is_exhausted)
-        {
-            (session.is_budget_exhausted, session.idle_revision) = (is_exhausted, None);
+    pub fn set_budget_state(&mut self, peer: NodeId, budget: BudgetState) {
+        if let Some(session) = self.sessions.get_mut(&peer).filter(|session| session.budget != budget) {
+            session.budget = budget;
+            session.idle_revision = None;
         }
     }
 
@@ -66,10 +71,10 @@ impl Replica {
             return None;
         }
         let mut knowledge = session.knowledge.take()?;
-        let Session { block_streak, is_budget_exhausted, is_sending_all_blocks, .. } = *session;
+        let Session { block_streak, budget, is_sending_all_blocks, .. } = *session;
         let last_budgeted_block =
             (!is_sending_all_blocks || session.summary_received.is_some()).then_some(session.highest_block);
-        let limits = SendLimits { kind: session.kind?, block_streak, is_budget_exhausted, last_budgeted_block };
+        let limits = SendLimits { kind: session.kind?, block_streak, budget, last_budgeted_block };
         let message = self.select_message(&mut knowledge, limits);
         let (revision, has_new_registry) = (self.revision, self.get_final_state().registry.governance_sequence > 0);
         let session = self.sessions.get_mut(&peer)?;
@@ -223,7 +228,7 @@ impl Replica {
             .or_else(|| self.select_reports(peer))
             .or_else(|| self.select_item(peer, limits))
             .or_else(|| self.select_denial(peer))
-            .or_else(|| if limits.is_budget_exhausted { None } else { self.select_complaints(peer, 1) })
+            .or_else(|| if limits.is_budget_exhausted() { None } else { self.select_complaints(peer, 1) })
     }
 
     fn select_view_certificate(&self, peer: &Knowledge) -> Option<Message> {
@@ -359,7 +364,7 @@ impl Replica {
         let (log, path) = missing_paths.into_iter().min_by_key(|(_, path)| path.len())?;
         let anchor = match limits.kind {
             SessionKind::Pass => {
-                peer.logs.entry(log).or_default().take_pass_anchor(path, limits.is_budget_exhausted)?
+                peer.logs.entry(log).or_default().take_pass_anchor(path, limits.is_budget_exhausted())?
             }
             SessionKind::Wan => Arc::clone(&path[0].anchor),
         };

@@ -145,12 +145,15 @@ fn poll_block_heights(replica: &mut Replica, now: MissionTime, peer: NodeId) -> 
 fn exceed_pass_budget_only_for_first_copy_of_each_block() {
     let (mut replica, peer) = (start_voter_with_long_chain(), NodeId(2));
     replica.open_session(MissionTime::ZERO, peer, SessionKind::Pass);
-    for (minute, is_exhausted, expected_count) in
-        [(0, true, LONG_CHAIN_LENGTH), (1, true, 0), (2, false, LONG_CHAIN_LENGTH)]
-    {
+    for (minute, budget, expected_count) in [
+        (0, BudgetState::AtBlockLimit, 0),
+        (1, BudgetState::Exhausted, LONG_CHAIN_LENGTH),
+        (2, BudgetState::Exhausted, 0),
+        (3, BudgetState::Available, LONG_CHAIN_LENGTH),
+    ] {
         let now = MissionTime(minute * MINUTE_MS);
         replica.handle_message(now, peer, Message::Summary(Default::default()));
-        replica.set_budget_exhausted(peer, is_exhausted);
+        replica.set_budget_state(peer, budget);
         assert_eq!(poll_block_heights(&mut replica, now, peer).len() as u64, expected_count, "minute {minute}");
     }
 }
