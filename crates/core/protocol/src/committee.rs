@@ -11,53 +11,21 @@ pub struct Satellite {
     pub keys: NodeKeys,
 }
 
-/// How many fast votes finalize a block, as a function of the committee's size. `journal/fast-path.md` compares the
-/// variants, and the figures below are for 31 satellites.
+/// How many fast votes finalize a block in a committee that release 10e8ad4 has started. Stored certificates need it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum FastQuorum {
-    /// Only commit votes finalize a block. Committees of the first format have this value.
     #[default]
     Off,
-    /// 28 votes, the default of a new fleet. If all gateways equivocate, the root resumes with 27 satellites.
+    /// 28 of 31.
     High,
-    /// 26 votes. The wait is about a tenth shorter than with `High`. It is not the default, because the root needs all
-    /// 31 satellites or an emergency release to resume if all gateways equivocate. Choose it if four or five satellites
-    /// are usually unreachable.
+    /// 26 of 31.
     Medium,
-    /// 21 votes. The wait is about a third shorter than with `High`. It is not the default, because only an emergency
-    /// release resumes the root if all gateways equivocate, and that is safe only without a Byzantine satellite. Choose
-    /// it if the compromise of all gateways is ruled out.
+    /// 21 of 31.
     Low,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("fast quorum `{text}` is unknown; with {member_count} satellites, expected {expected}")]
-pub struct FastQuorumError {
-    text: String,
-    member_count: usize,
-    expected: String,
-}
-
 impl FastQuorum {
-    pub const ALL: [Self; 4] = [Self::Off, Self::High, Self::Medium, Self::Low];
-
-    /// Accepts the name of a variant, or its size in a committee of `member_count`.
-    pub fn parse_setting(text: &str, member_count: usize) -> Result<Self, FastQuorumError> {
-        let is_selected = |quorum: &Self| {
-            quorum.to_string() == text || quorum.compute_size(member_count).is_some_and(|size| text.parse() == Ok(size))
-        };
-        let describe_quorum = |quorum: Self| match quorum.compute_size(member_count) {
-            Some(size) => format!("{quorum} or {size}"),
-            None => quorum.to_string(),
-        };
-        Self::ALL.into_iter().find(is_selected).ok_or_else(|| FastQuorumError {
-            text: text.to_owned(),
-            member_count,
-            expected: Self::ALL.map(describe_quorum).join(", "),
-        })
-    }
-
     /// Returns `None` for [`Self::Off`]. The size is at least that of the two-phase quorum, and at most `member_count`.
     pub fn compute_size(self, member_count: usize) -> Option<usize> {
         let quorum_size = compute_quorum_size(member_count);
@@ -85,7 +53,7 @@ pub enum FinalityMode {
     /// the root rules on every fork at its closing.
     #[default]
     TwoPhase,
-    /// A fast certificate. The quorum is not [`FastQuorum::Off`].
+    /// A fast certificate from release 10e8ad4; otherwise it acts as `TwoPhase`. The quorum is not [`FastQuorum::Off`].
     Fast(FastQuorum),
     /// A witness certificate.
     Witness,

@@ -65,7 +65,7 @@ impl FleetSpec {
             contact_plan: BlobId { digest: Hash::compute(&[]), size: 0 },
             proposers: (1..=satellite_count).map(NodeId).collect(),
             parameters: Parameters::default(),
-            finality: FinalityMode::TwoPhase,
+            finality: FinalityMode::Witness,
             mission_start_unix_ms: 0,
         }
     }

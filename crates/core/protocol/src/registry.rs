@@ -116,11 +116,6 @@ pub enum RegistryError {
 }
 
 impl Registry {
-    /// Returns how many fast votes finalize a block of the sequencer, or `None` if the fleet has no fast path.
-    pub fn get_fast_quorum_size(&self) -> Option<usize> {
-        self.committee.get_certificate_size(Phase::Fast).filter(|_| self.parameters.supports_fast_path())
-    }
-
     pub fn get_validators(&self, log: LogId) -> Option<&Hashed<ValidatorSet>> {
         self.centers.get(&log.center)?.epochs.get(usize::try_from(log.epoch).ok()?)
     }

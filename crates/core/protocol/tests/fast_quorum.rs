@@ -1,7 +1,9 @@
-//! Fast quorums: their sizes, their encoding, their certificates and the governance of them.
+//! The fast quorums in stored data of release 10e8ad4: their sizes, their encoding, their certificates and the governance of them.
 
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
+
+const FAST_QUORUMS: [FastQuorum; 4] = [FastQuorum::Off, FastQuorum::High, FastQuorum::Medium, FastQuorum::Low];
 
 fn create_fleet(fast_quorum: FastQuorum) -> TestFleet {
     TestFleet::create_stand_in(&FleetSpec { finality: fast_quorum.into(), ..FleetSpec::new(31, 1) })
@@ -9,7 +11,7 @@ fn create_fleet(fast_quorum: FastQuorum) -> TestFleet {
 
 #[test]
 fn compute_sizes_that_keep_fast_locks_safe() {
-    assert_eq!(FastQuorum::ALL.map(|quorum| quorum.compute_size(31)), [None, Some(28), Some(26), Some(21)]);
+    assert_eq!(FAST_QUORUMS.map(|quorum| quorum.compute_size(31)), [None, Some(28), Some(26), Some(21)]);
     assert_eq!(FastQuorum::High.compute_size(301), Some(268));
     for member_count in 1..=1000 {
         let [high, medium, low] = [FastQuorum::High, FastQuorum::Medium, FastQuorum::Low]
@@ -23,7 +25,7 @@ fn compute_sizes_that_keep_fast_locks_safe() {
 
 #[test]
 fn encode_committee_canonically() {
-    for fast_quorum in FastQuorum::ALL {
+    for fast_quorum in FAST_QUORUMS {
         let committee = Committee::clone(&create_fleet(fast_quorum).genesis.registry.committee);
         assert_eq!(codec::decode(&codec::encode(&committee)), Ok(committee.clone()));
         let is_first_format = codec::encode(&committee) == codec::encode(&(committee.epoch, &committee.members));
@@ -58,12 +60,12 @@ fn enable_fast_path_once() {
     let apply_action = |fleet: &TestFleet, action| {
         let operation = GovernanceOperation { sequence: 0, actions: vec![action] };
         let state = operation.compute_next_state(&*fleet.context.scheme, &fleet.genesis.create_snapshot().state);
-        state.map(|state| (state.registry.committee.epoch, state.registry.get_fast_quorum_size()))
+        state.map(|state| (state.registry.committee.epoch, state.registry.committee.get_certificate_size(Phase::Fast)))
     };
     let enable_path = |fleet: &TestFleet, quorum| apply_action(fleet, GovernanceAction::EnableFastPath { quorum });
     assert_eq!(enable_path(&create_fleet(FastQuorum::Off), FastQuorum::High), Ok((1, Some(28))));
     let fleet = create_fleet(FastQuorum::High);
-    for quorum in FastQuorum::ALL {
+    for quorum in FAST_QUORUMS {
         assert_eq!(enable_path(&fleet, quorum), Err(GovernanceError::FastQuorumFixed(FastQuorum::High)));
     }
     let block = fleet.genesis.create_snapshot().head.header.compute_id();
@@ -72,4 +74,21 @@ fn enable_fast_path_once() {
     let parameters = Parameters { has_wan: false, ..Parameters::default() };
     let fleet = TestFleet::create_stand_in(&FleetSpec { parameters, ..FleetSpec::new(4, 1) });
     assert_eq!(enable_path(&fleet, FastQuorum::High), Err(GovernanceError::FastPathUnsupported));
+}
+
+#[test]
+fn replace_fast_quorum_with_witness_votes_for_good() {
+    let fleet = create_fleet(FastQuorum::High);
+    let apply_action = |state: &RootState, action| {
+        let operation = GovernanceOperation { sequence: state.registry.governance_sequence, actions: vec![action] };
+        operation.compute_next_state(&*fleet.context.scheme, state)
+    };
+    let state = apply_action(&fleet.genesis.create_snapshot().state, GovernanceAction::EnableWitnessVotes {}).unwrap();
+    let committee = &state.registry.committee;
+    assert_eq!(committee.epoch, 1);
+    assert_eq!([Phase::Fast, Phase::Witness].map(|phase| committee.get_certificate_size(phase)), [None, Some(21)]);
+    assert_eq!(codec::decode(&codec::encode(committee)).as_ref(), Ok(committee));
+    assert_eq!(serde_json::from_str(&codec::format_json(committee)).ok().as_ref(), Some(committee));
+    let action = GovernanceAction::EnableFastPath { quorum: FastQuorum::High };
+    assert_eq!(apply_action(&state, action), Err(GovernanceError::WitnessVotesEnabled));
 }

@@ -1,20 +1,17 @@
 //! Draws the finality mode of a random run, and equivocations of its sequencer.
 
+use super::RandomRun;
 use super::disruption::{Disruption, Operation};
-use super::{RandomRun, choose};
 use orbital_protocol::*;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 impl RandomRun {
     pub(super) fn add_finality_faults(&mut self, random: &mut ChaCha8Rng, has_defaults: bool) {
-        let finality = match has_defaults {
-            true => self.scenario.create_fleet_spec().finality,
-            false => choose(random, &[FinalityMode::TwoPhase, FinalityMode::TwoPhase]),
-        };
+        let finality = if has_defaults { FinalityMode::Witness } else { FinalityMode::TwoPhase };
         self.finality = finality;
         self.options.add_fleet_change(move |spec| spec.finality = finality);
-        if finality != self.scenario.create_fleet_spec().finality && random.random() {
+        if finality == FinalityMode::TwoPhase && random.random() {
             self.add_disruption(random, Disruption::Governance(NodeId::FIRST_CENTER, Operation::EnableWitnessVotes));
         }
         if self.parameters.has_wan && self.parameters.has_sequencer {
