@@ -55,8 +55,17 @@ fn has_released_fields(actual: &Value, released: &Value) -> bool {
 }
 
 #[test]
-fn continue_released_cluster_without_loss_or_repeat() {
-    let data = ReleasedData::unpack_archive();
+fn continue_cluster_of_version_1_without_loss_or_repeat() {
+    continue_cluster(1);
+}
+
+#[test]
+fn continue_cluster_of_version_2_without_loss_or_repeat() {
+    continue_cluster(2);
+}
+
+fn continue_cluster(version: u8) {
+    let data = ReleasedData::unpack_archive(version);
     assign_free_ports(&data);
     ClockConfig::update_file(&data.get_path("cluster/clock.toml"), |clock| {
         clock.speed = SPEED as f64;

@@ -5,12 +5,20 @@ use std::path::PathBuf;
 use std::process::Command;
 use tempfile::TempDir;
 
+pub const CURRENT_BINARY: &str = env!("CARGO_BIN_EXE_orbital");
+pub const FORMAT_VERSIONS: [u8; 2] = [1, 2];
+
+pub fn get_released_binary() -> String {
+    let path = std::env::var("ORBITAL_RELEASED_BINARY").expect("ORBITAL_RELEASED_BINARY names the binary of 10e8ad4");
+    std::path::absolute(path).unwrap().to_str().unwrap().to_owned()
+}
+
 pub struct ReleasedData(TempDir);
 
 impl ReleasedData {
-    pub fn unpack_archive() -> Self {
+    pub fn unpack_archive(version: u8) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/version-1.tar.gz");
+        let archive = &format!("{}/tests/released/version-{version}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&directory).status().unwrap().success());
         Self(directory)
     }
@@ -28,7 +36,11 @@ impl ReleasedData {
     }
 
     pub fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_orbital"));
+        self.create_binary_command(CURRENT_BINARY, arguments)
+    }
+
+    pub fn create_binary_command(&self, binary: &str, arguments: &str) -> Command {
+        let mut command = Command::new(binary);
         command.current_dir(&self.0).env_remove("ORBITAL_PROFILE").env_remove("ORBITAL_CLUSTER");
         command.args(arguments.split(' '));
         command
@@ -36,7 +48,11 @@ impl ReleasedData {
 
     /// Returns the standard output, or after a failure the standard error.
     pub fn try_orbital(&self, arguments: &str) -> Result<String, String> {
-        let output = self.create_command(arguments).output().unwrap();
+        self.try_binary(CURRENT_BINARY, arguments)
+    }
+
+    pub fn try_binary(&self, binary: &str, arguments: &str) -> Result<String, String> {
+        let output = self.create_binary_command(binary, arguments).output().unwrap();
         let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
         if output.status.success() { Ok(stdout) } else { Err(format!("orbital {arguments}: {stdout}{stderr}")) }
     }

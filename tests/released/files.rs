@@ -1,12 +1,16 @@
 //! Released proofs, stores and backups, without a running node.
 
-use super::data::ReleasedData;
+use super::data::{FORMAT_VERSIONS, ReleasedData};
 
 const GENESIS: &str = "--genesis cluster/genesis.json";
 
 #[test]
 fn verify_released_proof_files() {
-    let data = ReleasedData::unpack_archive();
+    FORMAT_VERSIONS.into_iter().for_each(verify_proof_files);
+}
+
+fn verify_proof_files(version: u8) {
+    let data = ReleasedData::unpack_archive(version);
     for (name, status) in
         [("ground-final", "ground-final"), ("root-final", "root-final"), ("root-final-after-handover", "root-final")]
     {
@@ -17,7 +21,11 @@ fn verify_released_proof_files() {
 
 #[test]
 fn audit_restore_and_extend_released_backup() {
-    let data = ReleasedData::unpack_archive();
+    FORMAT_VERSIONS.into_iter().for_each(audit_restore_and_extend_backup);
+}
+
+fn audit_restore_and_extend_backup(version: u8) {
+    let data = ReleasedData::unpack_archive(version);
     let audit_source = |source: &str| data.run_json(&format!("audit {source} {GENESIS}"))["logs"].clone();
     let (store, backup) = (audit_source("cluster/validator-1001-1/data"), audit_source("backup"));
     assert_eq!(backup[0]["root_final_count"], data.read_text("expected/log-1001-0.jsonl").lines().count());

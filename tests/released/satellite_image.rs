@@ -1,11 +1,10 @@
 //! One satellite alternates between the image of release 10e8ad4 and the current one. All other nodes are current.
 
-use super::data::ReleasedData;
+use super::data::{CURRENT_BINARY, ReleasedData, get_released_binary};
 use orbital_cluster::{ChildProcess, wait_until};
 use std::process::Command;
 use std::time::Duration;
 
-const CURRENT_BINARY: &str = env!("CARGO_BIN_EXE_orbital");
 const START_ARGUMENTS: &str = "satellite --config cluster/satellite-4/node.toml";
 const SPEED: u64 = 600;
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -15,11 +14,6 @@ struct MixedFleet {
     data: ReleasedData,
     /// The execution logs of the target's earlier processes. Its flight software does not remember them.
     executions: String,
-}
-
-fn get_released_binary() -> String {
-    let path = std::env::var("ORBITAL_RELEASED_BINARY").expect("ORBITAL_RELEASED_BINARY names the binary of 10e8ad4");
-    std::path::absolute(path).unwrap().to_str().unwrap().to_owned()
 }
 
 impl MixedFleet {
@@ -41,8 +35,7 @@ impl MixedFleet {
 
     fn start_target(&mut self, binary: &str) {
         self.stop_target();
-        let mut command = Command::new(binary);
-        command.args(START_ARGUMENTS.split(' ')).current_dir(self.data.get_path(""));
+        let mut command = self.data.create_binary_command(binary, START_ARGUMENTS);
         command.stderr(std::fs::File::create(self.data.get_path("target.log")).unwrap());
         self.target = Some(ChildProcess::spawn_command(command).unwrap());
         let read_log = || self.data.read_text("target.log");

@@ -135,6 +135,7 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
 }
 
 pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::Result<()> {
+    session.require_role(Role::Approver)?;
     let report = session.client.get_command_report(session.center, id).await?;
     let submitter = session.client.open_submitter(session.center);
     let approval = async {

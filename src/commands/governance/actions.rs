@@ -78,6 +78,8 @@ pub enum ActionArguments {
         #[arg(long)]
         discard_uncertified: bool,
     },
+    /// Make entries root-final in one sweep. Every satellite must have reported a version that supports it.
+    EnableWitnessVotes,
 }
 
 impl ActionArguments {
@@ -137,6 +139,7 @@ impl ActionArguments {
             Self::ReadmitSatellites { ref skipped_centers, discard_uncertified } => {
                 return super::readmission::draft_readmission(session, skipped_centers, discard_uncertified).await;
             }
+            Self::EnableWitnessVotes => GovernanceAction::EnableWitnessVotes {},
         }])
     }
 }

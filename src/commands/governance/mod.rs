@@ -5,6 +5,7 @@ mod hazard_file;
 mod open_commands;
 mod readmission;
 mod submit;
+mod versions;
 
 use super::client_session::{ClientArguments, ClientSession};
 use anyhow::{Context, ensure};
@@ -30,6 +31,11 @@ pub struct Arguments {
 enum Step {
     /// Print the registry of the newest root head as JSON.
     Registry {
+        #[command(flatten)]
+        client: ClientArguments,
+    },
+    /// List the software version that each satellite has last reported.
+    Versions {
         #[command(flatten)]
         client: ClientArguments,
     },
@@ -86,6 +92,7 @@ pub fn run_command(Arguments { step }: Arguments) -> anyhow::Result<()> {
             let registry = &session.client.get_session().get_head().state.registry;
             session.print_result(registry, serde_json::to_string_pretty(registry)?)
         }),
+        Step::Versions { client } => client.run_session(versions::print_versions),
         Step::Draft { file, action, consent, client } => {
             client.run_session(async |session| draft_action(session, &file, &action, consent).await)
         }
@@ -132,6 +139,7 @@ async fn draft_action(
         Ok(after) => (&pending_state, after),
         Err(_) => (&head.state, operation.compute_next_state(&*context.scheme, &head.state)?),
     };
+    versions::check_versions(session, before, &after).await?;
     let open_commands = CommandScanner::new(session, before, &after).list_open_commands(keeps_commands).await?;
     open_commands.require_consent(consent.void_commands)?;
     let file = OperationFile {

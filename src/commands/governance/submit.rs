@@ -34,6 +34,7 @@ pub async fn submit_operation(
         !should_wait || expected_state.registry.get_client(client.get_principal()?).is_some(),
         "this operation revokes the profile's own key, so it cannot wait; omit --wait, or use --as or --profile"
     );
+    super::versions::check_versions(session, &head.state, &expected_state).await?;
     let mut next_state = pending_state.clone();
     let scanner = match next_state.apply_governance(context, &governance) {
         Ok(_) => CommandScanner::new(session, &pending_state, &next_state),

@@ -1,6 +1,6 @@
 //! Groups the entries of all centers by command, and keeps each command's report until its inputs change.
 
-use crate::{CommandReport, FleetKeys, LoggedEntry, shares::PrincipalShares};
+use crate::{CommandReport, FleetKeys, LoggedEntry, SatelliteVersions, shares::PrincipalShares};
 use orbital_protocol::*;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -21,6 +21,7 @@ pub struct CommandCatalog {
     /// The time and the principal of each command's earliest order.
     authors: HashMap<CommandId, (MissionTime, PrincipalId)>,
     evicted_principals: BTreeMap<LogId, BTreeSet<PrincipalId>>,
+    versions: SatelliteVersions,
 }
 
 impl CommandCatalog {
@@ -36,9 +37,14 @@ impl CommandCatalog {
         &self.evicted_principals
     }
 
+    pub fn get_versions(&self) -> &SatelliteVersions {
+        &self.versions
+    }
+
     /// Adds an entry, or replaces the one at its location. Entries about neither a command nor governance are ignored.
     pub fn add_entry(&mut self, entry: LoggedEntry) {
         self.remove_entry(entry.location);
+        self.versions.add_leaf(&entry.leaf);
         self.operations.extend(LoggedOperation::from_leaf(&entry.leaf).map(|operation| (entry.location, operation)));
         let id = Self::get_command_id(&entry.leaf.entry);
         if id.is_none() && !matches!(entry.leaf.entry, Entry::Governance(_)) {

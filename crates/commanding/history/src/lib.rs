@@ -13,6 +13,7 @@ mod rules;
 mod shares;
 mod stage;
 mod statement;
+mod versions;
 mod voiding;
 
 pub use authorization::CommandSigner;
@@ -22,6 +23,7 @@ pub use proof::*;
 pub use report::{CommandReport, CommandRequest};
 pub use rules::{CommandRefusal, Permission, SignatureEffect, SignerContext};
 pub use stage::CommandStage;
+pub use versions::{SatelliteVersion, SatelliteVersions};
 pub use voiding::{StateChange, VoidingCause};
 
 use orbital_protocol::{EntryLocation, EntryStatus, Leaf, RegistryHistory, RootVerifier, VerifiedEntry};

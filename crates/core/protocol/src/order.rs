@@ -15,7 +15,16 @@ pub const MAX_REASON_BYTES: usize = 256;
 /// Identifies a [`CommandOrder`]; see [`CommandOrder::compute_id`].
 pub type CommandId = Hash;
 
-/// Identifies one start of a satellite. It is random, so no restored disk or clock can repeat it.
+/// The version of this satellite software.
+pub const SOFTWARE_VERSION: u8 = 3;
+/// The first [`SOFTWARE_VERSION`] that knows witness votes.
+pub const WITNESS_SOFTWARE_VERSION: u8 = 3;
+/// The version of a satellite whose [`BootId`] is wholly random.
+const UNMARKED_SOFTWARE_VERSION: u8 = 2;
+const VERSION_MARKER: &[u8] = b"orbit";
+
+/// Identifies one start of a satellite. Its first 10 bytes are random, so no restored disk or clock can repeat it. The rest
+/// names the software version, which thereby is in every signed link and head, in a form that version 2 relays.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -26,7 +35,13 @@ impl BootId {
     /// `entropy` must be new at every start.
     pub fn derive(entropy: &[u8; 32]) -> Self {
         let hash = codec::hash_value("orbital/1/boot-id", entropy);
-        Self(std::array::from_fn(|index| hash.0[index]))
+        let bytes = [&hash.0[..10], VERSION_MARKER, &[SOFTWARE_VERSION]].concat();
+        Self(bytes.try_into().expect("the parts have 16 bytes"))
+    }
+
+    pub fn get_software_version(self) -> u8 {
+        let [prefix @ .., version] = self.0;
+        if prefix.ends_with(VERSION_MARKER) { version } else { UNMARKED_SOFTWARE_VERSION }
     }
 }
 

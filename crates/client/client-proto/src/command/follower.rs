@@ -3,7 +3,7 @@
 use crate::{Client, ClientError, CommandReport, Job};
 use futures::channel::oneshot;
 use futures::future::join_all;
-use orbital_history::{CommandCatalog, FleetKeys};
+use orbital_history::{CommandCatalog, FleetKeys, SatelliteVersion};
 use orbital_protocol::*;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -121,6 +121,11 @@ impl CommandFollower {
             catalog
         };
         self.client.run_computation(update_reports).await
+    }
+
+    /// Returns the software version in the newest statement of `satellite` that has been read.
+    pub async fn find_version(&self, satellite: NodeId) -> Option<SatelliteVersion> {
+        self.catalog.lock().await.get_versions().find_version(&self.client.get_trust().verifier, satellite)
     }
 
     /// Lists the commands of `center`, or of all centers, oldest first. `unread_logs` is the result of [`Self::read_logs`].

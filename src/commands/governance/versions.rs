@@ -1,0 +1,54 @@
+//! `orbital governance versions`, and the check that every satellite can follow an operation.
+
+use crate::commands::client_session::ClientSession;
+use anyhow::ensure;
+use orbital_client::UnreadLog;
+use orbital_history::SatelliteVersion;
+use orbital_protocol::{NodeId, RootState, WITNESS_SOFTWARE_VERSION};
+use serde_json::json;
+
+/// Also warns of each log that could not be read.
+async fn read_versions(session: &ClientSession, state: &RootState) -> Vec<(NodeId, Option<SatelliteVersion>)> {
+    let follower = session.client.follow_commands();
+    for UnreadLog { log, reason, .. } in follower.read_logs(session.get_timeout()).await {
+        eprintln!("warning: {log} was not read, and may hold newer statements of satellites: {reason}");
+    }
+    let mut versions = Vec::new();
+    for member in &state.registry.committee.members {
+        versions.push((member.id, follower.find_version(member.id).await));
+    }
+    versions
+}
+
+fn format_version(version: Option<SatelliteVersion>) -> String {
+    version.map_or("unknown".to_owned(), |known| known.version.to_string())
+}
+
+pub async fn print_versions(session: &ClientSession) -> anyhow::Result<()> {
+    let mut rows = Vec::new();
+    let mut lines = vec!["satellite  version  as of".to_owned()];
+    for (satellite, version) in read_versions(session, &session.client.get_session().get_head().state).await {
+        let time = version.map(|known| known.time);
+        rows.push(json!({"satellite": satellite, "version": version.map(|known| known.version), "time_ms": time}));
+        let time_text = time.map(|time| session.utc.format_time(time)).unwrap_or_default();
+        lines.push(format!("{:>9}  {:>7}  {time_text}", satellite.0, format_version(version)));
+    }
+    session.print_result(&rows, lines.join("\n"))
+}
+
+/// Fails if the change from `before` to `after` enables witness votes, and a satellite has not shown that it knows them.
+pub async fn check_versions(session: &ClientSession, before: &RootState, after: &RootState) -> anyhow::Result<()> {
+    if before.registry.committee.has_witness_votes() || !after.registry.committee.has_witness_votes() {
+        return Ok(());
+    }
+    let mut versions = read_versions(session, after).await;
+    versions.retain(|(_, version)| version.is_none_or(|known| known.version < WITNESS_SOFTWARE_VERSION));
+    let names =
+        versions.iter().map(|(satellite, version)| format!("satellite {satellite}: {}", format_version(*version)));
+    ensure!(
+        versions.is_empty(),
+        "witness votes need software version {WITNESS_SOFTWARE_VERSION} on every satellite ({}); upgrade or retire each, and wait for its next ground pass",
+        Vec::from_iter(names).join(", ")
+    );
+    Ok(())
+}
