@@ -59,6 +59,7 @@ were not measured with it.
 | | [gate-counter](gate-counter.md) | A monotonic counter in place of the gate's guesses; copies of a cancellation; the model check |
 | | [courier-fairness](courier-fairness.md) | Fair order in the courier's and the gateway's bounded lists |
 | | [flight-integration](flight-integration.md) | An outcome for a command handler that never answers, and a run against cFS |
+| | [flight-upgrade](flight-upgrade.md) | Satellites' versions in the boot identifier, and a loss that pinning the release revealed |
 | Clients | [shared-keys](shared-keys.md) | Streams, which keep the order of processes that share a key |
 | | [client-trust](client-trust.md) | What a client verifies, and how many unproven answers it needs |
 | | [client-machine](client-machine.md) | One client for processes and for the simulator |

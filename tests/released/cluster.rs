@@ -100,9 +100,13 @@ fn continue_cluster(version: u8) {
     std::fs::write(data.get_path("commands/new"), issued["id"].as_str().unwrap()).unwrap();
 
     // No counter proves these disks current.
-    wait_for_stage("timed-load", "held");
-    for operator in ["operator-1", "operator-2"] {
-        run_client(&format!("command confirm {} --as {operator}", get_id("timed-load")));
+    // An order of version 1 has no time of issue, and counts from its approval.
+    let held_names: &[&str] = if version == 1 { &["timed-load"] } else { &["timed-load", "unapproved"] };
+    for name in held_names {
+        wait_for_stage(name, "held");
+        for operator in ["operator-1", "operator-2"] {
+            run_client(&format!("command confirm {} --as {operator}", get_id(name)));
+        }
     }
     let executed = ["routine", "burn", "second-burn", "unlogged-outcome", "unapproved", "timed-load", "new"];
     executed.iter().for_each(|name| wait_for_stage(name, "executed"));

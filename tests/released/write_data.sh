@@ -69,6 +69,8 @@ orbital governance submit operation.json --wait
 
 # Epoch 1, with satellite 4 in its second incarnation.
 orbital submit action "first entry of epoch 1"
+# 10e8ad4 loses the end of a closed epoch if all validators stop before their next sync.
+sleep 5
 orbital cluster down
 rm -r cluster/satellite-4/data/*
 orbital cluster up

@@ -121,8 +121,8 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     }
 
     pub fn handle_log_synced(&mut self, log: LogId, size: u64) {
-        if let Some(Ok(consensus)) = self.epochs.get_mut(&log).map(Epoch::get_consensus) {
-            consensus.ledger.handle_log_synced(size);
+        if let Some(epoch) = self.epochs.get_mut(&log) {
+            epoch.handle_log_synced(size);
         }
     }
 

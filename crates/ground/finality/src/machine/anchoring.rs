@@ -41,13 +41,15 @@ pub(super) struct Round {
     retry_time: Option<MissionTime>,
     retry_delay_ms: u64,
     mirror_wait: Option<MirrorWait>,
+    /// The size of a share that waits only for a sync of the entry log.
+    unsynced_size: Option<u64>,
 }
 
 impl Finality {
     /// Returns when to call [`Self::handle_timeout`]. An idle, fully anchored log has no deadline.
     pub fn get_deadline(&self) -> Option<MissionTime> {
         let round = self.round.as_ref()?;
-        if self.anchor_limit == AnchorLimit::Suspended {
+        if self.anchor_limit == AnchorLimit::Suspended || round.unsynced_size.is_some() {
             return None;
         }
         if let Some((_, end_time)) = round.mirror_wait.and_then(|wait| self.get_size_limit(wait.start_time)) {
@@ -59,6 +61,12 @@ impl Finality {
     /// It takes effect with the next call of [`Self::handle_timeout`].
     pub fn set_anchor_limit(&mut self, limit: AnchorLimit) {
         self.anchor_limit = limit;
+    }
+
+    /// Signs no anchor beyond the first `size` entries, which are in the synced entry log. The write-ahead log does not
+    /// suffice, because it is not replayed once the root has closed the epoch.
+    pub fn set_durable_size(&mut self, size: u64) {
+        self.durable_size = size;
     }
 
     /// Returns the size of the largest anchor that has been due, whether or not the limit allowed it.
@@ -75,12 +83,15 @@ impl Finality {
         if self.anchor_limit == AnchorLimit::Suspended {
             return Ok(());
         }
+        if self.round.as_ref().is_some_and(|round| round.unsynced_size.is_some()) {
+            return self.sign_synced_anchor(view, now);
+        }
         // A busy log is complete up to its last entry's time. An idle one is taken to be complete up to now.
         let is_idle = now >= self.get_idle_time();
         let horizon = if is_idle { now.max(self.last_entry_time) } else { self.last_entry_time };
         let prover = Arc::clone(&self.prover);
         let parameters = &prover.knowledge.snapshot.state.registry.parameters;
-        let (Some(round), Some(validator)) = (&mut self.round, self.validator) else { return Ok(()) };
+        let (Some(round), Some(_)) = (&mut self.round, self.validator) else { return Ok(()) };
         let has_reached_cut = horizon >= round.cut;
         if has_reached_cut && round.local_size.is_some() {
             // Only this validator's clock was behind, and the others sign now.
@@ -118,14 +129,18 @@ impl Finality {
         if round.mirror_wait.is_some() {
             return Ok(());
         }
-        round.retry_time = Some(now.add_ms(round.retry_delay_ms));
-        round.retry_delay_ms = round.retry_delay_ms.saturating_mul(2).min(parameters.anchor_interval_ms);
-        self.sign_anchor(view, validator, size)
+        round.unsynced_size = Some(size);
+        self.sign_synced_anchor(view, now)
     }
 
-    fn sign_anchor(&mut self, view: &dyn LogView, validator: ValidatorId, size: u64) -> Result<(), FinalityError> {
+    fn sign_synced_anchor(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
+        let anchor_interval_ms = self.get_parameters().anchor_interval_ms;
+        let (Some(round), Some(validator)) = (&mut self.round, self.validator) else { return Ok(()) };
+        let Some(size) = round.unsynced_size.take_if(|size| *size <= self.durable_size) else { return Ok(()) };
+        round.retry_time = Some(now.add_ms(round.retry_delay_ms));
+        round.retry_delay_ms = round.retry_delay_ms.saturating_mul(2).min(anchor_interval_ms);
         let checkpoint = Checkpoint::read(view, self.log, size)?;
-        let statement = AnchorStatement { checkpoint, is_closing: self.closing_size.is_some() };
+        let statement = AnchorStatement { checkpoint, is_closing: self.closing_size == Some(size) };
         let signature = self.verifier.get_context().sign_bls(&*self.signer, &statement);
         self.effects.peer_messages.push((None, PeerMessage::Share { statement, signature }));
         self.add_share(view, validator, statement, signature)
@@ -194,8 +209,15 @@ impl Finality {
             (cut, local_cut) = (cut.min(round.cut), local_cut.min(round.local_cut));
         }
         let retry_delay_ms = parameters.anchor_delay_ms;
-        self.round =
-            Some(Round { cut, local_cut, local_size: None, retry_time: None, retry_delay_ms, mirror_wait: None });
+        self.round = Some(Round {
+            cut,
+            local_cut,
+            local_size: None,
+            retry_time: None,
+            retry_delay_ms,
+            mirror_wait: None,
+            unsynced_size: None,
+        });
         Ok(())
     }
 

@@ -85,6 +85,7 @@ pub struct Finality {
     anchors: AnchorPool,
     round: Option<Round>,
     anchor_limit: AnchorLimit,
+    durable_size: u64,
     due_size: u64,
     /// The index of the first hazardous command that had no anchor, and when its anchor became due.
     command_cut: Option<(u64, MissionTime)>,
@@ -128,6 +129,7 @@ impl Finality {
             anchors,
             round: None,
             anchor_limit: AnchorLimit::Unlimited,
+            durable_size: u64::MAX,
             due_size: 0,
             command_cut: None,
             detector: ForkDetector::default(),

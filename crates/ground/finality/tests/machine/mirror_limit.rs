@@ -94,3 +94,22 @@ fn sign_nothing_while_suspended_and_pass_on_a_larger_certificate() {
     }
     assert_eq!((get_largest_share_size(&branch), branch.nodes[0].machine.get_deadline()), (0, None));
 }
+
+#[test]
+fn sign_no_anchor_beyond_the_synced_entry_log() {
+    let mut branch = Branch::new(&create_fleet(), &ALL);
+    let set_durable_size = |branch: &mut Branch, size| {
+        branch.apply_input(|machine, log, now| {
+            machine.set_durable_size(size);
+            machine.handle_timeout(log, now)
+        });
+    };
+    set_durable_size(&mut branch, 0);
+    branch.commit_action(10, "load");
+    branch.commit_action(700, "load");
+    let due_size = branch.nodes[0].machine.get_due_size();
+    set_durable_size(&mut branch, due_size - 1);
+    assert_eq!((get_largest_share_size(&branch), branch.nodes[0].machine.get_deadline()), (0, None));
+    set_durable_size(&mut branch, due_size);
+    assert_eq!(branch.nodes[0].machine.get_anchored_size(), due_size);
+}

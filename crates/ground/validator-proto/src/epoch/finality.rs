@@ -35,6 +35,7 @@ pub(crate) struct FinalityContext<Reader> {
     pub witnessed_anchors: Arc<WitnessedAnchors>,
     pub progress: Progress<Reader>,
     pub anchor_limit: AnchorLimit,
+    pub durable_size: u64,
 }
 
 /// The changes to the log that the stage has not seen yet. Its size is bounded.
@@ -238,12 +239,13 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
     fn process_inputs(
         &mut self,
         clocks: Clocks,
-        FinalityContext { head, witnessed_anchors, progress, anchor_limit }: Self::Context,
+        FinalityContext { head, witnessed_anchors, progress, anchor_limit, durable_size }: Self::Context,
         inputs: Vec<FinalityInput>,
     ) -> FinalityOutput {
         let now = clocks.mission_time;
         self.add_progress(progress);
         self.machine.set_anchor_limit(anchor_limit);
+        self.machine.set_durable_size(durable_size);
         let mut results = vec![
             self.machine.handle_snapshot(&self.reader, now, head),
             self.report_progress(now),

@@ -53,6 +53,8 @@ pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
     /// The last one that the finality stage was given.
     anchor_limit: AnchorLimit,
     due_anchor_size: u64,
+    /// The size of the synced entry log.
+    durable_size: u64,
     /// The last one that the transfer stage was given.
     catch_up_target: Option<Checkpoint>,
     /// The ledger has refused records since the last transfer job started.
@@ -103,6 +105,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             survey_result: SurveyResult::default(),
             anchor_limit: AnchorLimit::Suspended,
             due_anchor_size: 0,
+            durable_size: size,
             catch_up_target: None,
             has_refused_records: false,
             fetched_records: None,
@@ -210,6 +213,16 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         effects.replies.push((reply_address, reply));
     }
 
+    pub fn handle_log_synced(&mut self, size: u64) {
+        if self.due_anchor_size > self.durable_size {
+            self.finality.request_job();
+        }
+        self.durable_size = size;
+        if let Ok(consensus) = self.get_consensus() {
+            consensus.ledger.handle_log_synced(size);
+        }
+    }
+
     /// Queues an input that its sender repeats if it is lost.
     pub fn queue_finality_input(&mut self, origin: Origin, input: FinalityInput) -> Result<(), InputRejection> {
         if self.finality.count_inputs(origin) >= MAX_QUEUED_INPUT_COUNT {
@@ -245,6 +258,9 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         self.survey_result.certified_size = output.certified_size;
         if output.due_anchor_size > self.due_anchor_size && self.view.mirror_progress.is_some() {
             self.transfer.request_job();
+        }
+        if output.due_anchor_size > self.due_anchor_size.max(self.durable_size) {
+            effects.log_effects.push((log, LogEffect::SyncLog));
         }
         self.due_anchor_size = output.due_anchor_size;
         if self.view.anchored_size != output.anchored_size {
@@ -344,6 +360,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
                 witnessed_anchors: root.witnessed_anchors.clone(),
                 progress: std::mem::take(&mut self.progress),
                 anchor_limit: self.anchor_limit,
+                durable_size: self.durable_size,
             };
             let job = self.finality.start_job(clocks, context);
             effects.jobs.push(Job(Work::Finality(log, job)));
