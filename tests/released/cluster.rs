@@ -73,6 +73,10 @@ fn continue_cluster(version: u8) {
     })
     .unwrap();
     data.run_orbital("cluster up");
+    // A satellite without a counter holds every command that was issued before its start.
+    let has_started =
+        |satellite| data.read_text(&format!("cluster/satellite-{satellite}/output.log")).contains("started");
+    assert!(wait_until(TIMEOUT, || (1..=4).all(has_started)));
     let run_client = |arguments: &str| data.run_orbital(&format!("{arguments} --timeout 120s"));
     let read_log = |center, epoch| run_client(&format!("log --center {center} --epoch {epoch} --json"));
     for (center, epoch) in [(1001, 0), (1001, 1), (1002, 0)] {
