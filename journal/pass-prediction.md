@@ -45,3 +45,8 @@ other would be shifted without any message.
 
 Of 367 re-saved variants of the nine kinds of input file, none was misread. One ordinary form, a node number written as
 `1E+00`, was refused and is now read.
+
+## One orbit model
+
+The scenario generator had its own two-body model, last in commit 7501f25. Its shapes `polar-orbits` and `inclined-orbits` now use
+the predictor, so a seed gives other passes than before, and these shapes have the predictor's limit of 40,000 satellite-days.

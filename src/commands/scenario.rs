@@ -154,8 +154,13 @@ fn write_generated_scenario(arguments: &GenerateArguments) -> anyhow::Result<()>
         has_wan: !arguments.no_wan,
         seed: arguments.seed.into(),
     };
-    options.check_size().map_err(anyhow::Error::msg)?;
-    println!("{}", generate_scenario(&options).write_directory(&arguments.output_directory)?.display());
+    println!(
+        "{}",
+        generate_scenario(&options)
+            .map_err(anyhow::Error::msg)?
+            .write_directory(&arguments.output_directory)?
+            .display()
+    );
     Ok(())
 }
 

@@ -90,8 +90,8 @@ fn generate_readable_and_distinct_scenario_for_every_shape() {
         let fleet = FleetSize { satellite_count: 10, center_count: 3 };
         let options =
             GeneratorOptions { shape, fleet, duration_s: 432_000.0, command_count: 5, has_wan: true, seed: 3 };
-        let scenario = generate_scenario(&options);
-        assert!(scenario == generate_scenario(&options), "{shape:?} depends only on the seed");
+        let scenario = generate_scenario(&options).unwrap();
+        assert!(scenario == generate_scenario(&options).unwrap(), "{shape:?} depends only on the seed");
         assert!(
             fleet.get_satellites().all(|satellite| scenario.actual.collect_nodes().contains(&satellite)),
             "{shape:?}"

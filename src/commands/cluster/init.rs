@@ -187,8 +187,7 @@ fn generate_plan(arguments: &InitArguments) -> anyhow::Result<ContactPlan> {
         has_wan: !arguments.no_wan,
         seed: 1,
     };
-    options.check_size().map_err(anyhow::Error::msg)?;
-    Ok(generate_scenario(&options).plan)
+    Ok(generate_scenario(&options).map_err(anyhow::Error::msg)?.plan)
 }
 
 #[cfg(not(feature = "harness"))]

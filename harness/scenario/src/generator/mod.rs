@@ -49,7 +49,7 @@ impl GeneratorOptions {
     /// A plan has about 20 contacts for each satellite and day.
     const MAX_SATELLITE_DAY_COUNT: f64 = 400_000.0;
 
-    pub fn check_size(&self) -> Result<(), String> {
+    fn check_size(&self) -> Result<(), String> {
         let count = f64::from(self.fleet.satellite_count) * self.duration_s / 86_400.0;
         if count > Self::MAX_SATELLITE_DAY_COUNT {
             return Err(format!(
@@ -66,10 +66,11 @@ const MISS_PROBABILITY: f64 = 0.05;
 
 /// Generates a scenario without faults. Commands are submitted from 7% to 60% of the duration, so that the last
 /// ones have time to become final.
-pub fn generate_scenario(options: &GeneratorOptions) -> Scenario {
+pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, String> {
+    options.check_size()?;
     let GeneratorOptions { shape, fleet, duration_s, seed, .. } = *options;
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let planned = generate_passes(shape, fleet, duration_s, &mut random);
+    let planned = generate_passes(shape, fleet, duration_s, &mut random)?;
     let mut actual = planned.clone();
     actual.retain(|_| !random.random_bool(MISS_PROBABILITY));
     match shape {
@@ -79,7 +80,7 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Scenario {
     }
     let mut commands: Vec<_> = (0..options.command_count).map(|_| generate_command(options, &mut random)).collect();
     commands.sort_by_key(|command| command.submit_time);
-    Scenario {
+    Ok(Scenario {
         fleet,
         duration: MissionTime::from_fractional_seconds(duration_s),
         seed,
@@ -90,13 +91,18 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Scenario {
         ground: GroundNetwork { wan: options.has_wan, wan_delay_ms: 60 },
         planner: None,
         faults: Vec::new(),
-    }
+    })
 }
 
-fn generate_passes(shape: PlanShape, fleet: FleetSize, duration_s: f64, random: &mut ChaCha8Rng) -> Vec<Pass> {
+fn generate_passes(
+    shape: PlanShape,
+    fleet: FleetSize,
+    duration_s: f64,
+    random: &mut ChaCha8Rng,
+) -> Result<Vec<Pass>, String> {
     let mut passes = match shape {
-        PlanShape::PolarOrbits => orbits::compute_passes(fleet, 97.6, duration_s, random),
-        PlanShape::InclinedOrbits => orbits::compute_passes(fleet, 53.0, duration_s, random),
+        PlanShape::PolarOrbits => orbits::compute_passes(fleet, 97.6, duration_s, random)?,
+        PlanShape::InclinedOrbits => orbits::compute_passes(fleet, 53.0, duration_s, random)?,
         PlanShape::Ring => passes::generate_ring_passes(fleet, duration_s, random),
         PlanShape::FleetWindows => passes::generate_fleet_windows(fleet, duration_s, random),
         PlanShape::Random | PlanShape::OneWay | PlanShape::Asymmetric | PlanShape::Drift | PlanShape::Weather => {
@@ -110,7 +116,7 @@ fn generate_passes(shape: PlanShape, fleet: FleetSize, duration_s: f64, random: 
             _ => {}
         }
     }
-    passes
+    Ok(passes)
 }
 
 fn convert_passes(passes: &[Pass]) -> ContactPlan {
