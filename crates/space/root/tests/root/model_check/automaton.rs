@@ -77,8 +77,8 @@ pub struct Automaton<'a> {
     /// The first state with each history.
     history_indexes: BTreeMap<History, u32>,
     actions: Vec<Action>,
-    /// Whether the adversary delivers equivocation proofs and witness certificates, which enable no vote.
-    has_optional_actions: bool,
+    /// Whether the adversary delivers equivocation proofs, witness certificates and a false lock report. They enable no vote.
+    pub has_optional_actions: bool,
     /// The digest of the replica after a restart, by the hash of the disk.
     restart_digests: HashMap<Hash, Hash>,
 }

@@ -24,7 +24,8 @@ pub enum LogItem {
 pub type LogChange = &'static [LogItem];
 
 pub const NO_CHANGES: &[LogChange] = &[&[]];
-/// Each set of claims has every prefix of its branch, so that its resolution covers the most locks.
+/// This list and the next are subsets of [`FORKED_CHANGES`], for the expensive searches.
+pub const MINIMAL_FORKED_CHANGES: &[LogChange] = &[&[], &[Anchor("a")], &[Claims(&["b"])], &[Resolution]];
 pub const BASIC_FORKED_CHANGES: &[LogChange] = &[
     &[],
     &[Anchor("a")],

@@ -36,7 +36,11 @@ pub struct ResumedRoot {
 
 /// Checks that a new anchor and every pending item become final, and that every satellite then votes. With witness
 /// votes, the honest log must also advance, and the first view may fail. Returns all statuses otherwise.
-pub fn resume_root(tree: &ModelTree<'_>, mut replicas: Vec<(NodeId, Replica)>) -> Result<ResumedRoot, Vec<Status>> {
+pub fn resume_root(
+    tree: &ModelTree<'_>,
+    mut replicas: Vec<(NodeId, Replica)>,
+    has_false_report: bool,
+) -> Result<ResumedRoot, Vec<Status>> {
     // A rejoining satellite counts toward `f`, so the Byzantine satellite copies an intact one instead. So does one with
     // an unknown lock on the honest log, and under `Reports` one that has its disk back while its request is not final.
     let has_open_request = tree.forge.genesis.registry.parameters.lock_rule == LockRule::Reports
@@ -52,6 +56,9 @@ pub fn resume_root(tree: &ModelTree<'_>, mut replicas: Vec<(NodeId, Replica)>) -
     }
     let mut resumption = Resumption { tree, gateway: start_gateway(tree.forge), satellites };
     resumption.exchange_messages();
+    if has_false_report {
+        resumption.send_false_report();
+    }
     resumption.gateway.submit_item(MissionTime::ZERO, tree.forge.create_anchor(get_log(PROPOSER_CENTER_INDEX), 0, 8));
     for term in HONEST_TERM..=HONEST_TERM + u32::from(tree.has_witness_votes()) {
         if resumption.run_view(View { term, rank: PROPOSER_CENTER_INDEX + 1 }) {
@@ -100,6 +107,24 @@ impl Resumption<'_> {
             }
         }
         false
+    }
+
+    /// The Byzantine satellite reports locks that it does not hold, unless it copies an intact one.
+    fn send_false_report(&mut self) {
+        let is_unused = |&node: &NodeId| self.satellites.iter().all(|satellite| satellite.alias != node);
+        let Some(signer) = list_other_satellites(INTACT_SATELLITE).find(is_unused) else { return };
+        let Status { committee_epoch, view, .. } = self.gateway.get_status();
+        let block = BlockId { committee_epoch, view, height: u64::MAX, hash: Hash::default() };
+        let certificate = self.tree.forge.anchor_branch(get_log(FORKED_CENTER_INDEX), 0, "ab").certificate;
+        let locks = vec![
+            CheckpointLock::Anchor { block, certificate },
+            CheckpointLock::Unknown { block, log: get_log(HONEST_CENTER_INDEX) },
+        ];
+        let report = LockReport { committee_epoch, version: ReportVersion { view, has_equivocation: false }, locks };
+        let signature = self.tree.sign_ed25519(committee_epoch, signer, &report);
+        let message = Message::LockReport(Arc::new(SignedLockReport { report, signer, signature }));
+        deliver(&mut self.gateway, message.clone());
+        assert!(list_messages(&self.gateway).contains(&message), "the gateway must accept {message:?}");
     }
 
     fn list_statuses(&self) -> Vec<Status> {

@@ -103,6 +103,7 @@ pub struct Model<'a> {
     /// The expansions, by group and set of possible actions.
     expansions: HashMap<(u32, u32), Rc<Expansion>>,
     resumed_states: HashSet<GlobalState>,
+    resumption_count: usize,
     failed_view_count: usize,
     finality_check: FinalityCheck<'a>,
 }
@@ -110,7 +111,8 @@ pub struct Model<'a> {
 impl<'a> Model<'a> {
     pub fn new(tree: &'a ModelTree<'a>, properties: Properties) -> Self {
         // They multiply the states by about ten.
-        let has_optional_actions = tree.shape.0.len() <= 2 && properties != Properties::SafetyAndResumption;
+        let has_optional_actions =
+            tree.has_witness_votes() && tree.shape.0.len() <= 2 && properties != Properties::SafetyAndResumption;
         Self {
             tree,
             properties,
@@ -120,6 +122,7 @@ impl<'a> Model<'a> {
             enabled_actions: HashMap::new(),
             expansions: HashMap::new(),
             resumed_states: HashSet::new(),
+            resumption_count: 0,
             failed_view_count: 0,
             finality_check: FinalityCheck::new(tree),
         }
@@ -148,7 +151,7 @@ impl<'a> Model<'a> {
         assert_eq!(final_blocks.len(), self.tree.blocks.len(), "some block of {shape:?} is final in no execution");
         Coverage {
             state_count,
-            resumption_count: self.resumed_states.len(),
+            resumption_count: self.resumption_count,
             failed_view_count: self.failed_view_count,
             witnessed_tree_count: self.finality_check.has_witnessed_anchor.into(),
             ruled_tree_count: self.finality_check.has_ruling().into(),
@@ -260,18 +263,25 @@ impl<'a> Model<'a> {
         let mut random = ChaCha8Rng::seed_from_u64(self.resumed_states.len() as u64);
         let states =
             global.map(|group| self.automaton.get_state(*self.groups.get_set(group).choose(&mut random).unwrap()));
-        let replicas = states.iter().map(|state| (state.history.node, state.replica.clone())).collect();
         let histories = states.map(|state| &state.history);
-        let resumed = resume_root(self.tree, replicas).unwrap_or_else(|statuses| {
-            panic!(
-                "the root does not resume with shape {:?}; histories: {histories:?}; statuses before: {:?}; after: {statuses:?}",
-                self.tree.shape,
-                states.map(|state| state.replica.get_status()),
-            )
-        });
-        self.failed_view_count += usize::from(resumed.has_failed_view);
-        if let Err(violation) = self.finality_check.check_resumed_head(histories, &resumed.head) {
-            panic!("{violation} with shape {:?}; histories: {histories:?}", self.tree.shape);
+        let report_cases: &[bool] = if self.automaton.has_optional_actions { &[false, true] } else { &[false] };
+        for &has_false_report in report_cases {
+            let describe_case = || {
+                format!("shape {:?} and has_false_report {has_false_report}; histories: {histories:?}", self.tree.shape)
+            };
+            let replicas = states.iter().map(|state| (state.history.node, state.replica.clone())).collect();
+            let resumed = resume_root(self.tree, replicas, has_false_report).unwrap_or_else(|statuses| {
+                let initial_statuses = states.map(|state| state.replica.get_status());
+                panic!(
+                    "the root does not resume with {}; statuses before: {initial_statuses:?}; after: {statuses:?}",
+                    describe_case()
+                )
+            });
+            self.resumption_count += 1;
+            self.failed_view_count += usize::from(resumed.has_failed_view);
+            if let Err(violation) = self.finality_check.check_resumed_head(histories, &resumed.head) {
+                panic!("{violation} with {}", describe_case());
+            }
         }
     }
 

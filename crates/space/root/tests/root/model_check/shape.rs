@@ -105,7 +105,7 @@ impl Shape {
         children.concat()
     }
 
-    pub fn has_fork(&self) -> bool {
+    fn has_fork(&self) -> bool {
         self.0.iter().enumerate().any(|(index, spec)| spec.parent != index)
     }
 
@@ -142,6 +142,10 @@ impl ShapeSpace {
         }
         shapes.retain(|shape| self.is_selected(forge, shape));
         shapes
+    }
+
+    pub fn list_forked_shapes(&self, forge: &Forge) -> Vec<Shape> {
+        self.list_shapes(forge).into_iter().filter(Shape::has_fork).collect()
     }
 
     /// Draws `shape_count` trees from a fixed seed.

@@ -20,9 +20,7 @@ fn check_forked_trees(lock_rules: &[LockRule], properties: Properties, space: Sh
     for &lock_rule in lock_rules {
         let spec = FleetSpec { finality: FinalityMode::TwoPhase, ..create_spec(4, CENTER_COUNT, lock_rule) };
         let forge = create_forge(&spec);
-        let mut shapes = space.list_shapes(&forge);
-        shapes.retain(|shape| shape.has_fork());
-        check_model(&forge, properties, &shapes);
+        check_model(&forge, properties, &space.list_forked_shapes(&forge));
     }
 }
 

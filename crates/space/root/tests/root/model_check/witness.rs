@@ -71,9 +71,11 @@ fn keep_root_final_checkpoint_across_closing_and_committee_change() {
 
 #[test]
 fn keep_root_final_checkpoint_across_rejoin_in_dispute() {
-    let tree: &[BlockRow] =
-        &[(0, 1, Plain, &[Anchor("a")]), (0, 2, Rejoin, &[Claims(&["b"])]), (2, 2, Plain, &[Resolution])];
-    check_listed_trees(FORKED_CENTER_INDEX, Properties::Safety, &[tree]);
+    let trees: &[&[BlockRow]] = &[
+        &[(0, 1, Plain, &[Anchor("a")]), (0, 2, Rejoin, &[Claims(&["b"])]), (2, 2, Plain, &[Resolution])],
+        &[(0, 1, Plain, &[Anchor("a")]), (0, 2, Rejoin, &[Claims(&["b"])]), (2, 2, Closing, &[])],
+    ];
+    check_listed_trees(FORKED_CENTER_INDEX, Properties::Safety, trees);
 }
 
 /// These are the smallest trees in which a wrong rule halts the root or the honest log.
@@ -91,9 +93,9 @@ fn resume_honest_log_after_equivocation() {
     }
 }
 
-fn list_two_block_shapes() -> Vec<Shape> {
+fn list_two_block_shapes(forked_changes: &'static [LogChange]) -> Vec<Shape> {
     let mut shapes = Vec::new();
-    for changes in [[FORKED_CHANGES, NO_CHANGES], [NO_CHANGES, HONEST_CHANGES]] {
+    for changes in [[forked_changes, NO_CHANGES], [NO_CHANGES, HONEST_CHANGES]] {
         for kinds in [&[], ALL_KINDS] {
             shapes.extend(ShapeSpace { block_count: 2, view_count: 2, kinds, changes }.list_shapes(&FORGE));
         }
@@ -104,27 +106,33 @@ fn list_two_block_shapes() -> Vec<Shape> {
 #[test]
 #[ignore = "takes many CPU-minutes; run after a change to the rules"]
 fn resume_from_every_state_in_two_blocks() {
-    check_shapes(Properties::SafetyAndResumption, &list_two_block_shapes());
+    check_shapes(Properties::SafetyAndResumption, &list_two_block_shapes(FORKED_CHANGES));
 }
 
 #[test]
 #[ignore = "takes many CPU-minutes; run after a change to the rules"]
 fn check_complaints_and_witness_certificates_in_two_blocks() {
-    check_shapes(Properties::SafetyAndSampledResumption, &list_two_block_shapes());
+    check_shapes(Properties::SafetyAndSampledResumption, &list_two_block_shapes(BASIC_FORKED_CHANGES));
 }
 
 #[test]
 #[ignore = "takes many CPU-minutes; run after a change to the rules"]
 fn check_forked_log_in_three_blocks() {
     let space = ShapeSpace { block_count: 3, view_count: 3, kinds: &[], changes: [BASIC_FORKED_CHANGES, NO_CHANGES] };
-    let mut shapes = space.list_shapes(&FORGE);
-    shapes.retain(|shape| shape.has_fork());
-    check_shapes(Properties::Safety, &shapes);
+    check_shapes(Properties::Safety, &space.list_forked_shapes(&FORGE));
 }
 
 #[test]
 #[ignore = "takes many CPU-minutes; run after a change to the rules"]
 fn check_every_operation_in_three_blocks() {
+    let changes = [MINIMAL_FORKED_CHANGES, NO_CHANGES];
+    let space = ShapeSpace { block_count: 3, view_count: 2, kinds: ALL_KINDS, changes };
+    check_shapes(Properties::Safety, &space.list_forked_shapes(&FORGE));
+}
+
+#[test]
+#[ignore = "takes many CPU-minutes; run after a change to the rules"]
+fn check_two_logs_in_three_sampled_blocks() {
     let changes = [FORKED_CHANGES, HONEST_CHANGES];
     let space = ShapeSpace { block_count: 3, view_count: 3, kinds: ALL_KINDS, changes };
     check_shapes(Properties::SafetyAndSampledResumption, &space.draw_shapes(&FORGE, 500));
@@ -132,7 +140,7 @@ fn check_every_operation_in_three_blocks() {
 
 #[test]
 #[ignore = "takes many CPU-minutes; run after a change to the rules"]
-fn check_every_operation_in_four_blocks() {
+fn check_two_logs_in_four_sampled_blocks() {
     let changes = [FORKED_CHANGES, HONEST_CHANGES];
     let space = ShapeSpace { block_count: 4, view_count: 3, kinds: ALL_KINDS, changes };
     check_shapes(Properties::SafetyAndSampledResumption, &space.draw_shapes(&FORGE, 60));
