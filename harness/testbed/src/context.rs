@@ -4,7 +4,7 @@ use orbital_client::{Client, Session, SessionOptions};
 use orbital_cluster::Cluster;
 use orbital_config::{ClientProfile, GatewayAddress, MissionClock, ValidatorAddress};
 use orbital_contact_plan::UtcScale;
-use orbital_protocol::{Fleet, Genesis, KeyOwner, LogId, MissionTime, NodeId, PrincipalId, SecretKeys};
+use orbital_protocol::{Fleet, FleetSpec, Genesis, KeyOwner, LogId, MissionTime, NodeId, PrincipalId, SecretKeys};
 use orbital_scenario::{Observer, Operators, Scenario};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -20,7 +20,6 @@ pub(crate) struct Context {
     pub profile: ClientProfile,
     /// The principals that write to the two branches of a fork.
     pub branch_principals: [PrincipalId; 2],
-    pub planner: PrincipalId,
     pub observer: Mutex<Observer>,
     pub operators: Mutex<Operators>,
     /// Per log, the followed entries that were read as orphaned.
@@ -43,9 +42,9 @@ impl Context {
         utc.format_time(utc.round_to_second(time))
     }
 
-    /// Creates a client with the planner role that reaches every center.
-    pub fn create_planner_client(&self) -> Client {
-        self.create_client(self.planner, self.profile.validators.clone(), self.profile.gateways.clone())
+    /// Creates an auditor's client that reaches every center.
+    pub fn create_auditor_client(&self) -> Client {
+        self.create_client(FleetSpec::AUDITOR, self.profile.validators.clone(), self.profile.gateways.clone())
     }
 
     pub fn list_validators(&self, center: NodeId) -> Vec<ValidatorAddress> {

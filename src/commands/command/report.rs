@@ -54,6 +54,7 @@ impl OrderFormat {
         if forecast.executed != forecast.uplinked || is_accepted {
             lines.push(format_estimate("runs", forecast.executed, false));
         }
+        lines.push(format!("{}% likely to start in time", (100.0 * forecast.on_time_probability).floor()));
         let approval = if stage == CommandStage::AwaitingApproval { "it has all signatures now, and " } else { "" };
         lines.extend(
             progress.miss_probability.map(|share| format!("if {approval}{:.0}% of passes are missed", 100.0 * share)),

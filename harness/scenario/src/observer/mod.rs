@@ -84,11 +84,6 @@ impl Observer {
         }
     }
 
-    /// Declares contacts that were booked during the run, and occur besides those of the scenario.
-    pub fn add_contacts(&mut self, contacts: &orbital_contact_plan::ContactPlan) {
-        self.replace_contacts(self.scenario.actual.merge_plan(contacts));
-    }
-
     /// Declares all contacts that occur, from the start of the run.
     pub fn replace_contacts(&mut self, contacts: orbital_contact_plan::ContactPlan) {
         self.scenario.actual = contacts;

@@ -72,7 +72,7 @@ pub(super) fn plan_passes(
 
 /// Prints the burn's first forecast, and each later one that changes whether it is on board in time.
 pub(super) async fn report_forecasts(context: Arc<Context>, id: CommandId, status_line: ProgressBar) {
-    let client = context.create_planner_client();
+    let client = context.create_auditor_client();
     let forecast_arrival = async || -> anyhow::Result<Option<MissionTime>> {
         let report = client.get_command_report(BURN.center, id).await?;
         if report.stage != CommandStage::AwaitingRoot {

@@ -42,7 +42,7 @@ impl StationFailure {
         let print_stage = |text: String| print_event(&context, &status_line, &text);
         context.sleep_until(FAILURE_PERIOD.start).await;
         print_stage(format!("station failed: the antenna of center {center} hears nothing, and nobody is told"));
-        let client = context.create_planner_client();
+        let client = context.create_auditor_client();
         let mut last_plan: Option<FleetPlan> = None;
         let mut is_detected = false;
         loop {

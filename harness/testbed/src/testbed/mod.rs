@@ -327,7 +327,10 @@ fn create_context(
     }
     let branch_principals =
         ["branch-1", "branch-2"].map(|name| cluster_options.spec.add_principal(name.into(), vec![Role::Submitter]));
-    let planner = cluster_options.spec.add_principal("planner".into(), vec![Role::Planner]);
+    // A kept cluster has a planner's profile, with or without the service.
+    if scenario.planner.is_none() {
+        cluster_options.spec.add_principal("planner".into(), vec![Role::Planner]);
+    }
     let path = std::path::absolute(options.directory.as_deref().unwrap_or(directory.get_path()))?;
     let cluster = create_cluster(&path, &cluster_options)?;
     let genesis = cluster.read_genesis()?;
@@ -345,7 +348,6 @@ fn create_context(
         clock: cluster.reset_clock(BASE_START_DELAY + start_cpu_time / core_count as u32)?,
         profile: ClientProfile::read_file(&cluster.get_profile_path(&cluster_options.spec.principals[0].0))?,
         branch_principals,
-        planner,
         observer: Mutex::new(create_observer(scenario, &genesis)),
         operators: Mutex::default(),
         orphaned_counts: Mutex::default(),
