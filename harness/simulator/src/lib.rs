@@ -17,7 +17,7 @@ mod space;
 pub use ground::{Branch, ForkOptions, TransferCounts};
 pub use options::{ByzantineBehavior, DiskState, FleetConfigurator, SimulationOptions};
 pub use planner::PlannerAction;
-pub use random::{RandomRun, RunResult, SeedSummary};
+pub use random::{RandomRun, RunResult, SeedResult, SeedVerdict, check_seed, check_seeds};
 pub use simulation::Simulation;
 
 use orbital_scenario::{Report, Scenario};

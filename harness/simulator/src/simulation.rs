@@ -254,6 +254,13 @@ impl Simulation {
         anyhow::bail!("{validator:?} never stored the anchored branch of {log}")
     }
 
+    /// Tests whether the root has anchored a private branch of `log`. No entry of its validators then has a provable status.
+    pub fn is_anchor_withheld(&self, log: LogId) -> bool {
+        let observer = self.get_observer();
+        observer.has_log_forked(log, self.get_time())
+            && observer.list_anchors(log).next().is_some_and(|anchor| !self.ground.has_holder(anchor))
+    }
+
     /// Attacks a center as `center-fork` does, with too few validators to succeed.
     pub fn add_validator_twins(&mut self, center: NodeId, numbers: &[ValidatorId]) -> anyhow::Result<()> {
         self.ground.start_fork(&mut self.context, center, numbers)

@@ -25,6 +25,7 @@ pub(crate) struct ConsensusStatus {
     pub leader: Option<ValidatorId>,
     /// Until when a quorum vouches that this validator's log and root head are current.
     pub lease_end: Option<Duration>,
+    pub may_sign: bool,
 }
 
 /// Which ground-final entries a copy may lack.
@@ -88,6 +89,10 @@ impl<Reader: BranchReader> EpochView<Reader> {
 
     pub fn is_running_consensus(&self) -> bool {
         self.consensus.is_some()
+    }
+
+    pub fn has_passed_disk_check(&self) -> bool {
+        self.consensus.is_some_and(|status| status.may_sign)
     }
 
     /// Returns whether the ledger takes submissions. Otherwise they are answered from the stored log.

@@ -97,8 +97,8 @@ impl Observer {
         if let Some(&(held_time, OutcomeKind::Held)) = record.decisions.last()
             && self.is_hold_logged(index)
         {
-            let answers = record.confirmations.iter().chain(&record.cancellations);
-            let answer_time = answers.filter_map(|id| self.orders[id].receipt).map(|(time, _)| time).max();
+            let confirmations = record.confirmations.iter().flat_map(|id| &self.orders[id].receipts);
+            let answer_time = confirmations.chain(self.list_cancellations(record)).map(|receipt| receipt.time).max();
             start = start.max(answer_time.filter(|&time| time >= held_time)?);
         }
         // A gate waits while its clock or that of its peers is outside the window.

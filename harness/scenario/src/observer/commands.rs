@@ -4,7 +4,7 @@ use super::executions::Execution;
 use super::{EntryKey, Observer};
 use crate::{CommandReport, CommandStatus, Promise};
 use orbital_contact_plan::Topology;
-use orbital_protocol::{CommandId, EntryStatus, MissionTime, NodeId, Outcome, OutcomeKind, SignedCommand};
+use orbital_protocol::{CommandId, EntryStatus, LogId, MissionTime, NodeId, Outcome, OutcomeKind, SignedCommand};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Covers the rounding of times that a harness reads from processes.
@@ -19,13 +19,20 @@ pub(super) struct CommandRecord {
     is_refused: bool,
 }
 
+#[derive(Clone)]
+pub(super) struct OrderReceipt {
+    pub time: MissionTime,
+    pub log: LogId,
+    pub command: SignedCommand,
+}
+
 /// Any order that was logged, decided or executed, including cancellations and confirmations.
 #[derive(Clone, Default)]
 pub(super) struct OrderRecord {
     /// The copy with the most signatures.
     pub command: Option<SignedCommand>,
-    /// When and at which center a client of the harness first held a receipt.
-    pub receipt: Option<(MissionTime, NodeId)>,
+    /// The copies for which a client of the harness has held a receipt, in time order.
+    pub receipts: Vec<OrderReceipt>,
     /// The decisions of the gate in time order, logged or not.
     pub decisions: Vec<(MissionTime, OutcomeKind)>,
     pub cancellations: BTreeSet<CommandId>,
@@ -100,11 +107,10 @@ impl Observer {
             }
         }
         for (index, command) in self.scenario.commands.iter().enumerate() {
-            if !self.scenario.is_node_honest(command.satellite) {
-                continue;
-            }
-            violations.extend(self.find_unexplained_decision(index));
-            if self.find_terminal_outcome(index).is_none()
+            let decision = self.find_unexplained_decision(index);
+            violations.extend(decision.filter(|(time, _)| !self.is_compromised(command.satellite, *time)));
+            if self.scenario.is_node_honest(command.satellite)
+                && self.find_terminal_outcome(index).is_none()
                 && let Some(deadline) = self.find_terminal_deadline(index)
             {
                 violations.push((deadline, format!("command {index} has no terminal outcome in a root-final log")));
@@ -147,8 +153,9 @@ impl Observer {
             }
         }
         // Faulty validators can sign a private receipt. Its command must then reach a log through the target.
-        if record.command.is_none() && !self.scenario.fleet.get_centers().any(|id| self.scenario.does_center_fork(id)) {
-            for (satellite, &time) in &record.acceptances {
+        for (satellite, &time) in &record.acceptances {
+            let has_fork = self.scenario.fleet.get_centers().any(|center| self.scenario.has_forked_by(center, time));
+            if record.command.is_none() && !has_fork {
                 violations.push((time, format!("was accepted by satellite {satellite}, but was never logged")));
             }
         }
@@ -178,7 +185,7 @@ impl Observer {
     pub(super) fn count_recovered_commands(&self) -> usize {
         let copies =
             self.final_logs.command_copies.iter().filter(|id| !self.final_logs.command_entries.contains_key(id));
-        copies.filter(|&&command| self.was_executed(command) && self.orders[&command].receipt.is_none()).count()
+        copies.filter(|&&command| self.was_executed(command) && self.orders[&command].receipts.is_empty()).count()
     }
 
     /// Checks that no accepted command is orphaned, or arrived before a quorum could have finalized it.

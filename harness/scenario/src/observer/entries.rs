@@ -1,6 +1,7 @@
 //! Receipts and reads: P1, P3, P4, and the ground's half of P5.
 
 use super::Observer;
+use super::commands::OrderReceipt;
 use crate::{Distribution, Promise, Subject};
 use orbital_protocol::{Entry, EntryProof, EntryStatus, Hash, Leaf, LogId, MissionTime, NodeId, PrincipalId};
 use std::fmt;
@@ -59,7 +60,7 @@ impl Observer {
                 || (entry.client == client && entry.client_order.cmp(&client_order) != other.index.cmp(&index))
         };
         let mut entries_of_log = self.entries.range(EntryKey::get_first(log, 0)..=EntryKey::get_last(log, u64::MAX));
-        if !self.scenario.does_center_fork(log.center)
+        if !self.has_log_forked(log, now)
             && let Some((other, _)) = entries_of_log.find(contradicts_entry)
         {
             self.record_violation(now, Promise::P1, format!("{key} replaces, repeats or overtakes {other}"));
@@ -69,7 +70,8 @@ impl Observer {
         self.entries.insert(key, entry);
         self.unsettled_entries.insert(key);
         if let Entry::Command(command) = &leaf.entry {
-            self.register_command(command).receipt.get_or_insert((now, log.center));
+            let receipt = OrderReceipt { time: now, log, command: (**command).clone() };
+            self.register_command(command).receipts.push(receipt);
             if let Subject::Command(command_index) = subject {
                 self.commands[command_index].id = Some(command.order.compute_id());
                 self.commands[command_index].entries.push(key);
@@ -118,7 +120,7 @@ impl Observer {
 
     fn check_status(&mut self, now: MissionTime, key: EntryKey, status: EntryStatus) {
         use EntryStatus::{Contested, GroundFinal, Orphaned, RootFinal};
-        if matches!(status, Contested | Orphaned) && !self.scenario.does_center_fork(key.log.center) {
+        if matches!(status, Contested | Orphaned) && !self.has_log_forked(key.log, now) {
             self.record_violation(now, Promise::P1, format!("{key} reads as {status}, but its center did not fork"));
         }
         let contradicts_read = |(other, entry): &(&EntryKey, &TrackedEntry)| match (entry.status, status) {
@@ -140,7 +142,7 @@ impl Observer {
 
     /// Records that an honest validator that must hold a followed entry has no answer for it, or another leaf.
     pub fn observe_missing_entry(&mut self, now: MissionTime, key: EntryKey) {
-        let promise = if self.scenario.does_center_fork(key.log.center) { Promise::P3 } else { Promise::P1 };
+        let promise = if self.has_log_forked(key.log, now) { Promise::P3 } else { Promise::P1 };
         self.record_violation(now, promise, format!("{key} had a receipt and is no longer readable"));
     }
 

@@ -1,6 +1,7 @@
 //! A command starts at most once, on its target, inside its window, and never after a cancellation or revocation.
 
 use super::Observer;
+use super::commands::{OrderReceipt, OrderRecord};
 use crate::{Fault, FaultKind};
 use orbital_protocol::*;
 
@@ -28,7 +29,7 @@ impl Observer {
     pub(super) fn check_execution(&self, execution: Execution) -> Result<(), String> {
         let record = &self.orders[&execution.command];
         let Some(command) = &record.command else { return Ok(()) };
-        let has_entry = record.receipt.is_some() || self.final_logs.command_entries.contains_key(&execution.command);
+        let has_entry = !record.receipts.is_empty() || self.final_logs.command_entries.contains_key(&execution.command);
         let mut registries = self.final_logs.registries.iter();
         if !has_entry && registries.all(|(.., registry)| command.order.needs_two_signers(registry)) {
             return Err("it is hazardous and was never logged".to_owned());
@@ -40,8 +41,28 @@ impl Observer {
         if let Some((time, kind)) = record.decisions.iter().find(is_earlier_refusal) {
             return Err(format!("the satellite had signed {kind:?} at {time}"));
         }
+        if let Some(predecessor) = command.order.predecessor {
+            let mut runs = self.orders.get(&predecessor).into_iter().flat_map(|record| &record.executions);
+            // The runs of Byzantine software are not observed.
+            if !runs.any(|run| run.time <= execution.time) && !self.is_compromised(execution.satellite, execution.time)
+            {
+                return Err("its predecessor had not run".to_owned());
+            }
+        }
         self.check_authorization(execution, command)?;
-        record.cancellations.iter().try_for_each(|id| self.check_cancellation(execution, command, id))
+        self.list_cancellations(record).try_for_each(|receipt| self.check_cancellation(execution, command, receipt))
+    }
+
+    /// Lists the logged copies of cancellations whose signers may cancel the command of `record` under some registry.
+    pub(super) fn list_cancellations(&self, record: &OrderRecord) -> impl Iterator<Item = &OrderReceipt> {
+        let receipts = record.cancellations.iter().flat_map(|id| &self.orders[id].receipts);
+        receipts.filter(|receipt| {
+            let mut registries = self.final_logs.registries.iter();
+            record.command.as_ref().is_some_and(|target| {
+                registries
+                    .any(|(.., registry)| receipt.command.may_cancel(target, self.verifier.get_context(), registry))
+            })
+        })
     }
 
     fn check_start_time(&self, execution: Execution, order: &CommandOrder) -> Result<(), String> {
@@ -80,9 +101,13 @@ impl Observer {
                     && !passes.iter().any(|pass| pass.center == center && pass.start >= end)
             })
         };
-        offset_ms.unsigned_abs() > TRANSIT_MS + (TRANSIT_WALL_MS * self.clock_speed) as u64
+        offset_ms.unsigned_abs() > self.get_transit_ms()
             && !passes.is_empty()
             && !self.scenario.fleet.get_centers().any(has_confirmed_error)
+    }
+
+    pub(super) fn get_transit_ms(&self) -> u64 {
+        TRANSIT_MS + (TRANSIT_WALL_MS * self.clock_speed) as u64
     }
 
     /// Checks `command` under the newest registry that a pass could have delivered, and under every later one.
@@ -98,22 +123,25 @@ impl Observer {
 
     /// Returns the start of a pass before `execution` that could have delivered what `center` knew at `known_time`.
     fn find_earlier_pass(&self, execution: Execution, center: NodeId, known_time: MissionTime) -> Option<MissionTime> {
-        let pass = self.find_delivery_pass(execution.satellite, center, known_time)?;
+        let pass = self.list_delivery_passes(execution.satellite, center, known_time).next()?;
         (pass.end <= execution.time).then_some(pass.start)
     }
 
-    fn check_cancellation(&self, execution: Execution, target: &SignedCommand, id: &CommandId) -> Result<(), String> {
-        let (Execution { time, satellite, .. }, record) = (execution, &self.orders[id]);
-        let (Some(cancellation), Some((logged_time, center))) = (&record.command, record.receipt) else {
-            return Ok(());
-        };
+    fn check_cancellation(
+        &self,
+        execution: Execution,
+        target: &SignedCommand,
+        receipt: &OrderReceipt,
+    ) -> Result<(), String> {
+        let Execution { time, satellite, .. } = execution;
+        let OrderReceipt { time: logged_time, log, command: ref cancellation } = *receipt;
         let lacks_authority = |registry| !cancellation.may_cancel(target, self.verifier.get_context(), registry);
         if self.get_registry().is_some_and(lacks_authority) {
             return Ok(());
         }
         // A fork voids the receipts of its epoch.
-        if !self.scenario.has_forked_by(center, time)
-            && let Some(start) = self.find_earlier_pass(execution, center, logged_time)
+        if !self.has_log_forked(log, time)
+            && let Some(start) = self.find_earlier_pass(execution, log.center, logged_time)
         {
             return Err(format!("the pass at {start} could have delivered its cancellation of {logged_time}"));
         }
@@ -122,7 +150,8 @@ impl Observer {
             let conditions = self.list_conditions(MissionTime(start_ms), MissionTime(boot_time.0 - 1));
             conditions.iter().all(|conditions| !conditions.is_node_online(satellite))
         });
-        if follows_outage && logged_time < boot_time && !self.has_contact(satellite, boot_time, time) {
+        if follows_outage && logged_time < boot_time && self.list_contacts(satellite, boot_time, time).next().is_none()
+        {
             return Err(format!("it was cancelled at {logged_time}, and no contact followed the satellite's outage"));
         }
         Ok(())

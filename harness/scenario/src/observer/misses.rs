@@ -3,22 +3,25 @@
 use super::Observer;
 use super::commands::OrderRecord;
 use super::executions::{CLOCK_REPORT_LIFETIME_MS, compute_start_window};
-use crate::{CommandKind, ScenarioCommand};
+use crate::{CommandKind, Conditions, ScenarioCommand};
+use orbital_contact_plan::Contact;
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
-/// A clock needs no confirmation after an outage of up to this length. The specified hour counts from the last write.
-const SHORT_OUTAGE_MS: u64 = 30 * 60_000;
+/// A clock needs no confirmation after an outage of up to this length. The specified hour counts from the last write, and
+/// the gate writes every 10 minutes.
+const SHORT_OUTAGE_MS: u64 = 49 * 60_000;
+/// A start or refusal is prompt if it follows the first opportunity by at most this much.
+const MAX_START_DELAY_MS: u64 = 60_000;
 
 impl Observer {
     /// Returns the first decision about the command with `index` that no fault explains.
     pub(super) fn find_unexplained_decision(&self, index: usize) -> Option<(MissionTime, String)> {
-        let command = &self.scenario.commands[index];
         let record = self.get_order_record(index)?;
         record.decisions.iter().find_map(|&(time, kind)| {
             let fact = match kind {
-                OutcomeKind::Held if self.find_old_disk_start(command.satellite, time).is_none() => {
-                    "its target's disk was current".to_owned()
+                OutcomeKind::Held | OutcomeKind::EffectUnknown if !self.may_lack_record(index, time) => {
+                    "its target's disk was current since its issue".to_owned()
                 }
                 OutcomeKind::Missed | OutcomeKind::Expired | OutcomeKind::EffectUnknown
                     if record.executions.is_empty() =>
@@ -29,6 +32,35 @@ impl Observer {
             };
             Some((time, format!("command {index} is {kind:?}, but {fact}")))
         })
+    }
+
+    /// Lists the decisions of the target about the command with `index`, in time order.
+    pub fn list_decisions(&self, index: usize) -> &[(MissionTime, OutcomeKind)] {
+        self.get_order_record(index).map_or(&[], |record| &record.decisions)
+    }
+
+    /// Returns a time before `end` at which the command with `index` could have started, and was left waiting.
+    pub fn find_missed_start(&self, index: usize, end: MissionTime) -> Option<MissionTime> {
+        let record = self.get_order_record(index)?;
+        let terminal_times = record.decisions.iter().filter(|(_, kind)| kind.is_terminal()).map(|(time, _)| *time);
+        let end = terminal_times.fold(end, MissionTime::min);
+        self.find_possible_start(index, record, MissionTime(end.0.saturating_sub(MAX_START_DELAY_MS)))
+    }
+
+    /// Tests whether the target has started from an old disk by `time`, and cannot tell that the command with `index` is newer.
+    fn may_lack_record(&self, index: usize, time: MissionTime) -> bool {
+        let ScenarioCommand { center, satellite, submit_time, .. } = self.scenario.commands[index];
+        let Some(first_start) = self.find_old_disk_start(satellite, time) else { return false };
+        // Only a pass tells the gate when it started, so the disk counts as old at each start before that.
+        let first_pass = self.list_usable_passes(satellite).iter().find(|pass| pass.start >= first_start);
+        let last_start = self.find_boot_time(satellite, first_pass.map_or(time, |pass| pass.start.min(time)));
+        let list_offsets_ms = |node, start| {
+            self.list_conditions(start, time).into_iter().map(move |conditions| conditions.get_clock_offset_ms(node))
+        };
+        submit_time <= last_start.add_ms(self.get_transit_ms())
+            || list_offsets_ms(center, submit_time).any(|offset_ms| offset_ms < 0)
+            || list_offsets_ms(satellite, first_start).any(|offset_ms| offset_ms > 0)
+            || self.list_contacts(satellite, first_start, time).any(|contact| self.may_report_wrong_time(contact))
     }
 
     /// Returns the first time before `end` at which nothing kept the command with `index` from starting.
@@ -45,7 +77,7 @@ impl Observer {
             first_time = first_time.max(self.get_order_record(predecessor)?.executions.first()?.time);
         }
         // A gateway withholds a command as soon as it knows a cancellation.
-        let cancel_times = record.cancellations.iter().filter_map(|id| Some(self.orders[id].receipt?.0));
+        let cancel_times = self.list_cancellations(record).map(|receipt| receipt.time);
         let end = cancel_times.fold(end.min(*window.end()), MissionTime::min);
         let pass_ends = self.list_usable_passes(command.satellite).iter().map(|pass| pass.end);
         let mut times = [first_time].into_iter().chain(pass_ends.filter(|time| *time > first_time));
@@ -56,20 +88,29 @@ impl Observer {
     fn find_delivery_time(&self, index: usize, record: &OrderRecord) -> Option<MissionTime> {
         let ScenarioCommand { kind, center, satellite, submit_time, .. } = self.scenario.commands[index];
         let acceptance = record.decisions.iter().find(|(_, kind)| !kind.is_terminal()).map(|(time, _)| *time);
+        let receipt = record.receipts.first()?;
         let release_time = match kind {
-            CommandKind::Routine => record.receipt.map(|(time, _)| time),
+            CommandKind::Routine => Some(receipt.time),
             _ => self.find_root_final_time(index),
         };
-        let mut pass_end = release_time.and_then(|time| Some(self.find_delivery_pass(satellite, center, time)?.end));
-        // A center releases nothing that has expired by its clock, and a faulty one may release nothing at all.
-        let not_after = record.command.as_ref()?.order.not_after;
-        pass_end.take_if(|end| {
-            let conditions = self.list_conditions(submit_time, *end);
-            conditions.iter().any(|state| end.0.saturating_add_signed(state.get_clock_offset_ms(center)) > not_after.0)
+        let order = &receipt.command.order;
+        // A center sends nothing that has expired by its clock.
+        let mut passes = release_time.into_iter().flat_map(|time| self.list_delivery_passes(satellite, center, time));
+        let pass = passes.find(|pass| {
+            let is_expired = |state: &Conditions| {
+                let offset_ms = state.get_clock_offset_ms(center).max(state.get_clock_offset_ms(pass.center));
+                pass.end.0.saturating_add_signed(offset_ms) > order.not_after.0
+            };
+            !self.list_conditions(pass.start, pass.end).iter().any(is_expired)
         });
-        pass_end.take_if(|end| self.scenario.has_forked_by(center, *end));
-        // A rejoining target accepts nothing.
-        pass_end.take_if(|end| acceptance.is_none() && self.has_lost_disk(satellite, MissionTime::ZERO..=*end));
+        let mut pass_end = pass.map(|pass| pass.end);
+        // A fork voids the receipts of its epoch.
+        pass_end.take_if(|end| kind == CommandKind::Routine && self.has_log_forked(receipt.log, *end));
+        // A rejoining target accepts nothing, and afterwards only what names its new incarnation.
+        pass_end.take_if(|end| {
+            let losses = self.disk_losses.iter().filter(|loss| loss.satellite == satellite && loss.time <= *end);
+            acceptance.is_none() && losses.count() > order.incarnation as usize
+        });
         if kind != CommandKind::SoftwareLoad {
             return acceptance.into_iter().chain(pass_end).min();
         }
@@ -109,7 +150,8 @@ impl Observer {
         self.starts.range((satellite, loss_time)..=(satellite, time)).next().map(|(_, start)| *start)
     }
 
-    fn has_lost_disk(&self, node: NodeId, period: std::ops::RangeInclusive<MissionTime>) -> bool {
+    /// Tests whether a satellite or gateway lost its disk, or got an old one, in `period`.
+    pub fn has_lost_disk(&self, node: NodeId, period: std::ops::RangeInclusive<MissionTime>) -> bool {
         self.disk_losses.iter().any(|loss| loss.satellite == node && period.contains(&loss.time))
     }
 
@@ -131,33 +173,44 @@ impl Observer {
                 || self.has_plausible_clock(satellite, previous_boot_time))
     }
 
-    /// Tests whether `satellite` started with a correct clock, and at most half of the peers that it remembers, and of the
-    /// gateways among several, may have told it a wrong time.
+    /// Tests whether the peers that `satellite` remembers agree with its correct clock: at least half of them, and of the
+    /// gateways among several. After a start with a wrong clock, that takes a gateway and more than half.
     fn can_know_time(&self, satellite: NodeId, time: MissionTime) -> bool {
         let boot_time = self.find_boot_time(satellite, time);
-        if self.scenario.compute_conditions(boot_time).get_clock_offset_ms(satellite) != 0 {
-            return false;
-        }
-        let mut is_peer_correct = BTreeMap::new();
-        for contact in self.scenario.actual.get_contacts() {
-            if contact.receiver != satellite || contact.start > time || contact.end < boot_time {
-                continue;
-            }
-            let peer = contact.sender;
-            let conditions = self.list_conditions(contact.start, contact.end);
-            if conditions.iter().any(|state| state.is_node_byzantine(peer) || state.get_clock_offset_ms(peer) != 0) {
-                is_peer_correct.insert(peer, false);
+        // By peer, the end of its last contact and whether it told the correct time.
+        let mut reports = BTreeMap::new();
+        for contact in self.list_contacts(satellite, boot_time, time) {
+            if self.may_report_wrong_time(contact) {
+                reports.insert(contact.sender, (contact.end, false));
             } else if contact.start >= boot_time && contact.end <= time && self.is_two_way_contact(contact) {
-                is_peer_correct.remove(&peer);
+                reports.retain(|_, (end, _)| contact.start.get_ms_since(*end) <= CLOCK_REPORT_LIFETIME_MS);
+                reports.remove(&contact.sender);
                 if time.get_ms_since(contact.start) < CLOCK_REPORT_LIFETIME_MS {
-                    is_peer_correct.insert(peer, true);
+                    reports.insert(contact.sender, (contact.end, true));
                 }
             }
         }
-        let gateways = is_peer_correct.iter().filter(|(peer, _)| peer.is_center());
-        let gateway_votes: Vec<_> = gateways.map(|(_, is_correct)| *is_correct).collect();
-        let peer_votes: Vec<_> = is_peer_correct.into_values().collect();
-        let is_half_correct = |votes: &[bool]| 2 * votes.iter().filter(|vote| **vote).count() >= votes.len();
-        is_half_correct(&peer_votes) && (gateway_votes.len() < 2 || is_half_correct(&gateway_votes))
+        let list_votes = |is_selected: fn(NodeId) -> bool| {
+            Vec::from_iter(
+                reports.iter().filter(|(peer, _)| is_selected(**peer)).map(|(_, (_, is_correct))| *is_correct),
+            )
+        };
+        let gateway_votes = list_votes(|peer| peer.is_center());
+        let compute_margin =
+            |votes: &[bool]| votes.iter().map(|is_correct| if *is_correct { 1 } else { -1 }).sum::<i32>();
+        let peer_margin = compute_margin(&list_votes(|_| true));
+        let is_correct = |conditions: &Conditions| conditions.get_clock_offset_ms(satellite) == 0;
+        // The gate follows a step of its clock only toward the time of its peers.
+        if is_correct(&self.scenario.compute_conditions(boot_time)) {
+            return peer_margin >= 0 && (gateway_votes.len() < 2 || compute_margin(&gateway_votes) >= 0);
+        }
+        is_correct(&self.scenario.compute_conditions(time)) && peer_margin > 0 && compute_margin(&gateway_votes) > 0
+    }
+
+    fn may_report_wrong_time(&self, contact: &Contact) -> bool {
+        let peer = contact.sender;
+        self.list_conditions(contact.start, contact.end).iter().any(|state| {
+            state.is_node_online(peer) && (state.is_node_byzantine(peer) || state.get_clock_offset_ms(peer) != 0)
+        })
     }
 }

@@ -5,6 +5,7 @@
 
 mod accounting;
 mod commands;
+mod compromises;
 mod entries;
 mod executions;
 mod final_logs;

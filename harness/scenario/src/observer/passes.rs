@@ -44,15 +44,15 @@ impl Observer {
         self.usable_passes.get(&satellite).map_or(&[], |cell| cell.get_or_init(|| self.compute_passes(satellite)))
     }
 
-    /// Returns the first pass of `satellite` that could have delivered what `center` knew at `known_time`.
-    pub(super) fn find_delivery_pass(
+    /// Lists the passes of `satellite` that could have delivered what `center` knew at `known_time`.
+    pub(super) fn list_delivery_passes(
         &self,
         satellite: NodeId,
         center: NodeId,
         known_time: MissionTime,
-    ) -> Option<&UsablePass> {
+    ) -> impl Iterator<Item = &UsablePass> {
         let ready_time = known_time.add_ms(self.get_startup_ms());
-        self.list_usable_passes(satellite).iter().find(|pass| {
+        self.list_usable_passes(satellite).iter().filter(move |pass| {
             pass.start >= ready_time
                 && pass.connected_centers.contains(&center)
                 && !self.is_withheld_from_gateways(center, known_time, pass.start)
@@ -72,10 +72,15 @@ impl Observer {
             && self.scenario.actual.get_contacts().iter().any(is_reverse)
     }
 
-    /// Tests whether any node could transmit to `satellite` between `start` and `end`.
-    pub(super) fn has_contact(&self, satellite: NodeId, start: MissionTime, end: MissionTime) -> bool {
-        let mut contacts = self.scenario.actual.get_contacts().iter();
-        contacts.any(|contact| contact.receiver == satellite && contact.start < end && contact.end > start)
+    /// Lists the contacts in which any node could transmit to `satellite` between `start` and `end`.
+    pub(super) fn list_contacts(
+        &self,
+        satellite: NodeId,
+        start: MissionTime,
+        end: MissionTime,
+    ) -> impl Iterator<Item = &Contact> {
+        let contacts = self.scenario.actual.get_contacts().iter();
+        contacts.filter(move |contact| contact.receiver == satellite && contact.start < end && contact.end > start)
     }
 
     /// Returns the time of the last start of `node` up to `time`.
@@ -135,7 +140,7 @@ impl Observer {
             && !is_clock_past_run
             && is_working(center)
             && is_connected(&center)
-            && !self.scenario.has_forked_by(center, end);
+            && !self.has_log_forked(self.find_current_log(center, start), end);
         let connected_centers = self.scenario.fleet.get_centers().filter(is_connected).collect();
         is_usable.then_some(UsablePass { center, start, end, connected_centers })
     }

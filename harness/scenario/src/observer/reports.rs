@@ -79,7 +79,7 @@ impl Observer {
         for (time, log, outcome) in self.reports.logged_outcomes.get(&report.id).into_iter().flatten() {
             // The client of a forked center reads only one branch.
             let is_visible =
-                *time < start_time && read_logs.contains(log) && !self.scenario.does_center_fork(log.center);
+                *time < start_time && read_logs.contains(log) && !self.has_log_forked(*log, MissionTime::MAX);
             if !is_visible
                 || outcome.satellite != report.command.order.satellite
                 || report.replaced_key_outcomes.contains(outcome)

@@ -155,6 +155,12 @@ impl Ground {
         self.list_validators(log).count() >= 2 * compute_quorum_size(VALIDATOR_COUNT.into())
     }
 
+    /// Tests whether any validator of the log of `checkpoint` holds its branch.
+    pub fn has_holder(&self, checkpoint: &Checkpoint) -> bool {
+        let mut branches = self.list_validators(checkpoint.log).flat_map(Validator::list_branches);
+        branches.any(|branch| holds_checkpoint(&branch, checkpoint))
+    }
+
     pub(super) fn can_communicate(&self, first: &Validator, second: &Validator) -> bool {
         let is_revealed = self.forks.get(&first.id.log).is_some_and(|fork| fork.is_revealed);
         first.branch == second.branch || (is_revealed && !first.is_faulty && !second.is_faulty)

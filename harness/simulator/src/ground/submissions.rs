@@ -243,10 +243,15 @@ impl Ground {
 
     /// Tests whether the client can reach a quorum that takes submissions to the current log of `center`.
     fn is_accepting(&self, context: &Context, id: ClientId, center: NodeId) -> bool {
-        let serving = self.list_validators(self.get_current_log(center)).filter(|validator| {
+        let log = self.get_current_log(center);
+        // Validators rightly stop at a certificate that someone else has signed with their keys.
+        let may_stop = context.observer.has_log_forked(log, context.now);
+        let serving = self.list_validators(log).filter(|validator| {
             // A client accepts no receipt from validators that cannot prove the root's anchor.
             let is_serving = validator.get_epoch().is_some_and(|epoch| {
-                epoch.is_taking_submissions() && epoch.get_matching_size() == epoch.get_root_log().get_size()
+                epoch.is_taking_submissions()
+                    && epoch.get_matching_size() == epoch.get_root_log().get_size()
+                    && (epoch.has_passed_disk_check() || !may_stop)
             });
             is_serving && validator.branch == id.branch && !validator.is_isolated
         });

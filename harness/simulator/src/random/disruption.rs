@@ -7,6 +7,8 @@ use std::sync::Arc;
 
 const AUDITOR: PrincipalId = PrincipalId(3);
 const NEW_PRINCIPAL: PrincipalId = PrincipalId(100);
+/// An operator who neither owns nor signs any command.
+pub(super) const UNRELATED_OPERATOR_NAME: &str = "unrelated-operator";
 /// No command of a scenario has this APID.
 const UNUSED_APID: u16 = 1_000;
 
@@ -23,6 +25,11 @@ pub(super) enum Disruption {
     ValidatorTwins(NodeId, Vec<ValidatorId>),
     /// An entry for the twins' side of the center.
     RivalEntry(NodeId),
+    /// The cancellation of the command with `index`, signed by [`UNRELATED_OPERATOR_NAME`] alone.
+    CancellationCopy {
+        center: NodeId,
+        index: usize,
+    },
     /// Every gateway signs conflicting blocks.
     EquivocatingGateways {
         variant_count: u8,
@@ -72,6 +79,10 @@ impl Disruption {
                 let entry = Entry::OperatorAction { bytes: codec::encode(&simulation.get_time()) };
                 simulation.submit_entry(center, Branch::Second, entry)
             }
+            &Self::CancellationCopy { center, index } => {
+                let entry = sign_cancellation_copy(scenario, simulation, index);
+                simulation.submit_entry(center, Branch::First, entry)
+            }
             &Self::PlanChange(center, action) => action.submit_changes(scenario, simulation, center),
             &Self::EquivocatingGateways { variant_count } => {
                 simulation.equivocate_as_sequencer(variant_count);
@@ -83,6 +94,20 @@ impl Disruption {
             }
         }
     }
+}
+
+fn sign_cancellation_copy(scenario: &Scenario, simulation: &Simulation, index: usize) -> Entry {
+    let command = scenario.commands[index];
+    let state = &simulation.get_client_head(command.center).state;
+    let (order, _) = scenario.create_order(index, state.get_incarnation(command.satellite));
+    let cancellation = match scenario.create_cancellation(index, &order) {
+        Some((_, cancellation)) => cancellation,
+        None => order.create_cancellation(order.nonce),
+    };
+    let mut principals = state.registry.principals.iter();
+    let (&operator, _) =
+        principals.find(|(_, principal)| principal.name == UNRELATED_OPERATOR_NAME).expect("genesis has the operator");
+    Entry::Command(Box::new(simulation.get_keys().sign_command(cancellation, &[operator])))
 }
 
 impl Operation {

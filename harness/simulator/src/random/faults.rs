@@ -1,6 +1,6 @@
 //! Draws the commands, faults and governance operations of a random run.
 
-use super::disruption::{Disruption, Operation};
+use super::disruption::{Disruption, Operation, UNRELATED_OPERATOR_NAME};
 use super::{FAULT_END, HOUR_MS, RandomRun, choose, choose_parameters};
 use crate::DiskState;
 use orbital_contact_plan::ContactPlan;
@@ -34,7 +34,7 @@ impl RandomRun {
     }
 
     /// Makes the second command follow the first. In one such run in 8 it does so days after the first has expired, and
-    /// the third arrives in between.
+    /// the third arrives in between, before or after the second is issued.
     fn draw_successor(&mut self, random: &mut ChaCha8Rng) {
         let [first, second, third, ..] = &mut self.scenario.commands[..] else { return };
         second.predecessor = Some(0);
@@ -53,6 +53,28 @@ impl RandomRun {
                 CommandKind::Routine,
             );
             second.execute_time = Some(third.submit_time.add_ms(6 * HOUR_MS));
+            if first.submit_time.0.is_multiple_of(2) {
+                second.submit_time = third.submit_time.add_ms(2 * HOUR_MS);
+            }
+        }
+    }
+
+    /// In every second run, an operator without authority signs the cancellations of half of the hazardous commands. It
+    /// does so before their owner, if that cancels them at all.
+    pub(super) fn add_cancellation_copies(&mut self, random: &mut ChaCha8Rng) {
+        if random.random() {
+            return;
+        }
+        self.options.add_fleet_change(|spec| {
+            spec.add_principal(UNRELATED_OPERATOR_NAME.into(), vec![Role::Operator]);
+        });
+        let centers = Vec::from_iter(self.scenario.fleet.get_centers());
+        for (index, command) in self.scenario.commands.iter().enumerate() {
+            if command.kind != CommandKind::Routine && random.random() {
+                let end = command.cancel_time.unwrap_or(command.submit_time.add_ms(4 * HOUR_MS));
+                let time = MissionTime(random.random_range(command.submit_time.0..=end.0));
+                self.disruptions.push((time, Disruption::CancellationCopy { center: choose(random, &centers), index }));
+            }
         }
     }
 

@@ -8,7 +8,6 @@ use orbital_protocol::Role;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 impl RandomRun {
     /// Adds to one run in 4 a planner that acts up to three times, and revokes one planner in 3.
@@ -16,9 +15,7 @@ impl RandomRun {
         if !random.random_ratio(1, 4) {
             return;
         }
-        let configure_fleet = Arc::clone(&self.options.configure_fleet);
-        self.options.configure_fleet = Arc::new(move |spec| {
-            configure_fleet(spec);
+        self.options.add_fleet_change(|spec| {
             spec.add_principal("planner".into(), vec![Role::Planner]);
         });
         let centers: Vec<_> =
@@ -39,7 +36,9 @@ impl RandomRun {
     pub(super) fn check_plan_agreement(&self, simulation: &Simulation) -> anyhow::Result<()> {
         let mut holders: BTreeMap<_, Vec<_>> = BTreeMap::new();
         let nodes = self.scenario.fleet.get_satellites().chain(self.scenario.fleet.get_centers());
-        for node in nodes.filter(|&node| self.scenario.is_node_honest(node) && !self.is_retired(node)) {
+        for node in
+            nodes.filter(|&node| self.scenario.is_node_honest(node) && self.find_retirement_time(node).is_none())
+        {
             if let Some(changes) = simulation.get_relay(node).map(|relay| relay.get_plans().get_changes()) {
                 holders.entry((changes.list_changes().len(), changes.compute_digest())).or_default().push(node);
             }

@@ -2,7 +2,7 @@
 
 use super::*;
 use CommandStatus::Executed;
-use orbital_simulator::{ByzantineBehavior, DiskState, RandomRun, SeedSummary};
+use orbital_simulator::{ByzantineBehavior, DiskState, SeedVerdict, check_seed, check_seeds};
 
 const COMMANDS: [(f64, NodeId, u16); 3] = [(1.0, CENTERS[0], 1), (3.0, CENTERS[1], 2), (9.0, CENTERS[2], 3)];
 
@@ -172,17 +172,18 @@ fn apply_known_settings_and_name_invalid_ones() {
     }
 }
 
+fn assert_seeds_pass(seeds: std::ops::Range<u64>) {
+    let mut results = check_seeds(seeds, std::thread::available_parallelism().unwrap(), check_seed);
+    results.retain(|_, result| result.verdict != SeedVerdict::Passed);
+    assert!(results.is_empty(), "{results:#?}");
+}
+
 #[test]
 fn keep_promises_on_random_seeds() {
-    let job_count = std::thread::available_parallelism().unwrap();
-    assert_eq!(
-        RandomRun::check_seeds(0..24, job_count, |seed, error| println!("seed {seed}: {error:#}")),
-        SeedSummary::default()
-    );
+    assert_seeds_pass(0..24);
 }
 
 #[test]
 fn keep_promises_when_only_gateway_forges_time() {
-    let job_count = std::num::NonZeroUsize::MIN;
-    assert_eq!(RandomRun::check_seeds(5352..5353, job_count, |_, error| println!("{error:#}")), SeedSummary::default());
+    assert_seeds_pass(5352..5353);
 }

@@ -240,7 +240,7 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
         let head_position = prover.get_knowledge().snapshot.head.header.get_position();
         let lease_end = self.lease.compute_end(status.size, head_position, prover.get_root_final_size());
         let lease_end = if status.is_ready() && self.may_sign() { lease_end } else { None };
-        ConsensusStatus { view: status.view, leader: status.leader, lease_end }
+        ConsensusStatus { view: status.view, leader: status.leader, lease_end, may_sign: self.may_sign() }
     }
 
     fn get_disk_check_time(&self) -> Option<Duration> {

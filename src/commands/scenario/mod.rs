@@ -1,14 +1,13 @@
 //! `orbital scenario`: runs and generates scenarios.
 
+mod random;
+
 use anyhow::ensure;
 use orbital_protocol::MAX_CENTER_COUNT;
 use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
 use orbital_scenario::{FleetSize, Report, Scenario};
-use orbital_simulator::{RandomRun, SeedSummary, SimulationOptions};
-use std::num::NonZeroUsize;
+use orbital_simulator::SimulationOptions;
 use std::path::PathBuf;
-
-const OUTSIDE_FAULT_MODEL: &str = "outside the fault model: more than f satellites lost votes that no gateway had seen";
 
 /// Run or generate a scenario: days of passes, faults and hazardous commands.
 #[derive(clap::Args)]
@@ -24,7 +23,7 @@ enum Action {
     /// Write a scenario with a generated contact plan and commands.
     Generate(GenerateArguments),
     /// Simulate small random scenarios with faults on both tiers. A single seed is described in full.
-    Random(RandomArguments),
+    Random(random::Arguments),
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -82,25 +81,13 @@ struct GenerateArguments {
     output_directory: PathBuf,
 }
 
-#[derive(clap::Args)]
-struct RandomArguments {
-    /// The first seed.
-    #[arg(long, default_value_t = 0)]
-    seed: u32,
-    #[arg(long, default_value_t = 1)]
-    seed_count: u32,
-    /// The number of threads [default: one per core].
-    #[arg(long)]
-    job_count: Option<NonZeroUsize>,
-}
-
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     // Simulated nodes log into this process, and hundreds of them would bury the report.
     if std::env::var_os("ORBITAL_LOG").is_some() {
         orbital_config::initialize_logging();
     }
     match arguments.action {
-        Action::Random(arguments) => run_random_seeds(&arguments),
+        Action::Random(arguments) => random::run_command(&arguments),
         Action::Run(arguments) => run_scenario(&arguments),
         Action::Generate(arguments) => write_generated_scenario(&arguments),
     }
@@ -161,31 +148,5 @@ fn write_generated_scenario(arguments: &GenerateArguments) -> anyhow::Result<()>
             .write_directory(&arguments.output_directory)?
             .display()
     );
-    Ok(())
-}
-
-fn run_random_seeds(arguments: &RandomArguments) -> anyhow::Result<()> {
-    let first_seed = u64::from(arguments.seed);
-    if arguments.seed_count == 1 {
-        let run = RandomRun::generate(first_seed);
-        println!("{run}");
-        let result = run.simulate_run()?;
-        println!("{}", result.report);
-        if result.has_left_fault_model {
-            println!("{OUTSIDE_FAULT_MODEL}");
-        }
-        return result.verdict;
-    }
-    let job_count = arguments.job_count.map_or_else(std::thread::available_parallelism, Ok)?;
-    let seeds = first_seed..first_seed + u64::from(arguments.seed_count);
-    let SeedSummary { failure_count, seeds_outside_fault_model } =
-        RandomRun::check_seeds(seeds, job_count, |seed, error| println!("seed {seed}: {error:#}"));
-    seeds_outside_fault_model.iter().for_each(|seed| println!("seed {seed}: {OUTSIDE_FAULT_MODEL}"));
-    ensure!(
-        failure_count == 0,
-        "{failure_count} of {} seeds failed; replay one with --seed SEED",
-        arguments.seed_count
-    );
-    println!("{} seeds passed.", arguments.seed_count as usize - seeds_outside_fault_model.len());
     Ok(())
 }
