@@ -356,6 +356,18 @@ fn communicate_only_with_common_secret() {
 }
 
 #[test]
+fn continue_pass_after_peer_has_replaced_secret_in_use() {
+    let new = LinkSecret { shared_secret: [2; 32], ..SECRET };
+    let mut pair = Pair::new(TWO_WAY_PLAN, 0.0, 1);
+    pair.nodes[0].endpoint.set_peer_secrets(NodeId(1), &[SECRET, new]);
+    pair.run_until(60_000);
+    pair.nodes[1].endpoint.set_peer_secrets(NodeId(0), &[new]);
+    let sent = pair.queue_messages(0, 5_000);
+    pair.run_to_end();
+    assert!(pair.nodes[1].received == sent);
+}
+
+#[test]
 fn carry_empty_and_largest_message_but_not_larger() {
     let mut pair = Pair::new("a contact +0 +480 0 1 9000\na contact +0 +480 1 0 9000", 0.02, 1);
     pair.nodes[0].outbox.extend([vec![], vec![1; MAX_MESSAGE_SIZE], vec![2; MAX_MESSAGE_SIZE + 1], vec![3]]);

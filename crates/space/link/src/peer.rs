@@ -42,7 +42,7 @@ struct Transmitter {
     pacer: Pacer,
     sender: Sender,
     mode: Mode,
-    /// The index of the key that authenticated the peer's last frame in this pass.
+    /// The index of the key that authenticated the peer's last frame in this pass, unless the peer has fallen silent.
     key_index: Option<usize>,
     is_probe_due: bool,
     is_acknowledgement_due: bool,
@@ -201,6 +201,10 @@ impl PeerLink {
                 transmitter.first_timeout_time = now;
             }
             transmitter.timeout_count = transmitter.timeout_count.saturating_add(1);
+            // The peer may have learned in this pass that the key in use is replaced.
+            if transmitter.timeout_count >= ANNOUNCEMENT_TIMEOUT_COUNT {
+                transmitter.key_index = None;
+            }
             if matches!(
                 (transmitter.mode, transmitter.timeout_count),
                 (Mode::Handshake, HANDSHAKE_TIMEOUT_COUNT..) | (Mode::TwoWay, SILENCE_TIMEOUT_COUNT..)
