@@ -24,7 +24,8 @@ impl Finality {
         if is_matching {
             return self.add_matching_certificate(view, certificate);
         }
-        if self.anchor_limit == AnchorLimit::Suspended && checkpoint.size > self.get_certified_size() {
+        // The detector keeps only a certificate that exceeds the log, so any other would be forwarded without end.
+        if self.anchor_limit == AnchorLimit::Suspended && checkpoint.size > self.get_certified_size().max(self.size) {
             // It may prove the peers' disks old too, and its holder may not have shown it to them.
             self.effects.peer_messages.push((None, PeerMessage::Certificate(certificate.clone())));
         }

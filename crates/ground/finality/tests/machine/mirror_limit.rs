@@ -113,3 +113,15 @@ fn sign_no_anchor_beyond_the_synced_entry_log() {
     set_durable_size(&mut branch, due_size);
     assert_eq!(branch.nodes[0].machine.get_anchored_size(), due_size);
 }
+
+#[test]
+fn forward_no_certificate_of_a_shorter_branch_while_suspended() {
+    let mut branch = Branch::new(&create_fleet(), &ALL);
+    set_limit(&mut branch, AnchorLimit::Suspended);
+    branch.commit_action(700, "load");
+    let checkpoint = Checkpoint { log: LOG, size: branch.log.get_size(), root: Hash::default() };
+    let receipt = CheckpointCertificate::Receipt(branch.fleet.sign_receipt(checkpoint, 1..=5));
+    branch.nodes[0].machine.handle_certificate(&branch.log, receipt).unwrap();
+    let messages = branch.nodes[0].machine.take_effects().peer_messages;
+    assert!(matches!(messages[..], [(None, PeerMessage::Evidence(_))]));
+}
