@@ -1,6 +1,6 @@
 //! Schedules the briefings of each pass, and keeps those of peers.
 
-use orbital_command::courier::{Briefing, SessionKind};
+use orbital_command::courier::{Briefing, CommandList, Courier, SessionKind};
 use orbital_protocol::{MissionTime, NodeId};
 use std::collections::BTreeMap;
 
@@ -9,10 +9,17 @@ const ONE_WAY_INTERVAL_MS: u64 = 60_000;
 /// A two-way pass does so this often, which matters only for a continuous contact or a step of the clock.
 const TWO_WAY_INTERVAL_MS: u64 = 900_000;
 
+struct SentBriefing {
+    time: MissionTime,
+    commands: CommandList,
+    /// The revision of the courier with which `commands` was last compared.
+    courier_revision: u64,
+}
+
 #[derive(Default)]
 pub struct Briefings {
-    /// The kind of each open pass, and when its last briefing was sent.
-    passes: BTreeMap<NodeId, (SessionKind, Option<MissionTime>)>,
+    /// The kind of each open pass, and its last briefing.
+    passes: BTreeMap<NodeId, (SessionKind, Option<SentBriefing>)>,
     /// Each peer's newest briefing that has not been taken, and whether it is fresh.
     received: BTreeMap<NodeId, (Briefing, bool)>,
     clock_offsets_ms: BTreeMap<NodeId, i64>,
@@ -33,19 +40,33 @@ impl Briefings {
         self.passes.insert(peer, (kind, None));
     }
 
-    pub(crate) fn is_due(&self, now: MissionTime, peer: NodeId) -> bool {
-        match self.passes.get(&peer) {
-            Some((SessionKind::TwoWayPass | SessionKind::OneWayPass, None)) => true,
-            Some((SessionKind::OneWayPass, Some(sent_at))) => now.0.abs_diff(sent_at.0) >= ONE_WAY_INTERVAL_MS,
-            Some((SessionKind::TwoWayPass, Some(sent_at))) => now.0.abs_diff(sent_at.0) >= TWO_WAY_INTERVAL_MS,
-            Some((SessionKind::Wan, _)) | None => false,
+    /// Returns the briefing that is due for `peer`. A command that arrives during a pass can show that its cancellation has
+    /// no authority, and the gate may wait for a briefing that says so.
+    pub(crate) fn poll_briefing(
+        &mut self,
+        now: MissionTime,
+        peer: NodeId,
+        courier: &Courier,
+        head_position: (u32, u64),
+    ) -> Option<Briefing> {
+        let (kind, last_briefing) = self.passes.get_mut(&peer)?;
+        let interval_ms = match kind {
+            SessionKind::OneWayPass => ONE_WAY_INTERVAL_MS,
+            SessionKind::TwoWayPass => TWO_WAY_INTERVAL_MS,
+            SessionKind::Wan => return None,
+        };
+        let courier_revision = courier.get_revision();
+        if let Some(sent) = last_briefing {
+            let is_outdated =
+                sent.courier_revision != courier_revision && courier.has_refuted_cancellation(peer, &sent.commands);
+            sent.courier_revision = courier_revision;
+            if !is_outdated && now.0.abs_diff(sent.time.0) < interval_ms {
+                return None;
+            }
         }
-    }
-
-    pub(crate) fn record_sent(&mut self, now: MissionTime, peer: NodeId) {
-        if let Some((_, sent_at)) = self.passes.get_mut(&peer) {
-            *sent_at = Some(now);
-        }
+        let briefing = courier.create_briefing(now, peer, head_position);
+        *last_briefing = Some(SentBriefing { time: now, commands: briefing.commands.clone(), courier_revision });
+        Some(briefing)
     }
 
     pub(crate) fn handle_briefing(&mut self, now: MissionTime, peer: NodeId, briefing: Briefing, is_fresh: bool) {

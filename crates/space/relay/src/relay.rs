@@ -382,10 +382,9 @@ impl Protocols {
     /// the courier's other data, then plan changes.
     fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
         let traffic = self.sessions.get_mut(&peer)?;
-        if self.briefings.is_due(now, peer) {
-            self.briefings.record_sent(now, peer);
-            let head_position = self.replica.get_snapshot().head.header.get_position();
-            return Some(Message::Briefing(self.courier.create_briefing(now, peer, head_position)));
+        let head_position = self.replica.get_snapshot().head.header.get_position();
+        if let Some(briefing) = self.briefings.poll_briefing(now, peer, &self.courier, head_position) {
+            return Some(Message::Briefing(briefing));
         }
         traffic.renew_budget_if_due(now);
         let satellite_count = self.replica.get_final_state().registry.committee.members.len();

@@ -350,3 +350,40 @@ fn end_software_load_whose_image_no_gateway_has() {
     let load = submit_until_accepted(&mut fleet, &order);
     fleet.wait_for_outcome(TARGET, load, Expired);
 }
+
+#[test]
+fn let_no_cancellation_without_authority_delay_burn_after_restart() {
+    for submit_minute in (60..180).step_by(10) {
+        let [expected_time_ms, time_ms] = [false, true].map(|has_copy| {
+            let mut unrelated_operator = PrincipalId(0);
+            let mut fleet = VirtualFleet::start_with(create_plan(12, |_| true), |spec| {
+                unrelated_operator = spec.add_principal("operator-3".into(), vec![Role::Operator]);
+            });
+            run_to_time(&mut fleet, submit_minute * MINUTE_MS);
+            let order = fleet.create_order(TARGET, BURN_APID);
+            let burn = fleet.submit_order(&order);
+            let copy = fleet.log_order(&order.create_cancellation([1; 16]), &[unrelated_operator]);
+            if has_copy {
+                fleet.ground.release_bundle(copy);
+            }
+            fleet.run_for(MINUTE_MS);
+            fleet.start_node(TARGET);
+            fleet.run_until(8, |fleet| fleet.count_executions(burn) == 1);
+            list_execution_times(&fleet)[0]
+        });
+        assert!(
+            time_ms < expected_time_ms + MINUTE_MS,
+            "submit_minute {submit_minute}: {time_ms} > {expected_time_ms}"
+        );
+    }
+}
+
+#[test]
+fn load_image_while_clock_is_a_year_ahead() {
+    let mut fleet = VirtualFleet::start();
+    run_to_time(&mut fleet, 2 * HOUR_MS);
+    fleet.set_clock_offset(TARGET, YEAR_MS);
+    // The image needs two passes.
+    let load = crate::delivery::submit_load(&mut fleet, &vec![7; 600_000]);
+    fleet.run_until(12, |fleet| fleet.count_executions(load) == 1);
+}

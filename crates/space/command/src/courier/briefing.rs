@@ -65,6 +65,17 @@ impl Courier {
         Briefing { time: now, head_position, commands: self.create_command_list(peer), open_commands }
     }
 
+    /// Returns whether `commands` lists an open command of `peer` as cancelled, and a new briefing would not.
+    pub fn has_refuted_cancellation(&self, peer: NodeId, commands: &CommandList) -> bool {
+        let CommandList::Cancelled(tags) = commands else { return false };
+        if tags.is_empty() {
+            return false;
+        }
+        let cancelled = self.list_cancelled_commands(peer);
+        self.list_open_commands(peer)
+            .any(|command| !cancelled.contains(&command) && tags.contains(&Tag::from_command(peer, command)))
+    }
+
     fn create_command_list(&self, peer: NodeId) -> CommandList {
         let cancelled = self.list_cancelled_commands(peer);
         let create_tag = |command| Tag::from_command(peer, command);

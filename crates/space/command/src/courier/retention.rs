@@ -97,11 +97,18 @@ impl Courier {
 
     fn drop_expired_bundles(&mut self, now: MissionTime) {
         let node = self.config.node;
-        self.is_dirty |= self.bundles.retain_bundles(|_, held| {
+        // The clock may be wrong, so the target collects an image for as long as its gate waits for it.
+        let waiting_loads = self.bundles.list_entries().filter(|(command, held)| {
+            held.get_order().satellite == node
+                && held.get_image().is_some()
+                && self.find_kind(node, **command).is_some_and(|kind| !kind.is_terminal())
+        });
+        let waiting_loads: BTreeSet<_> = waiting_loads.map(|(command, _)| *command).collect();
+        self.is_dirty |= self.bundles.retain_bundles(|command, held| {
             let is_new_for_gate =
                 held.get_order().satellite == node && now.0.abs_diff(held.received_at.0) < MAINTENANCE_INTERVAL_MS;
             let is_unreported = node.is_center() && !held.is_expiry_reported;
-            !is_past_grace(now, held.get_order()) || is_new_for_gate || is_unreported
+            !is_past_grace(now, held.get_order()) || is_new_for_gate || is_unreported || waiting_loads.contains(command)
         });
     }
 
@@ -145,7 +152,8 @@ impl Courier {
     pub(super) fn update_needed_blobs(&mut self, now: MissionTime) {
         let node = self.config.node;
         let mut loads: Vec<_> = (self.bundles.list_entries())
-            .filter(|(_, held)| held.get_image().is_some() && now <= held.get_order().not_after)
+            .filter(|(_, held)| held.get_image().is_some())
+            .filter(|(_, held)| held.get_order().satellite == node || now <= held.get_order().not_after)
             .filter(|(_, held)| node.is_center() || held.get_order().satellite == node || is_overdue(now, held))
             .collect();
         loads.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
