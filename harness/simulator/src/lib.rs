@@ -19,6 +19,7 @@ pub use options::{ByzantineBehavior, DiskState, FleetConfigurator, SimulationOpt
 pub use planner::PlannerAction;
 pub use random::{RandomRun, RunResult, SeedResult, SeedVerdict, check_seed, check_seeds};
 pub use simulation::Simulation;
+pub use space::DisputeStep;
 
 use orbital_scenario::{Report, Scenario};
 

@@ -4,7 +4,7 @@ use crate::context::{Context, Event};
 use crate::ground::{Ground, Item, Origin};
 use crate::planner_service::PlannerService;
 use crate::space::{Space, SpaceEvent};
-use crate::{Branch, DiskState, SimulationOptions, TransferCounts};
+use crate::{Branch, DiskState, DisputeStep, SimulationOptions, TransferCounts};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 use orbital_relay::Relay;
@@ -12,7 +12,7 @@ use orbital_root::ReadmissionPlan;
 use orbital_scenario::{EntryKey, Observer, Operators, Report, Scenario, Subject};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// A run in progress. Its methods fail only if a node fails in a way that no input may cause.
@@ -200,6 +200,11 @@ impl Simulation {
         self.ground.list_stalled_subscribers()
     }
 
+    /// Returns the steps of disputes that the chain of any honest satellite has held.
+    pub fn get_dispute_steps(&self) -> &BTreeSet<DisputeStep> {
+        &self.space.disputes.steps
+    }
+
     pub fn get_transfer_counts(&self) -> &TransferCounts {
         self.ground.get_transfer_counts()
     }
@@ -240,7 +245,7 @@ impl Simulation {
 
     /// Uses the key of every gateway to lock each satellite on one of `variant_count` forged children of its tip.
     pub fn equivocate_as_sequencer(&mut self, variant_count: u8) {
-        self.space.equivocate_as_sequencer(&mut self.context, variant_count);
+        self.space.equivocate_as_sequencer(&mut self.context, &self.ground, variant_count);
     }
 
     /// Cuts a validator of the center's current epoch off from everything but clients.

@@ -4,6 +4,7 @@
 
 use super::Observer;
 use super::executions::Execution;
+use crate::CommandKind;
 use orbital_protocol::*;
 
 /// The round trips from a command's root finality to that of its terminal outcome: the delivery, and the report.
@@ -80,13 +81,21 @@ impl Observer {
 
     /// Returns when the terminal outcome of the command with `index` had to be root-final. `None`: not within the run.
     pub(super) fn find_terminal_deadline(&self, index: usize) -> Option<MissionTime> {
-        let crate::ScenarioCommand { satellite, center, execute_time, predecessor, .. } = self.scenario.commands[index];
+        let crate::ScenarioCommand { kind, satellite, center, execute_time, predecessor, .. } =
+            self.scenario.commands[index];
         let record = &self.orders[&self.commands[index].id?];
         // A satellite signs nothing about a bundle that no longer verifies. Its stage follows from its window.
         record.command.as_ref()?.authorize(self.verifier.get_context(), self.get_registry()?).ok()?;
         // Nor does it see a bundle whose window has ended on the way.
         if record.decisions.is_empty() && self.scenario.commands[index].expiry_time.is_some() {
             self.find_possible_start(index, record, MissionTime::MAX)?;
+        }
+        // A Byzantine center can void a receipt, and withhold the proof that would replace it.
+        let is_on_board =
+            (record.decisions.last()).is_some_and(|(time, _)| !self.has_lost_disk(satellite, *time..=MissionTime::MAX));
+        let receipt = record.receipts.first()?;
+        if kind == CommandKind::Routine && !is_on_board && self.may_withhold_entry(receipt.log, receipt.time) {
+            return None;
         }
         let mut start = self.find_root_final_time(index)?.max(execute_time.unwrap_or_default());
         if let Some(predecessor) = predecessor {

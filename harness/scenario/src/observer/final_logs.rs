@@ -67,7 +67,7 @@ impl Observer {
     /// Records a control entry of the anchored branch of `log`. It is ignored unless an observed head covers `index`.
     pub fn observe_control_entry(&mut self, log: LogId, index: u64, leaf: &Leaf) {
         let anchor = self.final_logs.anchors.get(&log).and_then(|anchors| anchors.range(index + 1..).next());
-        let Some((_, &(_, final_time))) = anchor.filter(|_| !self.may_withhold_entry(log, leaf)) else { return };
+        let Some((_, &(_, final_time))) = anchor.filter(|_| !self.may_withhold_entry(log, leaf.time)) else { return };
         let lead_ms: i64 = self.list_skews(log.center).map(|(_, offset_ms)| offset_ms.max(0)).sum();
         let earliest_time = MissionTime(leaf.time.0.saturating_add_signed(-lead_ms));
         self.final_logs.finality_times.entry((log.center, earliest_time)).or_insert(final_time);
@@ -120,10 +120,10 @@ impl Observer {
     }
 
     /// A center is honest again in the epoch that replaces its validators after its last `center-byzantine` fault.
-    fn may_withhold_entry(&self, log: LogId, leaf: &Leaf) -> bool {
+    pub(super) fn may_withhold_entry(&self, log: LogId, time: MissionTime) -> bool {
         self.scenario.faults.iter().any(|fault| {
             matches!(&fault.kind, FaultKind::CenterByzantine { nodes, .. } if nodes.contains(&log.center))
-                && (log.epoch == 0 || fault.get_end().is_none_or(|end| leaf.time < end))
+                && (log.epoch == 0 || fault.get_end().is_none_or(|end| time < end))
         })
     }
 }

@@ -74,14 +74,20 @@ impl Observer {
         let window = compute_start_window(&record.command.as_ref()?.order);
         let mut first_time = self.find_delivery_time(index, record)?.max(*window.start());
         if let Some(predecessor) = command.predecessor {
-            first_time = first_time.max(self.get_order_record(predecessor)?.executions.first()?.time);
+            let run_time = self.get_order_record(predecessor)?.executions.first()?.time;
+            first_time = first_time.max(run_time);
+            // The gate must remember that run.
+            let mut losses = self.disk_losses.iter().filter(|loss| loss.satellite == command.satellite);
+            if losses.any(|loss| (loss.backup_time..=loss.time).contains(&run_time) && loss.time <= end) {
+                return None;
+            }
         }
         // A gateway withholds a command as soon as it knows a cancellation.
         let cancel_times = self.list_cancellations(record).map(|receipt| receipt.time);
         let end = cancel_times.fold(end.min(*window.end()), MissionTime::min);
         let pass_ends = self.list_usable_passes(command.satellite).iter().map(|pass| pass.end);
         let mut times = [first_time].into_iter().chain(pass_ends.filter(|time| *time > first_time));
-        times.find(|&time| time.add_ms(self.get_startup_ms()) < end && self.is_gate_ready(command, record, time))
+        times.find(|&time| time.add_ms(self.get_startup_ms()) < end && self.is_gate_ready(index, record, time))
     }
 
     /// Returns when the command with `index`, and its image, were on board or a pass could have delivered them.
@@ -106,10 +112,11 @@ impl Observer {
         let mut pass_end = pass.map(|pass| pass.end);
         // A fork voids the receipts of its epoch.
         pass_end.take_if(|end| kind == CommandKind::Routine && self.has_log_forked(receipt.log, *end));
-        // A rejoining target accepts nothing, and afterwards only what names its new incarnation.
+        // A rejoining target accepts nothing, and afterwards only what names its new incarnation. Each start repeats the rejoin.
         pass_end.take_if(|end| {
-            let losses = self.disk_losses.iter().filter(|loss| loss.satellite == satellite && loss.time <= *end);
-            acceptance.is_none() && losses.count() > order.incarnation as usize
+            let starts = self.starts.range((satellite, MissionTime::ZERO)..=(satellite, *end));
+            let rejoins = starts.filter(|(_, start)| self.has_lost_disk(satellite, MissionTime::ZERO..=*start));
+            acceptance.is_none() && rejoins.count() > order.incarnation as usize
         });
         if kind != CommandKind::SoftwareLoad {
             return acceptance.into_iter().chain(pass_end).min();
@@ -122,7 +129,8 @@ impl Observer {
         })
     }
 
-    fn is_gate_ready(&self, command: &ScenarioCommand, record: &OrderRecord, time: MissionTime) -> bool {
+    fn is_gate_ready(&self, index: usize, record: &OrderRecord, time: MissionTime) -> bool {
+        let command = &self.scenario.commands[index];
         let satellite = command.satellite;
         let boot_time = self.find_boot_time(satellite, time);
         let conditions = self.list_conditions(MissionTime(time.0.saturating_sub(self.get_startup_ms())), time);
@@ -133,11 +141,26 @@ impl Observer {
                 .any(|(decision_time, kind)| *kind == OutcomeKind::Executed && (start..time).contains(decision_time))
         };
         conditions.iter().all(|conditions| conditions.is_node_online(satellite))
-            && (self.has_usable_pass(satellite, boot_time, time)
+            && (self.has_caught_up(index, record, boot_time, time)
                 || (!fell_due_before_boot && self.has_plausible_clock(satellite, boot_time)))
             && (self.find_old_disk_start(satellite, time))
                 .is_none_or(|start| start < command.submit_time || is_confirmed_since(start))
             && self.can_know_time(satellite, time)
+    }
+
+    /// Tests whether a gateway could tell the target between `start` and `end` that the command with `index` is not cancelled.
+    /// A gateway needs the command to see that a cancellation has no authority.
+    fn has_caught_up(&self, index: usize, record: &OrderRecord, start: MissionTime, end: MissionTime) -> bool {
+        let ScenarioCommand { center, satellite, .. } = self.scenario.commands[index];
+        let mut copies = record.cancellations.iter().flat_map(|id| &self.orders[id].receipts);
+        let has_copy = copies.any(|receipt| receipt.time <= end);
+        let final_time = self.find_root_final_time(index).unwrap_or(MissionTime::MAX);
+        let mut passes =
+            self.list_usable_passes(satellite).iter().filter(|pass| pass.start >= start && pass.end <= end);
+        passes.any(|pass| {
+            !has_copy
+                || (pass.connected_centers.contains(&center) && pass.end.get_ms_since(final_time) > MAX_START_DELAY_MS)
+        })
     }
 
     /// Returns the last start of `satellite` up to `time` at which no counter proved its disk current.

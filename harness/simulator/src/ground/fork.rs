@@ -7,6 +7,7 @@ use super::validator::{Input, InstanceId, Validator, create_backup};
 use super::{Branch, ConnectionId, Ground, GroundEvent};
 use crate::context::Context;
 use crate::space::SpaceEvent;
+use orbital_merkle::CompactRange;
 use orbital_protocol::*;
 use orbital_scenario::{FaultKind, VALIDATOR_COUNT};
 use std::collections::BTreeMap;
@@ -142,6 +143,25 @@ impl Ground {
                 Input::Client(ConnectionId::Unread, FleetSpec::FIRST_OPERATOR, message.clone()),
             )
         })
+    }
+
+    /// Returns the anchor from `base` to the newest receipt of a fork's `branch`, signed by the signers of that receipt.
+    pub fn sign_branch_anchor(&self, context: &Context, base: &Checkpoint, branch: Branch) -> Option<Anchor> {
+        let log = base.log;
+        let Receipt { checkpoint, signatures } = self.forks.get(&log)?.receipts.get(&branch)?;
+        if !self.is_split(log) || checkpoint.size <= base.size {
+            return None;
+        }
+        let mut copies = self.list_validators(log).flat_map(Validator::list_branches);
+        let copy = copies.find(|copy| holds_checkpoint(copy, base) && holds_checkpoint(copy, checkpoint))?;
+        let statement = AnchorStatement { checkpoint: *checkpoint, is_closing: false };
+        let keys = &context.keys;
+        let sign_share =
+            |id| (id, keys.context.sign_bls(&*keys.create_signer(KeyOwner::Validator(log, id)), &statement));
+        let shares = Vec::from_iter(signatures.iter().map(|(id, _)| sign_share(*id)));
+        let validators = self.client_heads[&log.center].state.registry.get_validators(log)?;
+        let certificate = AnchorCertificate::aggregate(&keys.context, validators, statement, &shares)?;
+        Some(Anchor { certificate, range: CompactRange::read(&copy, base.size, checkpoint.size).ok()? })
     }
 
     pub(super) fn record_fork_receipt(&mut self, id: InstanceId, receipt: &Receipt) {

@@ -110,8 +110,15 @@ impl Ground {
         branch: Branch,
         item: Item,
     ) -> anyhow::Result<()> {
-        let is_registered = self.client_heads[&center].state.registry.centers.contains_key(&center);
-        if !is_registered && !matches!(item.origin, Origin::Gateway { .. }) {
+        if let Origin::Gateway { gateway, request_id } = item.origin {
+            let id = ClientId { center: gateway, branch: Branch::First, principal: item.get_client() };
+            // Governance can add a center that never runs.
+            if !self.client_heads.contains_key(&center) || self.is_refused(context, id, center) {
+                let result = SpaceEvent::LogResult { gateway, request_id, center, is_logged: false };
+                context.schedule_delivery(gateway, gateway, result);
+                return Ok(());
+            }
+        } else if !self.client_heads[&center].state.registry.centers.contains_key(&center) {
             self.failed_items.push((center, item));
             return Ok(());
         }
@@ -122,16 +129,6 @@ impl Ground {
         let branch = if is_possible { branch } else { Branch::First };
         let principal = item.get_client();
         let id = ClientId { center: principal.get_gateway().unwrap_or(center), branch, principal };
-        if let Origin::Gateway { gateway, request_id } = item.origin
-            && self.is_refused(context, id, center)
-        {
-            context.schedule_delivery(
-                gateway,
-                gateway,
-                SpaceEvent::LogResult { gateway, request_id, center, is_logged: false },
-            );
-            return Ok(());
-        }
         let ClientProcess { client, submitters, signals, machine, .. } = self.wake_client(context, id);
         let open_submitter = || Arc::new(client.open_submitter_with_limits(center, SubmitLimits::UNLIMITED));
         let submitter = submitters.entry(center).or_insert_with(open_submitter).clone();

@@ -3,6 +3,7 @@
 use super::RandomRun;
 use super::disruption::Disruption;
 use crate::Simulation;
+use orbital_protocol::FinalityMode;
 use orbital_scenario::{FaultKind, Report};
 use std::collections::BTreeSet;
 use std::fmt::Debug;
@@ -26,6 +27,7 @@ impl RandomRun {
         let commands = scenario.commands.iter().map(|command| format!("{:?}", command.kind));
         let flags = select_names([
             ("shipped defaults", self.has_defaults),
+            ("witness votes from genesis", self.finality == FinalityMode::Witness),
             ("no WAN", !parameters.has_wan),
             ("no sequencer", !parameters.has_sequencer),
             ("no monotonic counter", !options.has_monotonic_counter),
@@ -49,7 +51,8 @@ pub(super) fn list_observed_features(simulation: &Simulation, report: &Report, h
         ("log repair", simulation.get_transfer_counts().repair_count > 0),
         ("readmission", has_readmission),
     ]);
-    outcomes.chain(statuses).chain(flags).map(|name| format!("observed: {name}")).collect()
+    let steps = simulation.get_dispute_steps().iter().map(|step| format!("dispute {step:?}"));
+    outcomes.chain(statuses).chain(steps).chain(flags).map(|name| format!("observed: {name}")).collect()
 }
 
 fn select_names(flags: impl IntoIterator<Item = (&'static str, bool)>) -> impl Iterator<Item = String> {

@@ -112,6 +112,9 @@ impl Space {
         host.timer.set_deadline(context, deadline, SpaceEvent::Timeout(id));
 
         let Some(relay) = host.get_relay().filter(|_| host.is_honest()) else { return };
+        if id.node.is_satellite() {
+            self.disputes.record_chain(id.node, relay.get_replica());
+        }
         for event in events {
             tracing::debug!(now = %context.now, node = %id.node, ?event);
             match event {

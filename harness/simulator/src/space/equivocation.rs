@@ -1,16 +1,18 @@
 //! A sequencer whose gateways are all Byzantine.
 
 use super::Space;
+use crate::Branch;
 use crate::context::Context;
+use crate::ground::Ground;
 use orbital_byzantine::{NodeMachine, forge_sequencer_block};
 use orbital_protocol::NodeId;
 use orbital_root::{Item, Replica};
 use rand::RngExt;
 
 impl Space {
-    /// Gives each running satellite one of `variant_count` children of its own tip. Each holds one of the anchors that
-    /// are in flight, so the satellites lock on blocks that conflict with each other and with the sequencer's chain.
-    pub fn equivocate_as_sequencer(&mut self, context: &mut Context, variant_count: u8) {
+    /// Gives each running satellite one of `variant_count` children of its own tip. Each holds an anchor of a branch
+    /// of a fork, or else one that is in flight, so the satellites lock on conflicting blocks and checkpoints.
+    pub fn equivocate_as_sequencer(&mut self, context: &mut Context, ground: &Ground, variant_count: u8) {
         let gateways = context.scenario.fleet.get_centers();
         let signers: Vec<_> = gateways.flat_map(|gateway| context.list_signers(gateway)).collect();
         let mut anchors = Vec::new();
@@ -23,7 +25,14 @@ impl Space {
             let Some((_, NodeMachine::Satellite(satellite))) = &mut host.process else { continue };
             let replica = satellite.get_relay_mut().get_replica_mut();
             let variant = context.random.random_range(0..variant_count);
-            if let Some(message) = forge_sequencer_block(replica, &signers, &anchors, variant) {
+            let mut items = Vec::new();
+            for (&log, state) in &replica.get_tip().state.chain.logs {
+                let sign_anchor = |branch| ground.sign_branch_anchor(context, &state.get_checkpoint(log), branch);
+                let branch_anchors = [Branch::First, Branch::Second].into_iter().filter_map(sign_anchor);
+                items.extend(branch_anchors.map(|anchor| Item::Anchor(anchor.into())));
+            }
+            items.extend_from_slice(&anchors);
+            if let Some(message) = forge_sequencer_block(replica, &signers, &items, variant) {
                 replica.handle_message(context.get_local_time(id.node), NodeId::FIRST_CENTER, message);
             }
             self.unpolled.insert(id);

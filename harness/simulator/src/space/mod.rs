@@ -1,6 +1,7 @@
 //! The root tier: satellites and gateways, the space links between them, and the gateways' WAN.
 
 mod disk;
+mod disputes;
 mod effects;
 mod equivocation;
 mod host;
@@ -10,6 +11,8 @@ use crate::context::Context;
 use crate::ground::GroundEvent;
 use crate::{ByzantineBehavior, DiskState, SimulationOptions};
 use disk::RecordDisk;
+use disputes::DisputeRecorder;
+pub use disputes::DisputeStep;
 use host::{Host, HostId, Software};
 use lost_votes::LostVotes;
 use orbital_contact_plan::ContactPlan;
@@ -78,6 +81,7 @@ pub(crate) struct Space {
     /// The hosts that have had input since their last poll.
     unpolled: BTreeSet<HostId>,
     pub lost_votes: LostVotes,
+    pub disputes: DisputeRecorder,
 }
 
 impl Space {
@@ -101,6 +105,7 @@ impl Space {
             wan_session_count: 0,
             unpolled: BTreeSet::new(),
             lost_votes: LostVotes::default(),
+            disputes: DisputeRecorder::default(),
         };
         context.observer.observe_view(0, orbital_root::get_first_view(&space.genesis.registry));
         context.schedule_after(STORAGE_INTERVAL_MS, SpaceEvent::StorageMeasurementDue);

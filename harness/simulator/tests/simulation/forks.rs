@@ -179,3 +179,18 @@ fn refuse_forbidden_approvals_and_report_what_ran() {
     assert_eq!(list_statuses(&report)[..4], [CommandStatus::Executed; 4]);
     assert_eq!(report.commands[4].root_final_s, None);
 }
+
+#[test]
+fn log_entry_of_client_that_twins_of_the_leader_have_cut_off() {
+    let mut simulation = start_simulation(&create_scenario(&[], Vec::new()), ForkOptions::default());
+    simulation.run_to_hour(1.0);
+    simulation.add_validator_twins(CENTER, &list_validators(1..=2)).unwrap();
+    let entry = Entry::OperatorAction { bytes: b"rival".into() };
+    simulation.submit_entry(CENTER, Branch::Second, entry.clone()).unwrap();
+    simulation.log_note(CENTER, Branch::First, "the same key and sequence number");
+    simulation.run_to_hour(4.0);
+    let verifier = simulation.get_keys().create_verifier();
+    let keys = simulation.get_observer().list_entries();
+    let proofs = keys.into_iter().filter_map(|key| simulation.read_entry(key).into_iter().flatten().next());
+    assert_eq!(proofs.filter(|proof| proof.verify(&verifier).unwrap().leaf.entry == entry).count(), 1);
+}

@@ -1,0 +1,40 @@
+//! Records which steps of a dispute occur in a run, to show what the random seeds cover.
+
+use orbital_protocol::{BlockId, NodeId};
+use orbital_root::{Item, Replica};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DisputeStep {
+    Claims,
+    Resolution,
+    /// A disputed log was closed.
+    UndecidedTail,
+    /// A quorum's denials have removed a claim.
+    Ruling,
+}
+
+#[derive(Default)]
+pub(crate) struct DisputeRecorder {
+    pub steps: BTreeSet<DisputeStep>,
+    tips: BTreeMap<NodeId, BlockId>,
+}
+
+impl DisputeRecorder {
+    pub fn record_chain(&mut self, satellite: NodeId, replica: &Replica) {
+        let tip = replica.get_tip();
+        if self.tips.insert(satellite, tip.id) == Some(tip.id) {
+            return;
+        }
+        if tip.state.chain.logs.values().any(|state| state.is_tail_undecided()) {
+            self.steps.insert(DisputeStep::UndecidedTail);
+        }
+        let blocks = replica.create_recovery_report().blocks;
+        self.steps.extend(blocks.iter().flat_map(|signed| &signed.block.items).filter_map(|item| match item {
+            Item::Claims(_) => Some(DisputeStep::Claims),
+            Item::Resolution(_) => Some(DisputeStep::Resolution),
+            Item::Ruling(_) => Some(DisputeStep::Ruling),
+            _ => None,
+        }));
+    }
+}
