@@ -188,7 +188,7 @@ impl HistoryProof {
                     && !self.root_records[..position].contains(record)
                     && is_verifiable_under(record, head)
             });
-            record.ok_or(HistoryError::UnexpectedRecord(position))?.verify(verifier)?;
+            record.ok_or(HistoryError::UnexpectedRecord(position))?.verify_anchor(verifier)?;
             used_count += 1;
         }
         if used_count == self.root_records.len() { Ok(()) } else { Err(HistoryError::UnexpectedRecord(used_count)) }
