@@ -397,3 +397,59 @@ fn excuse_miss_if_the_only_peer_has_a_wrong_clock() {
 fn flag_hold_with_a_current_disk() {
     assert!(miss_burn(Held, Vec::new(), Some(10.2))[0].contains("disk was current"));
 }
+
+#[test]
+fn flag_unknown_effect_after_outage_with_a_current_disk() {
+    let outage = create_fault(FaultKind::SatelliteDown { nodes: vec![TARGET] }, 10.4, 10.6);
+    assert!(miss_burn(EffectUnknown, vec![outage], Some(10.6))[0].contains("disk was current"));
+}
+
+#[test]
+fn excuse_miss_after_start_with_wrong_clock_only_until_its_correction() {
+    let is_excused = |end_hours| {
+        let skew = create_fault(FaultKind::ClockSkew { nodes: vec![TARGET], offset_s: -900.0 }, 5.0, end_hours);
+        miss_burn(Missed, vec![skew], Some(5.5)).is_empty()
+    };
+    assert_eq!([is_excused(9.5), is_excused(10.8)], [false, true]);
+}
+
+#[test]
+fn excuse_miss_only_once_the_target_is_byzantine() {
+    let is_excused = |start_hours| {
+        let fault = create_fault(FaultKind::SatelliteByzantine { nodes: vec![TARGET] }, start_hours, 20.0);
+        miss_burn(Missed, vec![fault], None).is_empty()
+    };
+    assert_eq!([is_excused(12.0), is_excused(10.0)], [false, true]);
+}
+
+#[test]
+fn excuse_miss_only_by_cancellation_with_authority() {
+    for (signer, expected) in [(OPERATORS[0], &[][..]), (FleetSpec::AUDITOR, &["could have run"])] {
+        let mut history = History::new(Some(10.5), Vec::new());
+        let cancellation = history.fleet.sign_command(history.order.create_cancellation([1; 16]), &[signer]);
+        history.leaves.push(TestFleet::create_leaf(convert_hours(3.0), Entry::Command(Box::new(cancellation))));
+        history.log_outcome(11.01, Missed);
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
+fn detect_run_before_predecessor() {
+    for (start_hours, expected) in [(3.0, &[][..]), (1.0, &["its predecessor had not run"])] {
+        let mut history = History::new(None, Vec::new());
+        history.execute_and_log(2.0);
+        history.order.predecessor = Some(history.order.compute_id());
+        history.log_order(0.1, history.order.clone());
+        history.execute_and_log(start_hours);
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
+fn limit_fork_to_its_time_and_epoch() {
+    let validators = Vec::from_iter((1..=3).map(ValidatorId));
+    let fork = create_fault(FaultKind::CenterFork { nodes: vec![LOG.center], validators }, 5.0, 6.0);
+    let observer = History::new(None, vec![fork]).observer;
+    let has_forked = |epoch, hours| observer.has_log_forked(LogId { epoch, ..LOG }, convert_hours(hours));
+    assert_eq!([has_forked(0, 4.0), has_forked(0, 9.0), has_forked(1, 9.0)], [false, true, false]);
+}

@@ -8,7 +8,7 @@ use crate::{Branch, DiskState, DisputeStep, SimulationOptions, TransferCounts};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 use orbital_relay::Relay;
-use orbital_root::ReadmissionPlan;
+use orbital_root::{CheckpointLock, ReadmissionPlan};
 use orbital_scenario::{EntryKey, Observer, Operators, Report, Scenario, Subject};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -264,6 +264,31 @@ impl Simulation {
         let observer = self.get_observer();
         observer.has_log_forked(log, self.get_time())
             && observer.list_anchors(log).next().is_some_and(|anchor| !self.ground.has_holder(anchor))
+    }
+
+    /// Tests whether the tail of `log` is undecided, and no branch of an honest validator holds the locks of a quorum of
+    /// honest satellites.
+    pub fn is_tail_undecidable(&self, log: LogId) -> bool {
+        let state = &self.get_client_head(log.center).state;
+        let base = state.chain.logs[&log].get_checkpoint(log);
+        let committee = &state.registry.committee;
+        let members = committee.members.iter().filter(|member| self.context.scenario.is_node_honest(member.id));
+        let relays = members.filter_map(|member| self.get_relay(member.id));
+        let locks = Vec::from_iter(relays.map(|relay| relay.get_replica().get_checkpoint_lock(log)));
+        let has_quorum = |is_on_branch: &dyn Fn(&Checkpoint) -> bool| {
+            let supporting_locks = locks.iter().filter(|lock| match lock {
+                Some(CheckpointLock::Anchor { certificate, .. }) => {
+                    let checkpoint = &certificate.statement.checkpoint;
+                    checkpoint.size <= base.size || (is_on_branch(&base) && is_on_branch(checkpoint))
+                }
+                Some(CheckpointLock::Unknown { .. }) => false,
+                None => true,
+            });
+            supporting_locks.count() >= committee.get_quorum_size()
+        };
+        state.chain.logs[&log].is_tail_undecided()
+            && !has_quorum(&|_| false)
+            && !self.ground.list_honest_branches(log).any(|is_on_branch| has_quorum(&is_on_branch))
     }
 
     /// Attacks a center as `center-fork` does, with too few validators to succeed.

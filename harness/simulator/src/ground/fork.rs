@@ -181,6 +181,13 @@ impl Ground {
         branches.any(|branch| holds_checkpoint(&branch, checkpoint))
     }
 
+    /// Lists, for each copy of `log` at an honest validator, the test whether it holds a checkpoint.
+    pub fn list_honest_branches(&self, log: LogId) -> impl Iterator<Item = impl Fn(&Checkpoint) -> bool> {
+        let validators = self.list_validators(log).filter(|validator| !validator.is_faulty);
+        let branches = validators.flat_map(Validator::list_branches);
+        branches.map(|branch| move |checkpoint: &Checkpoint| holds_checkpoint(&branch, checkpoint))
+    }
+
     pub(super) fn can_communicate(&self, first: &Validator, second: &Validator) -> bool {
         let is_revealed = self.forks.get(&first.id.log).is_some_and(|fork| fork.is_revealed);
         first.branch == second.branch || (is_revealed && !first.is_faulty && !second.is_faulty)

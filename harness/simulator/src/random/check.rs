@@ -20,6 +20,9 @@ impl RandomRun {
         }
         self.check_plan_agreement(simulation)?;
         simulation.check_closed_logs()?;
+        for (&log, state) in &simulation.get_client_head(NodeId::FIRST_CENTER).state.chain.logs {
+            ensure!(!state.is_disputed() || simulation.is_tail_undecidable(log), "the dispute of {log} never ended");
+        }
         for EntryLocation { log, index } in simulation.list_stalled_subscribers() {
             ensure!(simulation.is_anchor_withheld(log), "a subscriber has stalled at index {index} of {log}");
         }
@@ -44,7 +47,8 @@ impl RandomRun {
                 return Ok(());
             };
             ensure!(observer.has_log_forked(entry.log, MissionTime::MAX), "it never became root-final");
-            let is_settled = has_ended || result.status == CommandStatus::Orphaned;
+            let is_settled =
+                has_ended || result.status == CommandStatus::Orphaned || simulation.is_tail_undecidable(entry.log);
             ensure!(is_settled || simulation.is_anchor_withheld(entry.log), "the root never ruled on it");
         }
         // A Byzantine satellite signs anything.

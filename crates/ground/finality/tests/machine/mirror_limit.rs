@@ -122,6 +122,6 @@ fn forward_no_certificate_of_a_shorter_branch_while_suspended() {
     let checkpoint = Checkpoint { log: LOG, size: branch.log.get_size(), root: Hash::default() };
     let receipt = CheckpointCertificate::Receipt(branch.fleet.sign_receipt(checkpoint, 1..=5));
     branch.nodes[0].machine.handle_certificate(&branch.log, receipt).unwrap();
-    let messages = branch.nodes[0].machine.take_effects().peer_messages;
+    let messages = branch.nodes[0].machine.poll_effects().peer_messages;
     assert!(matches!(messages[..], [(None, PeerMessage::Evidence(_))]));
 }

@@ -19,6 +19,10 @@ impl Replica {
         unresolved.chain(unruled).map(create_request).collect()
     }
 
+    pub fn get_checkpoint_lock(&self, log: LogId) -> Option<&CheckpointLock> {
+        self.vote_state.witness.locks.get(&log)
+    }
+
     /// Adds a validator's unverified answer to a [`ResolutionRequest`].
     pub fn submit_resolution(&mut self, now: MissionTime, resolution: Resolution) {
         self.set_time(now);
@@ -103,7 +107,7 @@ impl Replica {
         if !self.is_voting() || self.has_denial(log, node) {
             return;
         }
-        let exception = match self.vote_state.witness.locks.get(&log) {
+        let exception = match self.get_checkpoint_lock(log) {
             Some(CheckpointLock::Unknown { .. }) => return,
             Some(CheckpointLock::Anchor { certificate, .. }) => Some(certificate.clone()),
             None => None,
