@@ -197,13 +197,15 @@ impl Observer {
     }
 
     /// Tests whether the peers that `satellite` remembers agree with its correct clock: at least half of them, and of the
-    /// gateways among several. After a start with a wrong clock, that takes a gateway and more than half.
+    /// gateways among several. Once it has believed a wrong clock, that takes a gateway and more than half.
     fn can_know_time(&self, satellite: NodeId, time: MissionTime) -> bool {
         let boot_time = self.find_boot_time(satellite, time);
         // By peer, the end of its last contact and whether it told the correct time.
         let mut reports = BTreeMap::new();
+        let mut has_heard_wrong_time = false;
         for contact in self.list_contacts(satellite, boot_time, time) {
             if self.may_report_wrong_time(contact) {
+                has_heard_wrong_time = true;
                 reports.insert(contact.sender, (contact.end, false));
             } else if contact.start >= boot_time && contact.end <= time && self.is_two_way_contact(contact) {
                 reports.retain(|_, (end, _)| contact.start.get_ms_since(*end) <= CLOCK_REPORT_LIFETIME_MS);
@@ -224,7 +226,8 @@ impl Observer {
         let peer_margin = compute_margin(&list_votes(|_| true));
         let is_correct = |conditions: &Conditions| conditions.get_clock_offset_ms(satellite) == 0;
         // The gate follows a step of its clock only toward the time of its peers.
-        if is_correct(&self.scenario.compute_conditions(boot_time)) {
+        let may_have_stepped = has_heard_wrong_time && !self.list_conditions(boot_time, time).iter().all(is_correct);
+        if is_correct(&self.scenario.compute_conditions(boot_time)) && !may_have_stepped {
             return peer_margin >= 0 && (gateway_votes.len() < 2 || compute_margin(&gateway_votes) >= 0);
         }
         is_correct(&self.scenario.compute_conditions(time)) && peer_margin > 0 && compute_margin(&gateway_votes) > 0
