@@ -368,6 +368,19 @@ fn continue_pass_after_peer_has_replaced_secret_in_use() {
 }
 
 #[test]
+fn answer_other_endpoint_of_peer_with_its_secret() {
+    let new = LinkSecret { shared_secret: [2; 32], ..SECRET };
+    let mut pair = Pair::new(TWO_WAY_PLAN, 0.0, 1);
+    pair.nodes[0].endpoint.set_peer_secrets(NodeId(1), &[SECRET, new]);
+    pair.run_until(60_000);
+    pair.nodes[1] = Node::new(1, 99);
+    pair.nodes[1].endpoint.set_peer_secrets(NodeId(0), &[new]);
+    pair.nodes[1].endpoint.handle_carrier(NodeId(0), Some(2_000));
+    pair.run_until(70_000);
+    assert_eq!(pair.nodes[1].session_events.last(), Some(&Some(true)));
+}
+
+#[test]
 fn carry_empty_and_largest_message_but_not_larger() {
     let mut pair = Pair::new("a contact +0 +480 0 1 9000\na contact +0 +480 1 0 9000", 0.02, 1);
     pair.nodes[0].outbox.extend([vec![], vec![1; MAX_MESSAGE_SIZE], vec![2; MAX_MESSAGE_SIZE + 1], vec![3]]);

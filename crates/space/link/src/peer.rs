@@ -160,9 +160,12 @@ impl PeerLink {
         // A frame that acknowledges the current outbound stream was created after that stream began.
         let is_fresh = self.has_carrier() && header.acknowledgement.is_some_and(|ack| ack.stream == self.stream);
         if let Err(error) = self.check_replay(&header, is_fresh) {
-            // The frame may come from a restarted peer, which needs a frame to acknowledge.
-            if let (Some(transmitter), Some(receiver)) = (&mut self.transmitter, &self.receiver) {
-                transmitter.is_probe_due |= receiver.stream.instance != header.stream.instance;
+            // The frame may come from a restarted peer or from its other endpoint, which needs a frame that it can acknowledge.
+            if let (Some(transmitter), Some(receiver)) = (&mut self.transmitter, &self.receiver)
+                && receiver.stream.instance != header.stream.instance
+            {
+                transmitter.is_probe_due = true;
+                transmitter.key_index = Some(key_index);
             }
             return Err(error);
         }
