@@ -87,6 +87,13 @@ impl<Reader: BranchReader> EpochView<Reader> {
         self.matching_prover.as_ref().map_or(0, |prover| prover.get_record().record.checkpoint.size)
     }
 
+    /// Returns whether the log holds the largest anchor that the validator knows to be root-final.
+    pub fn holds_root_final_anchor(&self) -> bool {
+        let witnessed_anchor = self.prover.get_knowledge().matching_witnessed_anchor.as_ref();
+        let matching_size = self.get_matching_size().max(witnessed_anchor.map_or(0, RootAnchor::get_size));
+        matching_size >= self.prover.get_root_final_size()
+    }
+
     pub fn is_running_consensus(&self) -> bool {
         self.consensus.is_some()
     }

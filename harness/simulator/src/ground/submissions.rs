@@ -247,7 +247,7 @@ impl Ground {
             // A client accepts no receipt from validators that cannot prove the root's anchor.
             let is_serving = validator.get_epoch().is_some_and(|epoch| {
                 epoch.is_taking_submissions()
-                    && epoch.get_matching_size() == epoch.get_root_log().get_size()
+                    && epoch.holds_root_final_anchor()
                     && (epoch.has_passed_disk_check() || !may_stop)
             });
             is_serving && validator.branch == id.branch && !validator.is_isolated

@@ -186,7 +186,7 @@ fn look_up_submission(epoch: &EpochView<impl BranchReader>, signed: &SignedSubmi
             let is_same = record.signed == *signed;
             return is_same.then(|| Run::new(signed, placement)).ok_or(Refusal::SequenceConflict);
         }
-        Some(record) if !root_log.status.is_active() && record.first_index < final_size => {
+        Some(record) if root_log.is_tail_orphaned() && record.first_index < final_size => {
             let (first_index, log) = (record.first_index, epoch.log);
             return Err(Refusal::Invalid(format!(
                 "a fork closed {log} inside this submission: only its entries {first_index}..{final_size} are final"

@@ -44,7 +44,7 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             return self.require_current_head(epoch);
         }
         // A branch that has lost can be as long as the anchor.
-        if epoch.get_matching_size() >= root_log.get_size() {
+        if epoch.holds_root_final_anchor() {
             return Ok(());
         }
         self.require_settled_log(epoch)?;
