@@ -2,14 +2,14 @@
 
 use anyhow::{Context, ensure};
 use orbital_audit::{Auditor, Cause, Finding, LogCopy, LogReport};
-use orbital_protocol::{Genesis, LogId, LoggedOperation, NodeId, Receipt, RootSnapshot, StandardScheme};
+use orbital_protocol::{Genesis, LogId, LoggedOperation, NodeId, Receipt, RootAnchor, RootSnapshot, StandardScheme};
 use orbital_storage::archive::{LogArchive, ObjectStore};
 use orbital_storage::log::inspect_log;
 use orbital_storage::object_stores::{RetryPolicy, open_with_retry_policy};
 use orbital_storage::{Directory, LogReader, LogRecord, StorageError};
 use orbital_validator::{
     get_control_directory, get_log_directory, get_mirror_directory, list_mirrored_centers, read_matching_head,
-    read_mirrored_operations, read_stored_state,
+    read_mirrored_operations, read_stored_state, read_witnessed_anchor,
 };
 use std::{
     collections::BTreeMap,
@@ -25,6 +25,8 @@ pub struct CenterCopy {
     pub logs: Vec<LogCopy>,
     /// The unverified root heads that were stored with the logs.
     pub heads: Vec<RootSnapshot>,
+    /// The unverified witnessed anchors that were stored with the logs. An archive has none.
+    pub witnessed_anchors: Vec<RootAnchor>,
     /// The unverified newest receipt of each log that has one.
     pub receipts: BTreeMap<LogId, Receipt>,
     /// The stored receipts that do not match their epoch's active branch, by epoch.
@@ -72,8 +74,9 @@ impl CenterCopy {
     }
 
     fn create_empty(center: NodeId) -> Self {
-        let (logs, heads, receipts, unmatched_receipts, operations, data_directory) = Default::default();
-        Self { center, logs, heads, receipts, unmatched_receipts, operations, data_directory }
+        let (logs, heads, witnessed_anchors, receipts, unmatched_receipts, operations, data_directory) =
+            Default::default();
+        Self { center, logs, heads, witnessed_anchors, receipts, unmatched_receipts, operations, data_directory }
     }
 
     /// Opens the full copies of other centers in the data directory. They get this copy's governance operations.
@@ -160,6 +163,7 @@ impl CenterCopy {
     ) -> anyhow::Result<(Vec<LogReport>, RootSnapshot)> {
         let heads = self.heads.iter().cloned().chain(extra_head).collect();
         let mut auditor = Auditor::new(genesis, Arc::new(StandardScheme::default()), heads)?;
+        self.witnessed_anchors.iter().try_for_each(|anchor| auditor.add_witnessed_anchor(anchor.clone()))?;
         if !auditor.has_all_keys() {
             auditor.set_operations(genesis, &self.list_operations()?);
         }
@@ -226,6 +230,7 @@ impl CenterCopy {
         for epoch in (0..).take_while(|epoch| get_epoch_path(data_directory, *epoch).is_dir()) {
             // A running validator syncs its log before its heads and receipts, so those are read first.
             let log = LogId { center: NodeId::FIRST_CENTER, epoch };
+            self.witnessed_anchors.extend(read_witnessed_anchor(data_directory, log)?);
             let (head, receipts) = read_stored_state(data_directory, log)?.unzip();
             self.heads.extend(head.into_iter().chain(read_matching_head(data_directory, log)?));
             let Some(reader) = LogReader::open_read_only(&Directory::open(get_epoch_path(data_directory, epoch))?)?

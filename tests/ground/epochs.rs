@@ -1,6 +1,10 @@
 //! Validators that follow root heads. The test plays the gateway and the satellites.
 
-use super::{center::*, load::*};
+use super::{
+    audit::{audit_source, get_data_path},
+    center::*,
+    load::*,
+};
 use orbital_client::{ClientError, EntryLocation, Refusal};
 use orbital_cluster::ProcessId;
 use orbital_config::{ConfigFile, ValidatorConfig};
@@ -151,6 +155,8 @@ async fn keep_witnessed_anchor_through_undecided_closing_and_restart() {
     drop(gateway);
     center.supervisor.stop_process(get_process_id(1), TIMEOUT);
     (2..=7).for_each(|number| center.kill_process(number));
+    let report = audit_source(&center, &[&get_data_path(&center, 1)]).unwrap();
+    assert_eq!([&report["root_final_count"], &report["witnessed_count"]], [0, 1]);
     center.start_process(1);
     wait_until_root_final(&center, 1, location).await;
 }

@@ -158,7 +158,8 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     }),
     (HazardousIsRootFinal, |run| get_log(run).control_entries.iter_mut().for_each(|(index, _)| *index += 1 << 40)),
     (HazardousIsRootFinal, |run| {
-        run.nodes.values_mut().flat_map(|node| &mut node.heads).for_each(|head| head.time.0 += 1 << 40);
+        let headers = run.nodes.values_mut().flat_map(|node| node.heads.iter_mut().chain(&mut node.witnessed_headers));
+        headers.for_each(|header| header.time.0 += 1 << 40);
     }),
     (NoHazardousWithoutQuorum, |run| {
         run.faults.root_outages.push(Outage { center: None, start_ms: 0, end_ms: 1 << 50 })

@@ -103,7 +103,7 @@ impl Client {
             return Err(ClientError::from_invalid_answer("the root record is for another tree"));
         }
         self.fetch_root_of_record(channel, root_record).await?;
-        root_record.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
+        root_record.verify_anchor(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
         if !root_record.is_witnessed() {
             crate::trust::check_same_block(&trust.get_head(), &root_record.head.header)?;
         }

@@ -10,6 +10,7 @@ pub struct HistoryCollector {
     query: HistoryQuery,
     /// Verified. Newest first.
     heads: Vec<RootSnapshot>,
+    witnessed_anchors: WitnessedAnchors,
     verifier: RootVerifier,
     logs: Vec<SparseLog>,
 }
@@ -35,7 +36,13 @@ impl HistoryCollector {
         heads.push(genesis.create_snapshot());
         heads.iter().try_for_each(|head| verifier.verify_snapshot(head))?;
         heads.sort_by_key(|head| std::cmp::Reverse(head.head.header.get_position()));
-        Ok(Self { query, heads, verifier, logs: Vec::new() })
+        Ok(Self { query, heads, witnessed_anchors: WitnessedAnchors::default(), verifier, logs: Vec::new() })
+    }
+
+    /// Verifies `anchor`. Call it before the records of the copy that holds the anchor.
+    pub fn add_witnessed_anchor(&mut self, anchor: RootAnchor) -> Result<(), HistoryError> {
+        self.witnessed_anchors.insert_anchor(&self.verifier, &self.heads[0], anchor)?;
+        Ok(())
     }
 
     /// Takes the next records of a copy of `log`. A record at index 0 starts another copy.
@@ -43,6 +50,7 @@ impl HistoryCollector {
         for record in records {
             if record.first_index == 0 {
                 let states = self.heads.iter().filter_map(|head| head.state.chain.logs.get(&log));
+                let states = states.chain(self.witnessed_anchors.get_anchor(log).map(|anchor| &anchor.state));
                 self.logs.push(SparseLog {
                     log,
                     anchor_sizes: states.map(LogState::get_size).collect(),
@@ -57,8 +65,11 @@ impl HistoryCollector {
 
     /// Each copy contributes its entries under the newest anchor that it matches.
     pub fn create_proof(self, genesis: &Genesis) -> Result<HistoryProof, HistoryError> {
-        let anchored_logs: Vec<_> =
-            self.logs.iter().filter_map(|log| Some((log, log.find_record(&self.heads)?))).collect();
+        let anchored_logs: Vec<_> = self
+            .logs
+            .iter()
+            .filter_map(|log| Some((log, log.find_record(&self.witnessed_anchors, &self.heads)?)))
+            .collect();
         let (mut entries, mut sources) = (Vec::new(), BTreeMap::new());
         for (log, record) in &anchored_logs {
             for (index, leaf) in log.leaves.iter().filter(|(index, _)| *index < record.record.checkpoint.size) {
@@ -110,8 +121,9 @@ impl SparseLog {
         self.pending_range = CompactRange::create_empty(self.pending_range.get_end());
     }
 
-    fn find_record(&self, heads: &[RootSnapshot]) -> Option<RecordProof> {
-        heads.iter().filter_map(|head| head.prove_record(self.log)).find(|proof| {
+    fn find_record(&self, witnessed_anchors: &WitnessedAnchors, heads: &[RootSnapshot]) -> Option<RecordProof> {
+        let witnessed_record = witnessed_anchors.get_anchor(self.log).map(|anchor| (*anchor.proof).clone());
+        witnessed_record.into_iter().chain(heads.iter().filter_map(|head| head.prove_record(self.log))).find(|proof| {
             let Checkpoint { size, root, .. } = proof.record.checkpoint;
             size <= self.pending_range.get_start() && compute_root(self, size) == Ok(root)
         })

@@ -28,6 +28,8 @@ const STORED_LEVEL: u32 = 8;
 pub enum AuditError {
     #[error("the root head at height {height} does not verify from this genesis: {source}")]
     InvalidHead { height: u64, source: CertificateError },
+    #[error("a stored witnessed anchor does not verify from this genesis: {0}")]
+    InvalidAnchor(ProofError),
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
@@ -36,6 +38,8 @@ pub enum AuditError {
 pub struct Auditor {
     /// Verified. Oldest first, starting with genesis.
     heads: Vec<RootSnapshot>,
+    witnessed_anchors: WitnessedAnchors,
+    verifier: RootVerifier,
     keys: KeyHistory,
 }
 
@@ -55,7 +59,19 @@ impl Auditor {
         }
         let registry = &heads.last().expect("genesis was added").state.registry;
         let registries = RegistryHistory::reconstruct(verifier.get_context(), genesis, registry, []);
-        Ok(Self { keys: KeyHistory { context: verifier.get_context().clone(), registries }, heads })
+        Ok(Self {
+            keys: KeyHistory { context: verifier.get_context().clone(), registries },
+            heads,
+            witnessed_anchors: WitnessedAnchors::default(),
+            verifier,
+        })
+    }
+
+    /// Verifies `anchor`. The audit requires its log to hold it.
+    pub fn add_witnessed_anchor(&mut self, anchor: RootAnchor) -> Result<(), AuditError> {
+        let head = self.heads.last().expect("heads starts with genesis");
+        self.witnessed_anchors.insert_anchor(&self.verifier, head, anchor).map_err(AuditError::InvalidAnchor)?;
+        Ok(())
     }
 
     /// Returns whether every key that a client has had is known.
@@ -83,8 +99,11 @@ impl Auditor {
         visit_records: impl FnMut(&[LogRecord], u64) -> Result<(), StorageError>,
     ) -> Result<LogReport, AuditError> {
         let states = self.heads.iter().rev().filter_map(|head| head.state.chain.logs.get(&log));
+        let witnessed_state = self.witnessed_anchors.get_anchor(log).map(|anchor| &anchor.state);
+        let states = witnessed_state.into_iter().chain(states);
         let anchors = states.map(|state| state.frontier.clone()).filter(|anchor| anchor.get_end() > 0).collect();
-        self.audit_branch(Scan::new(log, anchors), copy, receipt, visit_records)
+        let scan = Scan { witnessed_size: witnessed_state.map(LogState::get_size), ..Scan::new(log, anchors) };
+        self.audit_branch(scan, copy, receipt, visit_records)
     }
 
     /// Audits a branch that lost a fork, which no anchor covers.
@@ -151,6 +170,9 @@ struct Scan {
     anchors: Vec<CompactRange>,
     frontier: CompactRange,
     root_final_count: u64,
+    /// The size of the largest anchor, if only a witnessed header proves it.
+    witnessed_size: Option<u64>,
+    witnessed_count: u64,
     last_time: MissionTime,
     next_sequences: HashMap<PrincipalId, u64>,
     unverified_signature_count: u64,
@@ -168,6 +190,8 @@ impl Scan {
             anchors,
             frontier,
             root_final_count: 0,
+            witnessed_size: None,
+            witnessed_count: 0,
             last_time,
             next_sequences,
             unverified_signature_count: 0,
@@ -245,7 +269,11 @@ impl Scan {
                 let indexes = self.root_final_count.max(index << level).min(size - 1)..(index + 1) << level;
                 return Err(Finding { indexes, cause: Cause::Anchor { anchor_size: size } });
             }
-            self.root_final_count = size;
+            if self.witnessed_size == Some(size) {
+                self.witnessed_count = size - self.root_final_count;
+            } else {
+                self.root_final_count = size;
+            }
         }
         Ok(())
     }
@@ -261,6 +289,7 @@ impl Scan {
             entry_count: size,
             root: self.frontier.compute_root().expect("the frontier starts at index 0"),
             root_final_count: self.root_final_count,
+            witnessed_count: self.witnessed_count,
             unverified_signature_count: self.unverified_signature_count,
             finding,
         }

@@ -10,8 +10,10 @@ pub struct LogReport {
     /// The entries that were rehashed, and the root over them.
     pub entry_count: u64,
     pub root: Hash,
-    /// The entries below this index match a root-final anchor. Later ones rest on their authors' signatures alone.
+    /// The entries below this index match the anchor of a final head.
     pub root_final_count: u64,
+    /// This many further entries match a witnessed anchor. Later ones rest on their authors' signatures alone.
+    pub witnessed_count: u64,
     /// Submissions whose signature matches no known key, while some keys are not known. Any of them is a finding.
     pub unverified_signature_count: u64,
     pub finding: Option<Finding>,
@@ -53,7 +55,8 @@ pub enum Cause {
 
 impl fmt::Display for LogReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { log, entry_count, root_final_count, .. } = self;
+        let Self { log, entry_count, .. } = self;
+        let root_final_count = self.root_final_count + self.witnessed_count;
         match &self.finding {
             Some(Finding { indexes: Range { start, end }, cause }) if start + 1 == *end => {
                 write!(formatter, "{log}: FAILED at entry {start}: {cause}")

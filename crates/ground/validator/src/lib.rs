@@ -27,8 +27,8 @@ mod spill;
 mod transfer;
 
 pub use epoch::{
-    get_log_directory, read_matching_head, read_stored_head, read_stored_state, write_matching_head, write_stored_head,
-    write_stored_state,
+    get_log_directory, read_matching_head, read_stored_head, read_stored_state, read_witnessed_anchor,
+    write_matching_head, write_stored_head, write_stored_state,
 };
 pub use mirror::{ControlItem, get_mirror_directory};
 pub use mirror::{get_control_directory, list_mirrored_centers, read_mirrored_operations};

@@ -6,7 +6,8 @@ mod stored_head;
 
 pub(crate) use store::StoredLog;
 pub use stored_head::{
-    read_matching_head, read_stored_head, read_stored_state, write_matching_head, write_stored_head, write_stored_state,
+    read_matching_head, read_stored_head, read_stored_state, read_witnessed_anchor, write_matching_head,
+    write_stored_head, write_stored_state,
 };
 
 use crate::{

@@ -2,7 +2,7 @@
 
 use super::{MATCHING_HEAD_FORMAT_VERSION, MATCHING_HEAD_NAME, STATE_NAME, decode_stored, get_epoch_directory_name};
 use orbital_finality::RootKnowledge;
-use orbital_protocol::{LogId, Receipt, RootSnapshot, codec};
+use orbital_protocol::{LogId, Receipt, RootAnchor, RootSnapshot, codec};
 use orbital_storage::{Directory, StateStore, StoredState};
 use orbital_validator_proto::EpochState;
 use std::{path::Path, sync::Arc};
@@ -14,6 +14,16 @@ pub fn read_stored_head(data_directory: &Path, log: LogId) -> anyhow::Result<Opt
 
 /// Returns the unverified head and the newest receipt of each branch. Fails if every copy is corrupt.
 pub fn read_stored_state(data_directory: &Path, log: LogId) -> anyhow::Result<Option<(RootSnapshot, Vec<Receipt>)>> {
+    let Some(EpochState { knowledge, receipts }) = read_epoch_state(data_directory, log)? else { return Ok(None) };
+    Ok(Some((Arc::unwrap_or_clone(knowledge.snapshot), receipts.into_iter().map(Arc::unwrap_or_clone).collect())))
+}
+
+/// Returns the largest witnessed anchor that the log held beyond those of final heads. It is not verified.
+pub fn read_witnessed_anchor(data_directory: &Path, log: LogId) -> anyhow::Result<Option<RootAnchor>> {
+    Ok(read_epoch_state(data_directory, log)?.and_then(|state| state.knowledge.matching_witnessed_anchor))
+}
+
+fn read_epoch_state(data_directory: &Path, log: LogId) -> anyhow::Result<Option<EpochState>> {
     let path = data_directory.join(get_epoch_directory_name(log));
     if !path.is_dir() {
         return Ok(None);
@@ -23,11 +33,7 @@ pub fn read_stored_state(data_directory: &Path, log: LogId) -> anyhow::Result<Op
         StoredState::Empty => return Ok(None),
         StoredState::Corrupt => anyhow::bail!("every copy of the root head in {} is corrupt", path.display()),
     };
-    let state = EpochState::decode_state(&payload)?;
-    Ok(Some((
-        Arc::unwrap_or_clone(state.knowledge.snapshot),
-        state.receipts.into_iter().map(Arc::unwrap_or_clone).collect(),
-    )))
+    Ok(Some(EpochState::decode_state(&payload)?))
 }
 
 /// Replaces the epoch's head. The caller holds the lock on `data_directory`.
