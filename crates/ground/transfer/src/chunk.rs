@@ -3,11 +3,11 @@
 use crate::SourceFault;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{CompactRange, MerkleError, SourceError};
-use orbital_protocol::{Checkpoint, Leaf, LogView, MissionTime, PrincipalId, SignedSubmission, codec};
+use orbital_protocol::{Checkpoint, Leaf, LogView, MissionTime, PrincipalId, SignedSubmission};
 use std::ops::Range;
 
 /// About 20,000 telemetry entries. With its successor leaf, a chunk fits in a frame of 1 MiB.
-const CHUNK_BYTES: usize = 768 << 10;
+pub(crate) const CHUNK_BYTES: usize = 768 << 10;
 
 /// One committed submission and its position in the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -96,12 +96,15 @@ impl RecordChunk {
         self.records.last().map_or(self.request.from_index, |record| record.get_indexes().end)
     }
 
-    /// Returns the size of the records relative to an honest source's answer.
-    pub(crate) fn compute_fill_fraction(&self) -> f64 {
-        match self.successor {
-            Some(_) => codec::get_encoded_size(&self.records) as f64 / CHUNK_BYTES as f64,
-            None => 1.0,
-        }
+    /// Returns the indexes of the entries, as the source states them, extended back to the requested one.
+    pub(crate) fn get_indexes(&self) -> Range<u64> {
+        let from_index = self.request.from_index;
+        self.records.first().map_or(from_index, |record| record.first_index.min(from_index))..self.get_end_index()
+    }
+
+    pub(crate) fn discard_records_before(&mut self, index: u64) {
+        let count = self.records.iter().take_while(|record| record.get_indexes().end <= index).count();
+        self.records.drain(..count);
     }
 
     /// Returns whether `frontier`, the tree after the records, is a prefix of `target` that ends with a whole submission.

@@ -13,6 +13,7 @@
 mod chunk;
 mod control;
 mod error;
+mod extension;
 mod fork_search;
 mod message;
 mod replicator;
@@ -22,9 +23,12 @@ mod trust;
 pub use chunk::{ChunkRequest, IndexedLog, LogRecord, RecordChunk, RecordSource};
 pub use control::{ControlEffects, ControlFollower};
 pub use error::{SourceFault, TransferError};
+pub use extension::{CertifiedChunk, TreeExtension};
 pub use fork_search::{ForkSearch, SearchStep};
 pub use message::{
     ControlPage, LogRequest, LogResponse, LogSummary, MAX_CONTROL_PAGE_COUNT, SourceId, SourceReply, serve_tree_request,
 };
-pub use replicator::{LogWrite, MirrorProgress, Replicator, ReplicatorConfig, ReplicatorEffects, SURVEY_TIMEOUT};
+pub use replicator::{
+    LogWrite, MirrorProgress, Replicator, ReplicatorConfig, ReplicatorEffects, STRIPE_DURATION, SURVEY_TIMEOUT,
+};
 pub use trust::{CopyTally, CopyVerdict};

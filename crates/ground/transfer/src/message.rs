@@ -1,6 +1,6 @@
 //! The requests and responses of the transfer protocol. Each request names its log on the wire.
 
-use crate::{ChunkRequest, RecordChunk, RecordSource};
+use crate::{CertifiedChunk, ChunkRequest, RecordChunk, RecordSource};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{Hash, PrefixProof};
 use orbital_protocol::{Ed25519PublicKey, EntryProof, NodeId, Receipt, RootSnapshot, ValidatorId};
@@ -53,8 +53,12 @@ pub enum LogRequest {
         from_index: u64,
         anchor_size: u64,
     },
-    /// One proof per index.
+    /// One proof per index. A control copy answers with those that it has.
     Proofs(Vec<u64>),
+    /// Records toward any certified tree for which the source can prove them. It is sent only within a center.
+    CertifiedRecords {
+        from_index: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -68,6 +72,7 @@ pub enum LogResponse {
     Proofs(Vec<EntryProof>),
     /// The source lacks the data, or its copy is corrupt.
     Unavailable,
+    CertifiedRecords(Box<CertifiedChunk>),
 }
 
 /// What a source claims to hold. Only the receipt can be verified.

@@ -1,53 +1,62 @@
-//! Decides which source is asked for data, by what each one delivers.
+//! Decides which sources are asked for data, and how many at once.
 //!
-//! The sources take turns. A turn has a time budget, which waiting spends and verified data refills at half the typical
-//! rate. When it runs out, the next source is asked too. So whatever a faulty source sends, and whenever, it either
-//! delivers at half the typical rate or loses its turn within two typical requests, and an honest turn lasts sixteen.
-//! No reputation outlasts a turn, so none can be earned and then abused.
+//! The sources take turns. A request is repeated to an idle source once it has lasted twice as long as that source's own
+//! requests do. So one honest holder suffices to bound what any other can delay. A source that is overtaken, or sends
+//! less than it should, gets no new work for eight such timeouts. No source can earn a lasting preference.
 
 use crate::SourceId;
 use orbital_protocol::{NodeId, compute_quorum_size};
 use std::time::Duration;
 
-/// A change of source can waste the chunk that the driver has requested ahead, so turns are long.
+/// TCP restarts slowly on an idle connection, so turns are long.
 const MAX_TURN_REQUEST_COUNT: u32 = 16;
-/// The typical duration of a request until more sources than can be faulty have been measured.
+/// The longest duration that is assumed for a source that has not been measured.
 const INITIAL_REQUEST_DURATION: Duration = Duration::from_millis(500);
-/// Added once per turn, for the scheduling of threads at both ends.
+/// Added to each timeout, for the scheduling of threads at both ends.
 const SCHEDULING_ALLOWANCE: Duration = Duration::from_millis(20);
 /// If more sources are late than can be faulty, the network is the cause, and each further one gets this much longer.
 const CONGESTION_BACKOFF_FACTOR: u32 = 8;
+const SUSPENSION_TIMEOUT_COUNT: u32 = 8;
+const MAX_SUSPENSION: Duration = Duration::from_secs(30);
+/// The window grows while whole chunks arrive within this time, so it holds about this much of the link's capacity.
+const TARGET_REQUEST_DURATION: Duration = Duration::from_secs(1);
+const MAX_WINDOW_CHUNK_COUNT: usize = 7;
 
 struct SourceTiming {
     id: SourceId,
     /// When its unanswered request was sent.
     requested_at: Option<Duration>,
-    /// Of the requests in its last turn. The longest one is a whole chunk that was not requested ahead.
-    longest_duration: Option<Duration>,
-    is_first_request: bool,
-}
-
-struct Turn {
-    source: SourceId,
-    budget: Duration,
-    request_count: u32,
+    /// Of its recent requests. It follows a rise at once, and at most halves per request.
+    duration: Option<Duration>,
+    /// Bounds the assumed duration until a request is measured.
+    poll_duration: Duration,
+    turn_request_count: u32,
+    suspended_until: Duration,
 }
 
 pub(crate) struct SourceRotation {
     own_center: NodeId,
-    /// In the order of their next turns.
+    /// In the order of their turns.
     queue: Vec<SourceTiming>,
-    turn: Option<Turn>,
+    window_chunk_count: usize,
 }
 
 impl SourceRotation {
     pub fn new(own_center: NodeId) -> Self {
-        Self { own_center, queue: Vec::new(), turn: None }
+        Self { own_center, queue: Vec::new(), window_chunk_count: 1 }
     }
 
     pub fn add_source(&mut self, id: SourceId) {
         if self.queue.iter().all(|timing| timing.id != id) {
-            self.queue.push(SourceTiming { id, requested_at: None, longest_duration: None, is_first_request: true });
+            let suspended_until = Duration::ZERO;
+            self.queue.push(SourceTiming {
+                id,
+                requested_at: None,
+                duration: None,
+                poll_duration: INITIAL_REQUEST_DURATION,
+                turn_request_count: 0,
+                suspended_until,
+            });
         }
     }
 
@@ -58,102 +67,93 @@ impl SourceRotation {
         validator_count.saturating_sub(compute_quorum_size(validator_count))
     }
 
-    /// Selects one of the idle `candidates`, and returns it with the time at which to ask another. `late_count` is the
-    /// number of sources that have not answered the same request.
-    pub fn start_request(
-        &mut self,
-        now: Duration,
-        candidates: &[SourceId],
-        late_count: usize,
-    ) -> Option<(SourceId, Duration)> {
-        if !self.can_continue_turn(now, candidates) {
-            self.start_turn(now, candidates)?;
-        }
-        let turn = self.turn.as_mut().expect("a turn has started");
-        turn.request_count += 1;
-        let Turn { source, budget, request_count } = *turn;
+    /// Returns how many different chunks may be requested at once.
+    pub fn get_window_chunk_count(&self) -> usize {
+        self.window_chunk_count
+    }
+
+    /// Returns whether the source is suspended, or has left a request unanswered beyond its own timeout.
+    pub fn is_suspended(&self, now: Duration, source: SourceId) -> bool {
+        let timing = &self.queue[self.find_index(source)];
+        let is_overdue = |requested_at| now >= requested_at + self.compute_timeout(source, 1);
+        now < timing.suspended_until || timing.requested_at.is_some_and(is_overdue)
+    }
+
+    /// Selects one of the idle `candidates`. One that is unmeasured comes first, since it may be the only honest one.
+    pub fn select_source(&self, now: Duration, candidates: &[SourceId]) -> Option<SourceId> {
+        let timings = self.queue.iter().filter(|timing| candidates.contains(&timing.id));
+        Some(timings.min_by_key(|timing| (now < timing.suspended_until, timing.duration.is_some()))?.id)
+    }
+
+    /// Returns how long the last of `late_count` sources may take for a request before `substitute` gets it too.
+    pub fn compute_timeout(&self, substitute: SourceId, late_count: usize) -> Duration {
+        let SourceTiming { duration, poll_duration, .. } = self.queue[self.find_index(substitute)];
+        let duration = duration.unwrap_or_else(|| {
+            let timings = self.queue.iter().filter(|timing| timing.id.center == substitute.center);
+            timings.filter_map(|timing| timing.duration).fold(poll_duration, Duration::min)
+        });
+        let excess_count = late_count.saturating_sub(self.get_fault_count(substitute.center));
+        (2 * duration + SCHEDULING_ALLOWANCE) * CONGESTION_BACKOFF_FACTOR.pow(excess_count.min(3) as u32)
+    }
+
+    pub fn start_request(&mut self, now: Duration, source: SourceId) {
         let timing = self.get_timing(source);
         timing.requested_at = Some(now);
-        timing.is_first_request = request_count == 1;
-        let excess_count = (late_count + 1).saturating_sub(self.get_fault_count(source.center));
-        Some((source, now + budget * CONGESTION_BACKOFF_FACTOR.pow(excess_count.min(3) as u32)))
+        timing.turn_request_count += 1;
+        if timing.turn_request_count == MAX_TURN_REQUEST_COUNT {
+            self.end_turn(source);
+        }
     }
 
-    /// Charges the source for the time of its request, if [`Self::start_request`] has started one.
-    pub fn finish_request(&mut self, now: Duration, source: SourceId, is_answered: bool) {
+    /// Returns the duration of the request, if [`Self::start_request`] has started one.
+    pub fn finish_request(&mut self, now: Duration, source: SourceId, is_answered: bool) -> Option<Duration> {
         let timing = self.get_timing(source);
-        let Some(requested_at) = timing.requested_at.take() else { return };
-        let duration = now - requested_at;
+        let duration = now - timing.requested_at.take()?;
         // A failure shows only that an answer would have taken longer.
-        if timing.is_first_request && is_answered {
-            timing.longest_duration = None;
+        let earlier_duration = timing.duration.map(|earlier| if is_answered { earlier / 2 } else { earlier });
+        timing.duration = earlier_duration.max(Some(duration));
+        if duration > TARGET_REQUEST_DURATION {
+            self.window_chunk_count = (self.window_chunk_count - 1).max(1);
         }
-        timing.longest_duration = timing.longest_duration.max(Some(duration));
-        if let Some(turn) = self.find_turn(source) {
-            turn.budget = turn.budget.saturating_sub(duration);
+        Some(duration)
+    }
+
+    pub fn record_poll(&mut self, source: SourceId, duration: Duration) {
+        self.get_timing(source).poll_duration = duration.min(INITIAL_REQUEST_DURATION);
+    }
+
+    /// Takes the duration of a request whose answer had the full size of a chunk.
+    pub fn record_full_chunk(&mut self, duration: Duration) {
+        if duration <= TARGET_REQUEST_DURATION {
+            self.window_chunk_count = (self.window_chunk_count + 1).min(MAX_WINDOW_CHUNK_COUNT);
         }
     }
 
-    /// Credits the source with verified data. `fraction` is its share of a whole answer.
-    pub fn record_delivery(&mut self, now: Duration, source: SourceId, fraction: f64) {
-        let allowance = 2 * self.compute_typical_duration(now, source.center);
-        if let Some(turn) = self.find_turn(source) {
-            turn.budget += allowance.mul_f64(fraction.min(1.0));
-            turn.budget = turn.budget.min(2 * allowance + SCHEDULING_ALLOWANCE);
-        }
-    }
-
-    pub fn end_turn(&mut self) {
-        self.turn = None;
-    }
-
-    /// A turn ends early while a candidate is unmeasured, since the typical duration may be a faulty source's.
-    fn can_continue_turn(&self, now: Duration, candidates: &[SourceId]) -> bool {
-        let Some(turn) = &self.turn else { return false };
-        candidates.contains(&turn.source)
-            && turn.request_count < MAX_TURN_REQUEST_COUNT
-            && turn.budget > self.compute_typical_duration(now, turn.source.center)
-            && self.queue.iter().all(|timing| timing.longest_duration.is_some() || !candidates.contains(&timing.id))
-    }
-
-    fn start_turn(&mut self, now: Duration, candidates: &[SourceId]) -> Option<()> {
-        let index = self.queue.iter().position(|timing| candidates.contains(&timing.id))?;
-        let source = self.queue[index].id;
+    pub fn end_turn(&mut self, source: SourceId) {
+        let index = self.find_index(source);
+        self.queue[index].turn_request_count = 0;
         self.queue[index..].rotate_left(1);
-        let budget = 2 * self.compute_typical_duration(now, source.center) + SCHEDULING_ALLOWANCE;
-        self.turn = Some(Turn { source, budget, request_count: 0 });
-        Some(())
     }
 
-    /// A source of the own center must also keep up with those of any other, in case only faulty ones have been measured.
-    fn compute_typical_duration(&self, now: Duration, center: NodeId) -> Duration {
-        let duration = self.compute_median_duration(now, center);
-        if center != self.own_center {
-            return duration;
-        }
-        let last_remote =
-            self.queue.iter().rfind(|timing| timing.id.center != center && timing.longest_duration.is_some());
-        last_remote.map_or(duration, |timing| duration.min(self.compute_median_duration(now, timing.id.center)))
-    }
-
-    /// Returns the median of the center's sources, or a lower value if faulty sources could have raised it.
-    fn compute_median_duration(&self, now: Duration, center: NodeId) -> Duration {
-        let timings = self.queue.iter().filter(|timing| timing.id.center == center);
-        let mut durations: Vec<_> = timings
-            .filter_map(|timing| timing.longest_duration.max(timing.requested_at.map(|time| now - time)))
+    /// The suspension is measured in the median timeout of the center, which faulty sources cannot shorten.
+    pub fn suspend_source(&mut self, now: Duration, source: SourceId) {
+        let timings = self.queue.iter().filter(|timing| timing.id.center == source.center);
+        let mut timeouts: Vec<_> = timings
+            .filter(|timing| timing.duration.is_some() || timing.id == source)
+            .map(|timing| self.compute_timeout(timing.id, 1))
             .collect();
-        durations.sort();
-        match durations.len().checked_sub(self.get_fault_count(center) + 1) {
-            Some(honest_index) => durations[honest_index.min(durations.len() / 2)],
-            None => durations.into_iter().fold(INITIAL_REQUEST_DURATION, Duration::min),
-        }
+        timeouts.sort();
+        let timeout = timeouts[(timeouts.len() / 2).max(self.get_fault_count(source.center)).min(timeouts.len() - 1)];
+        self.get_timing(source).suspended_until = now + MAX_SUSPENSION.min(SUSPENSION_TIMEOUT_COUNT * timeout);
+        self.end_turn(source);
+    }
+
+    fn find_index(&self, source: SourceId) -> usize {
+        self.queue.iter().position(|timing| timing.id == source).expect("the source was added")
     }
 
     fn get_timing(&mut self, source: SourceId) -> &mut SourceTiming {
-        self.queue.iter_mut().find(|timing| timing.id == source).expect("the source was added")
-    }
-
-    fn find_turn(&mut self, source: SourceId) -> Option<&mut Turn> {
-        self.turn.as_mut().filter(|turn| turn.source == source)
+        let index = self.find_index(source);
+        &mut self.queue[index]
     }
 }

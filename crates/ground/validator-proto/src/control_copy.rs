@@ -21,16 +21,26 @@ pub(crate) struct ControlCopy {
     log: LogId,
     stage: StageSlot<ControlStage>,
     deadline: Option<Duration>,
+    /// A larger one lowers the copy's complete size, so it starts a job at once.
+    root_final_size: u64,
 }
 
 impl ControlCopy {
     pub fn new(config: Arc<NodeConfig>, log: LogId, store: Arc<dyn ControlStore>) -> Self {
         let stage = ControlStage { config, log, store, state: StoreState::Loaded, unanswered_count: 0 };
-        Self { log, stage: StageSlot::new(stage), deadline: None }
+        Self { log, stage: StageSlot::new(stage), deadline: None, root_final_size: 0 }
     }
 
     pub fn push_input(&mut self, input: ControlInput) {
         self.stage.push_input(Origin::Local, input);
+    }
+
+    pub fn follow_root(&mut self, root: &RootOutput) {
+        let root_final_size = root.witnessed_anchors.get_root_final_size(&root.snapshot, self.log);
+        if root_final_size != self.root_final_size {
+            self.root_final_size = root_final_size;
+            self.stage.request_job();
+        }
     }
 
     pub fn poll_job<Log: EpochLog>(&mut self, clocks: Clocks, root: &RootOutput) -> Option<Job<Log>> {
@@ -38,8 +48,7 @@ impl ControlCopy {
         if !is_due {
             return None;
         }
-        let root_final_size = root.witnessed_anchors.get_root_final_size(&root.snapshot, self.log);
-        Some(Job(Work::Control(self.log, self.stage.start_job(clocks, (root.snapshot.clone(), root_final_size)))))
+        Some(Job(Work::Control(self.log, self.stage.start_job(clocks, (root.snapshot.clone(), self.root_final_size)))))
     }
 
     pub fn finish_job<Log: EpochLog, Ticket>(

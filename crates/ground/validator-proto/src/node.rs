@@ -409,6 +409,9 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             epoch.poll_effects(self.clocks, &self.root, &mut self.effects);
         }
         for copy in self.control_copies.values_mut() {
+            if has_root_changed {
+                copy.follow_root(&self.root);
+            }
             self.effects.jobs.extend(copy.poll_job(self.clocks, &self.root));
         }
         let is_current = |view: &NodeView<_>| {

@@ -2,13 +2,31 @@
 
 use crate::{BranchReader, EpochView, NodeView};
 use orbital_protocol::{Ed25519PublicKey, LogId};
-use orbital_transfer::{ControlPage, LogRequest, LogResponse, LogSummary, MAX_CONTROL_PAGE_COUNT, serve_tree_request};
+use orbital_transfer::{
+    CertifiedChunk, LogRequest, LogResponse, LogSummary, MAX_CONTROL_PAGE_COUNT, serve_tree_request,
+};
 
 impl<Reader: BranchReader> NodeView<Reader> {
     /// Answers the validator with `key`. Every request but [`LogRequest::Summary`] may wait for the disk.
     pub fn answer_log_request(&self, key: &Ed25519PublicKey, log: LogId, request: &LogRequest) -> LogResponse {
-        let epoch = self.copies.get(&log).filter(|_| self.may_read_log(key, log));
-        epoch.and_then(|epoch| epoch.answer_log_request(request)).unwrap_or(LogResponse::Unavailable)
+        let response = match (self.copies.get(&log), self.control_stores.get(&log), request) {
+            _ if !self.may_read_log(key, log) => None,
+            (Some(epoch), ..) => epoch.answer_log_request(request),
+            (None, Some(store), LogRequest::Proofs(indexes)) => {
+                let proofs =
+                    indexes.iter().take(MAX_CONTROL_PAGE_COUNT).filter_map(|index| store.read_proof(*index).ok()?);
+                Some(LogResponse::Proofs(proofs.map(|proof| *proof).collect()))
+            }
+            _ => None,
+        };
+        response.unwrap_or(LogResponse::Unavailable)
+    }
+
+    /// Returns whether the driver must sync the copy of `log` between [`Self::answer_log_request`] and sending the answer,
+    /// because the log's center anchors the size that a mirror reports.
+    pub fn needs_sync_before_answer(&self, key: &Ed25519PublicKey, log: LogId, request: &LogRequest) -> bool {
+        let is_mirror = log.center != self.config.center && self.copies.contains_key(&log);
+        *request == LogRequest::Summary && is_mirror && self.identify_validator(log.center, key).is_some()
     }
 
     /// A current validator of any center may read every log. One that was replaced may read only its own center's logs,
@@ -46,20 +64,16 @@ impl<Reader: BranchReader> EpochView<Reader> {
                     indexes.iter().take(MAX_CONTROL_PAGE_COUNT).map(|index| self.prove_entry(*index, None).ok());
                 proofs.collect::<Option<_>>().map(LogResponse::Proofs)
             }
+            LogRequest::CertifiedRecords { from_index } => {
+                let chunk = CertifiedChunk::read_chunk(
+                    &branch.reader,
+                    branch.receipt.as_deref(),
+                    self.extension.as_deref(),
+                    *from_index,
+                );
+                chunk.map(Box::new).map(LogResponse::CertifiedRecords)
+            }
             _ => Some(serve_tree_request(&branch.reader, request)),
         }
-    }
-
-    fn read_control_page(&self, from_index: u64, anchor_size: u64) -> Option<ControlPage> {
-        let (matching_size, branch) = (self.get_matching_size(), &self.active_branch);
-        // Without the requester's anchor, the entries above `matching_size` may be on a branch that has lost.
-        let end_index =
-            if matching_size < anchor_size { matching_size } else { matching_size.max(branch.get_certified_size()) };
-        let mut indexes = branch.reader.read_control_indexes(from_index, MAX_CONTROL_PAGE_COUNT).ok()?;
-        indexes.retain(|index| *index < end_index);
-        Some(ControlPage {
-            end_index: indexes.get(MAX_CONTROL_PAGE_COUNT - 1).map_or(end_index, |index| index + 1),
-            indexes,
-        })
     }
 }

@@ -1,9 +1,9 @@
 //! The immutable state that a validator publishes to its readers.
 
-use crate::{BranchReader, ControlStore, EpochState, NodeConfig, clients::TreeCache};
+use crate::{BranchReader, ControlStore, EpochState, NodeConfig, clients::TreeCache, control_listing::ListingCache};
 use orbital_finality::Prover;
 use orbital_protocol::*;
-use orbital_transfer::MirrorProgress;
+use orbital_transfer::{MirrorProgress, TreeExtension};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// A branch of the log with its newest receipt.
@@ -62,6 +62,9 @@ pub struct EpochView<Reader> {
     /// What other centers hold of a log that this validator anchors. Its time is monotonic.
     pub(crate) mirror_progress: Option<MirrorProgress>,
     pub(crate) tree_cache: Arc<TreeCache>,
+    pub(crate) listing_cache: Arc<ListingCache>,
+    /// Proves the fetched records beyond the newest receipt to peers.
+    pub(crate) extension: Option<Arc<TreeExtension>>,
 }
 
 impl<Reader: BranchReader> EpochView<Reader> {

@@ -59,6 +59,10 @@ impl Transfers {
     ) {
         let transfers = self.logs.entry((log, kind)).or_default();
         let request_count = transfers.request_counts.entry((requester, source)).or_default();
+        // No change of a peer's control copy is reported.
+        if matches!(request, LogRequest::Proofs(_)) && source.center == requester.log.center {
+            *request_count = 0;
+        }
         let idle_count = request_count.checked_sub(PUNCTUAL_REQUEST_COUNT);
         *request_count += 1;
         let delay_ms = idle_count.map_or(0, |count| 8u64.saturating_pow(count + 3).min(MAX_IDLE_DELAY_MS));

@@ -11,25 +11,34 @@
 //! change branches while the epoch is active: it could sign checkpoints on both, and be convicted of the fork. For such a
 //! log the replicator also reports what the mirrors hold.
 //!
+//! Records from another center are fetched by one validator at a time, and its peers copy them.
+//!
 //! # Driver contract
 //!
 //! After each `handle_*` call, and at [`Replicator::get_deadline`], call [`Replicator::poll_effects`] and apply the
 //! effects before the next call. Answer every request with [`Replicator::handle_reply`], after a timeout too.
+//! Call [`Replicator::set_shared_time`] whenever the time has advanced.
 
+mod exchange;
 mod fetch;
 mod mirror_monitor;
 mod planning;
+mod requests;
 mod sources;
+mod stripes;
 
 pub use mirror_monitor::{MirrorProgress, SURVEY_TIMEOUT};
+pub use stripes::STRIPE_DURATION;
 
 use crate::{rotation::SourceRotation, *};
+use exchange::PeerExchange;
 use fetch::{Fetch, FetchGoal};
 use mirror_monitor::MirrorMonitor;
 use orbital_merkle::{CompactRange, MerkleError};
 use orbital_protocol::*;
 use sources::Sources;
 use std::{sync::Arc, time::Duration};
+use stripes::StripeSchedule;
 
 /// The pause after a local error, and after a fetch for which the sources had too few copies.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -38,6 +47,7 @@ pub struct ReplicatorConfig {
     pub log: LogId,
     /// The center of the validator that stores the copy.
     pub own_center: NodeId,
+    pub own_number: ValidatorId,
     /// Whether that validator is in the log's validator set, so that consensus writes the log while it is active.
     pub is_member: bool,
     /// Whether the stored log has set a branch aside.
@@ -67,6 +77,8 @@ pub struct ReplicatorEffects {
     pub requests: Vec<(SourceId, LogRequest)>,
     /// If it fails, call [`Replicator::handle_write_failure`].
     pub write: Option<LogWrite>,
+    /// For [`CertifiedChunk::read_chunk`], once `write` is applied.
+    pub extension: Option<TreeExtension>,
     /// A verified receipt for a prefix of the log.
     pub receipt: Option<Arc<Receipt>>,
     /// A verified older root head whose anchor the log holds.
@@ -87,8 +99,8 @@ pub struct Replicator {
     older_head: Option<Arc<RootSnapshot>>,
     /// The size of the largest receipt that was found to match the log.
     certified_size: u64,
-    /// The receipt of the last finished fetch. Its source may have replaced it by a larger one meanwhile.
-    fetched_receipt: Option<Arc<Receipt>>,
+    /// The receipts of trees that were just fetched. Their sources may have replaced them by larger ones meanwhile.
+    fetched_receipts: Vec<Arc<Receipt>>,
     /// The tree before a damaged span, and the tree after it.
     damage: Option<(CompactRange, Checkpoint)>,
     catch_up_target: Option<Checkpoint>,
@@ -97,7 +109,11 @@ pub struct Replicator {
     sources: Sources,
     rotation: SourceRotation,
     mirrors: MirrorMonitor,
+    stripes: StripeSchedule,
+    exchange: PeerExchange,
     fetch: Option<Fetch>,
+    /// When the fetch needs a step although no reply has arrived.
+    step_at: Option<Duration>,
     /// No data is requested before this time.
     resume_at: Option<Duration>,
     is_settled: bool,
@@ -116,15 +132,23 @@ impl Replicator {
             matching_size: 0,
             older_head: None,
             certified_size: 0,
-            fetched_receipt: None,
+            fetched_receipts: Vec::new(),
             damage: None,
             catch_up_target: None,
             defers_repair: false,
+            stripes: StripeSchedule::new(),
+            exchange: PeerExchange::default(),
             fetch: None,
+            step_at: None,
             resume_at: Some(Duration::ZERO),
             is_settled: false,
             effects: ReplicatorEffects::default(),
         }
+    }
+
+    /// `shared_time` advances like `now`, and is about equal at the center's validators. A difference costs only bytes.
+    pub fn set_shared_time(&mut self, now: Duration, shared_time: Duration) {
+        self.stripes.set_shared_time(now, shared_time);
     }
 
     /// Adds the sources that are not known yet. Their first turns are in this order.
@@ -180,46 +204,46 @@ impl Replicator {
 
     /// Takes the answer to the source's request. `None` reports a timeout or a transport error.
     pub fn handle_reply(&mut self, now: Duration, view: &dyn LogView, id: SourceId, reply: Option<SourceReply>) {
-        let Some(request) = self.sources.find_source(id).and_then(sources::Source::finish_request) else { return };
-        let reply = reply.filter(|reply| request == LogRequest::Summary || reply.response != LogResponse::Unavailable);
-        self.rotation.finish_request(now, id, reply.is_some());
+        let Some((request, sent_at)) = self.sources.find_source(id).and_then(sources::Source::finish_request) else {
+            return;
+        };
+        let is_poll = matches!(request, LogRequest::Summary | LogRequest::CertifiedRecords { .. });
+        let reply = reply.filter(|reply| is_poll || reply.response != LogResponse::Unavailable);
+        let duration = self.rotation.finish_request(now, id, reply.is_some()).unwrap_or_default();
         let result = match request {
             LogRequest::Summary => {
+                self.rotation.record_poll(id, now - sent_at);
                 let result = self.handle_summary(view, id, reply);
                 self.record_mirror_reply(now, view, id);
                 result.map_err(TransferError::from)
             }
             LogRequest::MatchingHead => self.handle_older_head(reply).map_err(TransferError::from),
-            _ => self.handle_fetch_reply(now, view, id, reply),
+            LogRequest::CertifiedRecords { .. } => self.handle_peer_chunk(now, view, id, reply),
+            _ => self.handle_fetch_reply(now, view, id, reply, duration),
         };
         match result {
             Ok(()) => {}
             Err(TransferError::LocalTree(error)) => self.pause_after_error(now, error),
-            Err(TransferError::Source(fault)) => {
-                let source = self.sources.find_source(id).expect("the source had a request");
-                if matches!(fault, SourceFault::TreeMismatch { .. }) {
-                    self.effects.conflicting_receipts.extend(source.summary.take().and_then(|summary| summary.receipt));
-                }
-                source.record_fault(now);
-                self.effects.source_faults.push((id, fault));
-            }
+            Err(TransferError::Source(fault)) => self.record_fault(now, id, fault),
         }
     }
 
     pub fn handle_write_failure(&mut self, now: Duration) {
-        (self.fetch, self.resume_at) = (None, Some(now + RETRY_DELAY));
+        self.abandon_fetch(now + RETRY_DELAY);
     }
 
     /// `view` is the active branch of the stored log.
     pub fn poll_effects(&mut self, now: Duration, view: &dyn LogView) -> ReplicatorEffects {
-        if self.effects.write.is_some() {
-            // `view` lacks the write, so the next step waits for the next poll.
-            self.resume_at = Some(now);
-        } else if self.resume_at.is_none_or(|resume_at| resume_at <= now) {
+        if self.effects.write.is_none() && self.resume_at.is_none_or(|resume_at| resume_at <= now) {
             self.resume_at = None;
+            self.step_at = None;
             if let Err(error) = self.advance_replication(now, view) {
                 self.pause_after_error(now, error);
             }
+        }
+        if self.effects.write.is_some() {
+            // `view` lacks the write, so the next step waits for the next poll.
+            self.resume_at = Some(now);
         }
         if self.needs_sources() {
             self.effects.requests.extend(self.sources.start_polls(now, self.is_growing()));
@@ -236,7 +260,7 @@ impl Replicator {
 
     pub fn get_deadline(&self) -> Option<Duration> {
         let poll_at = self.sources.get_poll_deadline(self.is_growing()).filter(|_| self.needs_sources());
-        let fetch_at = self.resume_at.or_else(|| self.fetch.as_ref()?.attempt.hedge_at);
+        let fetch_at = self.resume_at.or(self.step_at);
         let mirror_at =
             self.is_written_by_consensus().then(|| self.mirrors.get_deadline(|id| self.sources.is_idle(id)));
         [poll_at, fetch_at, mirror_at.flatten()].into_iter().flatten().min()
@@ -372,31 +396,18 @@ impl Replicator {
         Some(self.older_head.as_ref()?.state.chain.logs[&self.config.log].get_checkpoint(self.config.log))
     }
 
-    fn handle_fetch_reply(
-        &mut self,
-        now: Duration,
-        view: &dyn LogView,
-        id: SourceId,
-        reply: Option<SourceReply>,
-    ) -> Result<(), TransferError> {
-        let fetch = self.fetch.as_mut().filter(|fetch| fetch.attempt.unanswered_sources.contains(&id));
-        let Some(fetch) = fetch else { return reply.map(drop).ok_or(SourceFault::Unavailable.into()) };
-        fetch.attempt.unanswered_sources.remove(&id);
-        fetch.attempt.hedge_at = None;
-        let (context, registry) = (self.config.verifier.get_context(), &self.head.state.registry);
-        let reply = reply.ok_or(SourceFault::Unavailable)?;
-        let fraction = match &reply.response {
-            LogResponse::Records(chunk) => chunk.compute_fill_fraction(),
-            _ => 1.0,
-        };
-        let request = fetch.get_request();
-        let write = fetch.handle_reply(view, context, registry, reply)?;
-        if fetch.is_finished || fetch.get_request() != request {
-            self.rotation.record_delivery(now, id, fraction);
-            self.sources.find_source(id).expect("the source had a request").record_progress();
+    fn record_fault(&mut self, now: Duration, id: SourceId, fault: SourceFault) {
+        let source = self.sources.find_source(id).expect("the source had a request");
+        if matches!(fault, SourceFault::TreeMismatch { .. }) {
+            self.effects.conflicting_receipts.extend(source.summary.take().and_then(|summary| summary.receipt));
         }
-        self.finish_step(write);
-        Ok(())
+        source.record_fault(now);
+        self.rotation.suspend_source(now, id);
+        self.effects.source_faults.push((id, fault));
+    }
+
+    fn schedule_step(&mut self, time: Duration) {
+        self.step_at = Some(self.step_at.map_or(time, |earlier| earlier.min(time)));
     }
 
     fn finish_step(&mut self, write: Option<LogWrite>) {
@@ -407,8 +418,11 @@ impl Replicator {
             Some(LogWrite::Append(_) | LogWrite::CatchUp(_)) | None => {}
         }
         self.effects.write = write;
+        if let Some(extension) = self.fetch.as_mut().and_then(|fetch| fetch.extension.take()) {
+            self.effects.extension = Some(extension);
+        }
         match self.fetch.take_if(|fetch| fetch.is_finished).map(|fetch| fetch.goal) {
-            Some(FetchGoal::Receipt(receipt)) => self.fetched_receipt = Some(receipt),
+            Some(FetchGoal::Receipt(receipt)) => self.fetched_receipts.push(receipt),
             Some(FetchGoal::CatchUp) => self.catch_up_target = None,
             _ => {}
         }

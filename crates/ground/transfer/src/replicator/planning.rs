@@ -1,15 +1,15 @@
 //! Selects the next target, and the source to ask for it.
 
 use super::{
-    RETRY_DELAY, Replicator,
+    Replicator,
     fetch::{Fetch, FetchGoal},
     holds_checkpoint,
     sources::Source,
 };
 use crate::{LogRequest, SourceId};
 use orbital_merkle::{CompactRange, MerkleError};
-use orbital_protocol::{Checkpoint, LogView};
-use std::time::Duration;
+use orbital_protocol::{Checkpoint, CheckpointCertificate, LogView};
+use std::{sync::Arc, time::Duration};
 
 impl Replicator {
     pub(super) fn advance_replication(&mut self, now: Duration, view: &dyn LogView) -> Result<(), MerkleError> {
@@ -25,7 +25,9 @@ impl Replicator {
                 self.plan_fetch(now, view)?;
             }
         }
-        self.request_data(now);
+        self.verify_copies(now, view);
+        let may_request_records = self.advance_exchange(now);
+        self.request_data(now, may_request_records);
         Ok(())
     }
 
@@ -51,13 +53,26 @@ impl Replicator {
         } else if self.fetch.is_none() {
             match self.select_target(view) {
                 Some((goal, target)) => {
-                    self.fetch = Some(Fetch::new(goal, CompactRange::read(view, 0, view.get_size())?, target));
+                    let mut fetch = Fetch::new(goal, CompactRange::read(view, 0, view.get_size())?, target);
+                    fetch.certificate = self.find_certificate(&fetch).map(Arc::new);
+                    self.fetch = Some(fetch);
                 }
                 None if !self.sources.is_survey_finished(now) => {}
                 None => self.request_older_head(now),
             }
         }
         Ok(())
+    }
+
+    /// The anchor of an older head has none. It is fetched only after a loss, and is not worth sharing.
+    fn find_certificate(&self, fetch: &Fetch) -> Option<CheckpointCertificate> {
+        match &fetch.goal {
+            FetchGoal::Receipt(receipt) => Some(CheckpointCertificate::Receipt((**receipt).clone())),
+            _ if fetch.target == self.get_anchor() => {
+                self.get_log_state().certificate.clone().map(CheckpointCertificate::Anchor)
+            }
+            _ => None,
+        }
     }
 
     fn match_anchors(&mut self, view: &dyn LogView) -> Result<(), MerkleError> {
@@ -76,10 +91,12 @@ impl Replicator {
     /// Compares the sources' receipts with the log, as far as it reaches.
     fn match_receipts(&mut self, view: &dyn LogView) -> Result<(), MerkleError> {
         let summaries = self.sources.list.iter_mut().filter_map(|source| source.summary.as_mut());
-        for receipt in summaries.map(|summary| &mut summary.receipt).chain([&mut self.fetched_receipt]) {
-            let Some(receipt) = receipt.take_if(|receipt| receipt.checkpoint.size <= view.get_size()) else {
-                continue;
-            };
+        let size = view.get_size();
+        let reached =
+            summaries.filter_map(|summary| summary.receipt.take_if(|receipt| receipt.checkpoint.size <= size));
+        // A fetched receipt exceeds the log if its records could not be stored.
+        let fetched = self.fetched_receipts.drain(..).filter(|receipt| receipt.checkpoint.size <= size);
+        for receipt in reached.chain(fetched) {
             if !holds_checkpoint(view, &receipt.checkpoint)? {
                 self.effects.conflicting_receipts.push(receipt);
             } else if receipt.checkpoint.size > self.certified_size {
@@ -117,8 +134,7 @@ impl Replicator {
         if !self.sources.list.iter().any(has_older_head) {
             self.is_settled = true;
         } else if !self.sources.has_request(&LogRequest::MatchingHead)
-            && let Some((source, _)) =
-                self.rotation.start_request(now, &self.sources.list_idle_sources(has_older_head), 0)
+            && let Some(source) = self.rotation.select_source(now, &self.sources.list_idle_sources(has_older_head))
         {
             self.send_request(now, source, LogRequest::MatchingHead);
         }
@@ -127,66 +143,5 @@ impl Replicator {
     pub(super) fn send_request(&mut self, now: Duration, id: SourceId, request: LogRequest) {
         let source = self.sources.find_source(id).expect("only known sources are selected");
         self.effects.requests.push(source.start_request(now, request));
-    }
-
-    /// Sends the fetch's request to a further source, or ends the attempt once every holder has answered.
-    fn request_data(&mut self, now: Duration) {
-        let Some(target_size) = self.fetch.as_ref().map(|fetch| fetch.target.size) else { return };
-        let is_last_copy = !self.get_log_state().status.is_active() && self.is_missing_at_quorum(target_size);
-        let fetch = self.fetch.as_mut().expect("the fetch has a target");
-        if fetch.attempt.hedge_at.is_some_and(|hedge_at| now < hedge_at) {
-            return;
-        }
-        let (request, attempt) = (fetch.get_request(), &mut fetch.attempt);
-        attempt.hedge_at = None;
-        let is_candidate =
-            |source: &Source| source.get_size() >= target_size && !attempt.asked_sources.contains(&source.id);
-        let has_candidate = self.sources.list.iter().any(is_candidate);
-        // No byte crosses the WAN while an honest validator of the own center offers it.
-        let own_center = self.config.own_center;
-        let is_local_candidate = |source: &Source| source.id.center == own_center && is_candidate(source);
-        let local_count = self.sources.list.iter().filter(|source| is_local_candidate(source)).count();
-        let candidates = match local_count > self.rotation.get_fault_count(own_center) {
-            true => self.sources.list_idle_sources(is_local_candidate),
-            false => self.sources.list_idle_sources(is_candidate),
-        };
-        let late_count = attempt.unanswered_sources.len();
-        if let Some((source, deadline)) = self.rotation.start_request(now, &candidates, late_count) {
-            attempt.asked_sources.insert(source);
-            attempt.unanswered_sources.insert(source);
-            attempt.hedge_at = Some(deadline);
-            self.send_request(now, source, request);
-        } else if has_candidate {
-            // Its answer to an earlier request causes the next poll.
-        } else if !fetch.has_copy() && fetch.attempt.unanswered_sources.is_empty() {
-            (self.fetch, self.resume_at) = (None, Some(now));
-        } else if !fetch.has_surveyed {
-            // The claims of the other sources may be older than the target.
-            fetch.has_surveyed = true;
-            self.sources.start_survey(now);
-        } else if fetch.attempt.unanswered_sources.is_empty() && self.sources.is_survey_finished(now) {
-            if fetch.has_acceptable_copy(is_last_copy) {
-                let write = fetch.accept_untrusted_copy();
-                self.finish_step(write);
-                self.resume_at = Some(now);
-            } else {
-                // A span that cannot be repaired must not stop the growth of the log.
-                self.defers_repair = matches!(fetch.goal, FetchGoal::Repair(_)) && self.is_following();
-                (self.fetch, self.resume_at) = (None, Some(now + RETRY_DELAY));
-            }
-        }
-    }
-
-    /// Returns whether a quorum of every center that could hold a copy, this validator included, has stated that it lacks
-    /// a tree of `size` entries. Validators that are only unreachable may still have the original signatures.
-    fn is_missing_at_quorum(&self, size: u64) -> bool {
-        let own_center = self.config.own_center;
-        self.sources.list.iter().map(|source| source.id.center).chain([own_center]).all(|center| {
-            let lacks_tree =
-                |source: &&Source| source.id.center == center && source.summary.is_some() && source.get_size() < size;
-            let lacking_count = usize::from(center == own_center) + self.sources.list.iter().filter(lacks_tree).count();
-            let validators = self.head.state.registry.centers.get(&center).and_then(|center| center.epochs.last());
-            validators.is_some_and(|set| lacking_count >= set.get_quorum_size())
-        })
     }
 }

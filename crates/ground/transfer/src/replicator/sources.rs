@@ -44,6 +44,11 @@ impl Source {
         self.summary.as_ref().map_or(0, |summary| summary.size)
     }
 
+    /// Returns whether its last poll has failed, or a fault has followed it.
+    pub fn has_failed(&self) -> bool {
+        self.polled_at.is_some() && self.summary.is_none()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.request.is_none()
     }
@@ -54,13 +59,13 @@ impl Source {
         (self.id, request)
     }
 
-    /// Returns the request that has just been answered or has failed.
-    pub fn finish_request(&mut self) -> Option<LogRequest> {
+    /// Returns the request that has just been answered or has failed, and when it was sent.
+    pub fn finish_request(&mut self) -> Option<(LogRequest, Duration)> {
         let (request, sent_at) = self.request.take()?;
         if request == LogRequest::Summary {
             self.polled_at = Some(sent_at);
         }
-        Some(request)
+        Some((request, sent_at))
     }
 
     pub fn record_claim(&mut self, certified_size: u64) {

@@ -209,3 +209,70 @@ fn copy_a_backlog_at_half_rate_or_more_despite_two_slow_sources() {
         assert!(rate >= 0.5, "delay_ms {delay_ms}: rate {rate:.2}");
     }
 }
+
+/// Runs the seven followers of a center for 90 s. For 40 s the log gains a command per second, and an anchor that is ten
+/// commands behind. Returns the number of proofs that have crossed the WAN. Validators 1 and 2, the first to be asked,
+/// apply `alter_proofs` to their answers.
+fn count_remote_proofs(follower_count: u8, alter_proofs: fn(&mut Vec<EntryProof>)) -> usize {
+    let mut origin = ControlNetwork::new(|_| {});
+    let create_follower = |number| {
+        let own_id = SourceId { center: NodeId(1002), number: ValidatorId(number) };
+        ControlFollower::new(origin.fleet.create_verifier(), origin.head.clone(), LOG, 0, own_id)
+    };
+    let mut followers: Vec<_> = (1..=follower_count).map(create_follower).collect();
+    let mut stores = vec![BTreeMap::<u64, EntryProof>::new(); followers.len()];
+    let mut heads = vec![origin.head.clone()];
+    let mut remote_count = 0;
+    for step in 0..900 {
+        let now = Duration::from_millis(100) * step as u32;
+        if step % 10 == 0 && step < 400 {
+            origin.append_commands(1);
+            heads.push(Arc::new(origin.fleet.finalize_log(&heads[step / 10], &origin.log, LOG)));
+            origin.head = heads[(step / 10).saturating_sub(9)].clone();
+        }
+        for (index, follower) in followers.iter_mut().enumerate().rev() {
+            follower.handle_head(origin.head.clone());
+            let effects = follower.poll_effects(now);
+            stores[index].extend(effects.proofs.into_iter().map(|proof| (proof.index, proof)));
+            for (source, request) in effects.requests {
+                let response = match request {
+                    LogRequest::Proofs(indexes) if source.center != LOG.center => {
+                        let store = &stores[source.number.get_index()];
+                        let mut proofs = indexes.iter().filter_map(|index| store.get(index).cloned()).collect();
+                        if source.number.0 <= 2 {
+                            alter_proofs(&mut proofs);
+                        }
+                        LogResponse::Proofs(proofs)
+                    }
+                    LogRequest::Proofs(ref indexes) => {
+                        remote_count += indexes.len();
+                        origin.answer_request(request)
+                    }
+                    request => origin.answer_request(request),
+                };
+                let key = origin.fleet.create_signer(KeyOwner::Validator(LOG, source.number)).get_ed25519_key();
+                follower.handle_reply(now, source, Some(SourceReply { key, response }));
+            }
+        }
+    }
+    let verifier = origin.fleet.create_verifier();
+    for (follower, store) in followers.iter().zip(&stores) {
+        assert_eq!((follower.get_final_size(), follower.get_complete_size(), store.len()), (300, 400, 40));
+        for proof in store.values() {
+            let is_final = proof.verify(&verifier).unwrap().status == EntryStatus::RootFinal;
+            assert!(if proof.index < 300 { is_final } else { proof.root_record.record.checkpoint.size == 300 });
+        }
+    }
+    remote_count
+}
+
+#[test]
+fn fetch_each_proof_once_per_center_and_at_most_three_times_beside_two_faulty_peers() {
+    let single_count = count_remote_proofs(1, |_| {});
+    let honest_count = count_remote_proofs(7, |_| {});
+    let withheld_count = count_remote_proofs(7, Vec::clear);
+    let altered_count = count_remote_proofs(7, |proofs| proofs.iter_mut().for_each(|proof| proof.leaf_bytes[0] ^= 1));
+    println!("{single_count}, {honest_count}, {withheld_count}, {altered_count}");
+    assert_eq!(honest_count, single_count);
+    assert!(withheld_count.max(altered_count) <= 3 * single_count);
+}

@@ -5,4 +5,5 @@ mod mirror_progress;
 mod network;
 mod replication;
 mod slow_sources;
+mod stripes;
 mod trust;

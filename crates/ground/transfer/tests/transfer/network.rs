@@ -12,7 +12,7 @@ pub const CLIENT: PrincipalId = PrincipalId(1);
 pub const LONG_SUBMISSION_COUNT: u64 = 1_500;
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 pub const ROUND_TRIP: Duration = Duration::from_millis(80);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Takes a validator's number and honest response. Returns the response with its delay, or `None` for silence.
 pub type ResponseFilter = Box<dyn FnMut(u8, LogResponse) -> Option<(Duration, LogResponse)>>;
@@ -62,6 +62,7 @@ impl Network {
         let config = ReplicatorConfig {
             log: LOG,
             own_center,
+            own_number: ValidatorId(7),
             is_member,
             has_orphaned_branch: false,
             mirror_stall_timeout: Some(STALL_TIMEOUT),

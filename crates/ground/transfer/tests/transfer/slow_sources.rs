@@ -5,7 +5,7 @@ use orbital_fixtures::MemoryLog;
 use orbital_merkle::CompactRange;
 use orbital_protocol::*;
 use orbital_transfer::*;
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, ops::RangeInclusive, rc::Rc, time::Duration};
 
 /// The time in which an honest source reads and sends a whole chunk, beyond the round trip.
 const CHUNK_DELAY: Duration = Duration::from_millis(20);
@@ -104,9 +104,15 @@ fn finish_transfer(network: &mut Network, log: &MemoryLog) -> Duration {
 }
 
 fn assert_half_rate(kind: TransferKind, chunk_count: u64) {
+    assert_half_rate_of_holders(kind, chunk_count, 1..=7);
+}
+
+/// Compares `honest_numbers` alone with the same sources while validators 1 and 2 hold the log and are faulty.
+fn assert_half_rate_of_holders(kind: TransferKind, chunk_count: u64, honest_numbers: RangeInclusive<u8>) {
     let log = create_long_log(chunk_count);
-    let measure_duration = |faulty_numbers, strategy| {
+    let measure_duration = |faulty_numbers: &'static [u8], strategy| {
         let mut network = start_transfer(kind, &log);
+        network.sources.retain(|number, _| honest_numbers.contains(number) || faulty_numbers.contains(number));
         network.filter = create_filter(Rc::new(RefCell::new(log.clone())), faulty_numbers, strategy);
         finish_transfer(&mut network, &log)
     };
@@ -141,6 +147,13 @@ fn repair_at_half_rate_or_more_despite_two_slow_sources() {
 #[test]
 fn resolve_a_fork_at_half_rate_or_more_despite_two_slow_sources() {
     assert_half_rate(TransferKind::ForkResolution, CHUNK_COUNT);
+}
+
+#[test]
+fn fetch_at_half_rate_or_more_from_one_or_two_honest_holders() {
+    for honest_numbers in [7..=7, 6..=7] {
+        assert_half_rate_of_holders(TransferKind::Mirror, CHUNK_COUNT / 3, honest_numbers);
+    }
 }
 
 #[test]

@@ -90,6 +90,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             lag: CopyLag::Unknown,
             mirror_progress: None,
             tree_cache: Arc::default(),
+            listing_cache: Arc::default(),
+            extension: None,
         });
         let mut epoch = Self {
             transfer: StageSlot::new(TransferStage::new(config.clone(), clocks.monotonic_time, &view)),
@@ -290,8 +292,13 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
                     self.progress = Progress { new_branch, end: Some(end), control_leaves: None, receipt };
                     self.finality.request_job();
                     let view = self.edit_view();
-                    (view.active_branch, view.orphaned_branches, view.tree_cache) = (active, orphaned, Arc::default());
+                    view.active_branch = active;
+                    view.orphaned_branches = orphaned;
+                    view.tree_cache = Arc::default();
+                    view.listing_cache = Arc::default();
+                    view.extension = None;
                 }
+                TransferEvent::Extension(extension) => self.edit_view().extension = Some(extension),
                 TransferEvent::Receipt(receipt) => self.record_receipt(receipt, Duration::ZERO),
                 TransferEvent::ConflictingReceipt(receipt) => self.report_conflict(Arc::unwrap_or_clone(receipt)),
                 TransferEvent::MatchingHead(head) => self.adopt_matching_head(head),

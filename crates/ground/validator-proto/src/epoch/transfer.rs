@@ -45,6 +45,7 @@ pub(crate) enum TransferEvent<Reader> {
         orphaned: Vec<Branch<Reader>>,
         end: (u64, MissionTime),
     },
+    Extension(Arc<TreeExtension>),
     Receipt(Arc<Receipt>),
     ConflictingReceipt(Arc<Receipt>),
     MatchingHead(Arc<RootSnapshot>),
@@ -80,6 +81,7 @@ impl<Log: EpochLog> TransferStage<Log> {
         let replicator_config = ReplicatorConfig {
             log: epoch.log,
             own_center: config.center,
+            own_number: config.number,
             is_member: epoch.own_id.is_some(),
             has_orphaned_branch: !epoch.orphaned_branches.is_empty(),
             mirror_stall_timeout: config.get_mirror_stall_timeout(),
@@ -134,6 +136,9 @@ impl<Log: EpochLog> TransferStage<Log> {
                 }
             }
             self.has_write_failed = result.is_err();
+            if result.is_ok() {
+                self.events.extend(effects.extension.map(Arc::new).map(TransferEvent::Extension));
+            }
         }
         self.events.extend(effects.matching_head.map(TransferEvent::MatchingHead));
         self.events.extend(effects.conflicting_receipts.into_iter().map(TransferEvent::ConflictingReceipt));
@@ -217,6 +222,8 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
         inputs: Vec<Self::Input>,
     ) -> Self::Output {
         let now = clocks.monotonic_time - self.started_at;
+        self.machine
+            .set_shared_time(now, Duration::from_millis(clocks.mission_time.0).div_f64(self.config.clock_speed));
         self.machine.handle_sources(self.list_sources(&epoch));
         self.machine.handle_head(now, &self.reader, epoch.get_head().clone(), epoch.get_matching_size());
         self.machine.handle_catch_up_target(now, size, target);

@@ -4,7 +4,7 @@ use crate::node::{Node, run_blocking};
 use anyhow::anyhow;
 use orbital_net::{Connection, PeerKey, Service};
 use orbital_protocol::{LogId, Signer, ledger::list_mirror_centers};
-use orbital_transfer::{ChunkRequest, LogRequest, LogResponse, SourceId, SourceReply};
+use orbital_transfer::{LogRequest, SourceId, SourceReply};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -21,20 +21,16 @@ type DialedKeys = (PeerKey, Option<PeerKey>);
 struct SourceLink {
     keys: DialedKeys,
     connection: Connection,
-    /// A request that was sent ahead, so that the source reads a chunk while the one before it is verified.
-    prefetch: Option<LogRequest>,
 }
 
 pub(crate) struct SourceLinks {
     log: LogId,
     idle_connections: Mutex<BTreeMap<SourceId, SourceLink>>,
-    /// The source of the last request for records.
-    last_chunk_source: Mutex<Option<SourceId>>,
 }
 
 impl SourceLinks {
     pub fn new(log: LogId) -> Self {
-        Self { log, idle_connections: Mutex::default(), last_chunk_source: Mutex::default() }
+        Self { log, idle_connections: Mutex::default() }
     }
 
     /// Returns `None` after a timeout or a transport error.
@@ -64,28 +60,20 @@ impl SourceLinks {
         request: &LogRequest,
     ) -> anyhow::Result<SourceReply> {
         let keys = self.select_keys(node, source);
-        // Many turns end after one chunk, so nothing is requested ahead before the second.
-        let is_turn_continued =
-            matches!(request, LogRequest::Records(_)) && self.last_chunk_source.lock().replace(source) == Some(source);
         let max_frame_bytes = match request {
             LogRequest::MatchingHead | LogRequest::Proofs(_) => orbital_net::MAX_FRAME_BYTES,
             _ => MAX_TREE_RESPONSE_BYTES,
         };
         let mut idle = self.idle_connections.lock().remove(&source).filter(|link| link.keys == keys);
-        let (mut connection, payload) = loop {
+        let (connection, payload) = loop {
             let was_idle = idle.is_some();
-            let (mut connection, prefetch) = match idle.take() {
-                Some(link) => (link.connection, link.prefetch),
-                None => (self.dial_source(node, source, keys.1).await?, None),
+            let mut connection = match idle.take() {
+                Some(link) => link.connection,
+                None => self.dial_source(node, source, keys.1).await?,
             };
             connection.reader.set_max_frame_bytes(max_frame_bytes);
             let exchange = async {
-                if prefetch.as_ref() != Some(request) {
-                    connection.writer.write_message(&(self.log, request)).await?;
-                    if prefetch.is_some() {
-                        connection.reader.read_frame().await?;
-                    }
-                }
+                connection.writer.write_message(&(self.log, request)).await?;
                 connection.reader.read_frame().await
             };
             match exchange.await {
@@ -99,19 +87,8 @@ impl SourceLinks {
         let decode_response = move || orbital_net::decode_message(&payload);
         let response = if is_small { decode_response() } else { run_blocking(decode_response).await };
         let response = response.inspect_err(|error| tracing::warn!(%source, %error, "ignored a malformed response"))?;
-        let prefetch = match (request, &response) {
-            (LogRequest::Records(request), LogResponse::Records(chunk))
-                if is_turn_continued && chunk.get_end_index() < request.tree_size =>
-            {
-                Some(LogRequest::Records(ChunkRequest { from_index: chunk.get_end_index(), ..*request }))
-            }
-            _ => None,
-        };
-        if let Some(request) = &prefetch {
-            connection.writer.write_message(&(self.log, request)).await?;
-        }
         let key = connection.peer_key;
-        self.idle_connections.lock().insert(source, SourceLink { keys, connection, prefetch });
+        self.idle_connections.lock().insert(source, SourceLink { keys, connection });
         Ok(SourceReply { key, response })
     }
 

@@ -11,6 +11,8 @@ const MAX_REQUEST_BYTES: usize = 256 + 8 * MAX_CONTROL_PAGE_COUNT;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Leaves the other threads of the read pool to clients, however many connections peers open.
 static READ_PERMITS: Semaphore = Semaphore::const_new(2);
+/// Syncs of one log run one at a time anyway, and one without new entries does not touch the disk.
+static SYNC_PERMITS: Semaphore = Semaphore::const_new(1);
 
 pub(crate) async fn serve_peer(node: Arc<Node>, connection: Connection) -> anyhow::Result<()> {
     let Connection { peer_key, mut reader, mut writer, .. } = connection;
@@ -18,6 +20,7 @@ pub(crate) async fn serve_peer(node: Arc<Node>, connection: Connection) -> anyho
     loop {
         let (log, request): (LogId, LogRequest) = timeout(IDLE_TIMEOUT, reader.read_message()).await??;
         let (view, reads_disk) = (node.get_view(), request != LogRequest::Summary);
+        let needs_sync = view.needs_sync_before_answer(&peer_key, log, &request);
         let answer_request = move || Frame::encode_message(&view.answer_log_request(&peer_key, log, &request));
         let frame = if reads_disk {
             let _permit = READ_PERMITS.acquire().await?;
@@ -25,6 +28,11 @@ pub(crate) async fn serve_peer(node: Arc<Node>, connection: Connection) -> anyho
         } else {
             answer_request()
         };
+        if needs_sync {
+            let epoch = node.get_epoch(log);
+            let _permit = SYNC_PERMITS.acquire().await?;
+            run_blocking(move || epoch.log_sync.sync_entries()).await?;
+        }
         timeout(IDLE_TIMEOUT, writer.write_frames([&frame])).await??;
     }
 }

@@ -1,0 +1,190 @@
+//! Assigns the requests of a fetch to sources, and judges the answers.
+
+use super::{
+    RETRY_DELAY, Replicator,
+    fetch::{Attempt, ChunkSize, Fetch, FetchGoal},
+    sources::Source,
+};
+use crate::{LogRequest, LogResponse, SourceFault, SourceId, SourceReply, TransferError};
+use orbital_protocol::{LogView, codec};
+use std::time::Duration;
+
+enum Assignment {
+    Source(SourceId),
+    /// An idle source gets the request at this time, unless an answer arrives first.
+    Hedge(Duration),
+    /// The answer to another request frees a source.
+    Busy,
+    /// Every holder has been asked.
+    Exhausted,
+}
+
+impl Replicator {
+    pub(super) fn handle_fetch_reply(
+        &mut self,
+        now: Duration,
+        view: &dyn LogView,
+        id: SourceId,
+        reply: Option<SourceReply>,
+        duration: Duration,
+    ) -> Result<(), TransferError> {
+        if let Some(SourceReply { response: LogResponse::Records(chunk), .. }) = &reply
+            && id.center != self.config.own_center
+        {
+            self.stripes.record_remote_chunk(codec::get_encoded_size(&chunk.records), duration);
+        }
+        let Some(fetch) = &mut self.fetch else { return reply.map(drop).ok_or(SourceFault::Unavailable.into()) };
+        let (size, write) = fetch.handle_reply(view, id, reply)?;
+        match size {
+            Some(ChunkSize::Full) => self.rotation.record_full_chunk(duration),
+            Some(ChunkSize::Short) => self.rotation.suspend_source(now, id),
+            Some(ChunkSize::Last) | None => {}
+        }
+        self.finish_step(write);
+        Ok(())
+    }
+
+    /// Verifies the received chunks in order, up to the first write.
+    pub(super) fn verify_copies(&mut self, now: Duration, view: &dyn LogView) {
+        while self.effects.write.is_none()
+            && let Some(fetch) = &mut self.fetch
+            && let Some(mut copy) = fetch.take_next_copy()
+        {
+            let id = copy.source;
+            let overtaken_sources = std::mem::take(&mut copy.overtaken_sources);
+            let start_index = fetch.frontier.get_end();
+            match fetch.verify_copy(view, self.config.verifier.get_context(), &self.head.state.registry, copy) {
+                Ok(write) => {
+                    if fetch.frontier.get_end() > start_index {
+                        self.sources.find_source(id).expect("the source had a request").record_progress();
+                    }
+                    overtaken_sources.into_iter().for_each(|source| self.rotation.suspend_source(now, source));
+                    self.finish_step(write);
+                }
+                Err(fault) => {
+                    fetch.discard_copies(id);
+                    self.record_fault(now, id, fault);
+                }
+            }
+        }
+    }
+
+    /// Repeats the requests that are late or have failed, and fills the window.
+    pub(super) fn request_data(&mut self, now: Duration, may_request_records: bool) {
+        let Some(fetch) = &self.fetch else { return };
+        let (open_indexes, _) = fetch.plan_attempts(self.rotation.get_window_chunk_count());
+        for &index in &open_indexes {
+            match self.assign_attempt(now, &self.get_fetch().attempts[index]) {
+                Assignment::Source(source) => self.send_attempt(now, index, source),
+                Assignment::Hedge(time) => self.schedule_step(time),
+                Assignment::Exhausted if index == open_indexes[0] => return self.end_attempt(now, index),
+                Assignment::Busy | Assignment::Exhausted => {}
+            }
+        }
+        while let (_, Some(attempt)) = self.get_fetch().plan_attempts(self.rotation.get_window_chunk_count())
+            && (may_request_records || !matches!(attempt.request, LogRequest::Records(_)))
+        {
+            let index = self.get_fetch().attempts.len();
+            match self.assign_attempt(now, &attempt) {
+                Assignment::Source(source) => {
+                    self.fetch.as_mut().expect("a fetch runs").attempts.push(attempt);
+                    self.send_attempt(now, index, source);
+                }
+                Assignment::Exhausted if index == 0 => return self.abandon_fetch(now),
+                Assignment::Hedge(_) | Assignment::Busy | Assignment::Exhausted => return,
+            }
+        }
+    }
+
+    fn get_fetch(&self) -> &Fetch {
+        self.fetch.as_ref().expect("a fetch runs")
+    }
+
+    fn assign_attempt(&self, now: Duration, attempt: &Attempt) -> Assignment {
+        let target_size = self.get_fetch().target.size;
+        let is_holder =
+            |source: &&Source| source.get_size() >= target_size && !attempt.asked_sources.contains(&source.id);
+        let mut holders: Vec<_> = self.sources.list.iter().filter(is_holder).collect();
+        if holders.is_empty() {
+            return Assignment::Exhausted;
+        }
+        // No byte crosses the WAN while an honest validator of the own center offers it.
+        let is_local = |source: &&Source| source.id.center == self.config.own_center;
+        if holders.iter().copied().filter(is_local).count() > self.rotation.get_fault_count(self.config.own_center) {
+            holders.retain(is_local);
+        }
+        let is_usable = |source: &&Source| !self.rotation.is_suspended(now, source.id);
+        let is_awaited =
+            |source: &&Source| is_usable(source) && (source.is_idle() || self.get_fetch().awaits_source(source.id));
+        if attempt.asked_sources.is_empty() && holders.iter().any(is_awaited) {
+            holders.retain(is_usable);
+        }
+        let mut candidates: Vec<_> = holders.iter().filter(|source| source.is_idle()).map(|source| source.id).collect();
+        let compute_due_time = |source: &SourceId| match attempt.unanswered_sources.last() {
+            Some((_, sent_at)) => *sent_at + self.rotation.compute_timeout(*source, attempt.unanswered_sources.len()),
+            None => now,
+        };
+        let Some(due_time) = candidates.iter().map(compute_due_time).min() else { return Assignment::Busy };
+        candidates.retain(|source| compute_due_time(source) <= now);
+        self.rotation.select_source(now, &candidates).map_or(Assignment::Hedge(due_time), Assignment::Source)
+    }
+
+    fn send_attempt(&mut self, now: Duration, index: usize, source: SourceId) {
+        let attempt = &mut self.fetch.as_mut().expect("a fetch runs").attempts[index];
+        attempt.unanswered_sources.iter().for_each(|(late_source, _)| self.rotation.end_turn(*late_source));
+        attempt.asked_sources.insert(source);
+        attempt.unanswered_sources.push((source, now));
+        let request = attempt.request.clone();
+        self.rotation.start_request(now, source);
+        self.send_request(now, source, request);
+        if let Assignment::Hedge(time) = self.assign_attempt(now, &self.get_fetch().attempts[index]) {
+            self.schedule_step(time);
+        }
+    }
+
+    /// Decides on the next chunk once every holder has been asked for it.
+    fn end_attempt(&mut self, now: Duration, index: usize) {
+        let is_last_copy =
+            !self.get_log_state().status.is_active() && self.is_missing_at_quorum(self.get_fetch().target.size);
+        let fetch = self.fetch.as_mut().expect("a fetch runs");
+        let attempt = &fetch.attempts[index];
+        let is_answered = attempt.unanswered_sources.is_empty();
+        if self.effects.write.is_some() {
+            // The next poll verifies the remaining copies first.
+        } else if is_answered && !attempt.has_untrusted_copy() {
+            self.abandon_fetch(now);
+        } else if !fetch.has_surveyed {
+            // The claims of the other sources may be older than the target.
+            fetch.has_surveyed = true;
+            self.sources.start_survey(now);
+        } else if is_answered && self.sources.is_survey_finished(now) {
+            if attempt.has_acceptable_copy(is_last_copy) {
+                let write = fetch.accept_untrusted_copy(index);
+                self.finish_step(write);
+                self.resume_at = Some(now);
+            } else {
+                // A span that cannot be repaired must not stop the growth of the log.
+                self.defers_repair = matches!(fetch.goal, FetchGoal::Repair(_)) && self.is_following();
+                self.abandon_fetch(now + RETRY_DELAY);
+            }
+        }
+    }
+
+    pub(super) fn abandon_fetch(&mut self, resume_at: Duration) {
+        self.fetch = None;
+        self.resume_at = Some(resume_at);
+    }
+
+    /// Returns whether a quorum of every center that could hold a copy, this validator included, has stated that it lacks
+    /// a tree of `size` entries. Validators that are only unreachable may still have the original signatures.
+    fn is_missing_at_quorum(&self, size: u64) -> bool {
+        let own_center = self.config.own_center;
+        self.sources.list.iter().map(|source| source.id.center).chain([own_center]).all(|center| {
+            let lacks_tree =
+                |source: &&Source| source.id.center == center && source.summary.is_some() && source.get_size() < size;
+            let lacking_count = usize::from(center == own_center) + self.sources.list.iter().filter(lacks_tree).count();
+            let validators = self.head.state.registry.centers.get(&center).and_then(|center| center.epochs.last());
+            validators.is_some_and(|set| lacking_count >= set.get_quorum_size())
+        })
+    }
+}

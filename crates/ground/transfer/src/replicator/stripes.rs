@@ -1,0 +1,72 @@
+//! Decides when this validator fetches records from another center.
+//!
+//! Time is divided into stripes, which the validators of a center own in turn. The owner fetches over the WAN, and its
+//! peers copy from it. Whatever two faulty owners do, five stripes of seven remain. Within a stripe, the next owners
+//! fetch too, one by one, if their peers deliver less than half of what the WAN gave them.
+
+use crate::chunk::CHUNK_BYTES;
+use std::time::Duration;
+
+/// A change of owner wastes the chunks in flight, so stripes are long.
+pub const STRIPE_DURATION: Duration = Duration::from_secs(10);
+/// Exceeds the time for which the owner's window can delay a chunk.
+const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// Assumed until the WAN is measured, and for answers that are too small to measure it.
+const MAX_CHUNK_DURATION: Duration = Duration::from_secs(5);
+
+pub(super) struct StripeSchedule {
+    /// Counts the stripes on the clock that the center's validators share.
+    stripe_number: u64,
+    stripe_end: Duration,
+    /// A size that the log lacks, and since when. Records from peers move that time forward.
+    awaited: Option<(u64, Duration)>,
+    takeover_timeout: Duration,
+    /// The time for a full chunk at the rate of the last request over the WAN.
+    chunk_duration: Duration,
+}
+
+impl StripeSchedule {
+    pub fn new() -> Self {
+        Self {
+            stripe_number: 0,
+            stripe_end: Duration::MAX,
+            awaited: None,
+            takeover_timeout: MIN_TAKEOVER_TIMEOUT,
+            chunk_duration: MAX_CHUNK_DURATION,
+        }
+    }
+
+    pub fn set_shared_time(&mut self, now: Duration, shared_time: Duration) {
+        let shared_ms = shared_time.as_millis() as u64;
+        let stripe_ms = STRIPE_DURATION.as_millis() as u64;
+        if self.stripe_number != shared_ms / stripe_ms {
+            self.stripe_number = shared_ms / stripe_ms;
+            self.awaited = None;
+        }
+        self.stripe_end = now + Duration::from_millis(stripe_ms - shared_ms % stripe_ms);
+    }
+
+    /// Returns the number of stripes before the next one of the validator at `index`, which is 0 for the owner.
+    pub fn compute_rank(&self, index: usize, validator_count: usize) -> usize {
+        (index + validator_count - (self.stripe_number % validator_count as u64) as usize) % validator_count
+    }
+
+    /// Records that a log of `size` entries needs `target_size`. Returns the time from which it may use the WAN, if
+    /// `predecessor_count` peers come first, or the end of the stripe.
+    pub fn await_size(&mut self, now: Duration, size: u64, target_size: u64, predecessor_count: usize) -> Duration {
+        self.awaited.take_if(|(awaited_size, _)| *awaited_size <= size);
+        let (_, since) = self.awaited.get_or_insert((target_size, now));
+        self.stripe_end.min(*since + self.takeover_timeout * predecessor_count as u32)
+    }
+
+    pub fn record_remote_chunk(&mut self, chunk_bytes: usize, duration: Duration) {
+        self.takeover_timeout = MIN_TAKEOVER_TIMEOUT.max(2 * duration);
+        self.chunk_duration = MAX_CHUNK_DURATION.min(duration.mul_f64(CHUNK_BYTES as f64 / chunk_bytes.max(1) as f64));
+    }
+
+    pub fn record_peer_chunk(&mut self, now: Duration, chunk_bytes: usize) {
+        if let Some((_, since)) = &mut self.awaited {
+            *since = now.min(*since + 2 * self.chunk_duration.mul_f64(chunk_bytes as f64 / CHUNK_BYTES as f64));
+        }
+    }
+}
