@@ -28,7 +28,7 @@ struct SourceTiming {
     requested_at: Option<Duration>,
     /// Of its recent requests. It follows a rise at once, and at most halves per request.
     duration: Option<Duration>,
-    /// Bounds the assumed duration until a request is measured.
+    /// The assumed duration until a request to its center is measured.
     poll_duration: Duration,
     turn_request_count: u32,
     suspended_until: Duration,
@@ -90,7 +90,8 @@ impl SourceRotation {
         let SourceTiming { duration, poll_duration, .. } = self.queue[self.find_index(substitute)];
         let duration = duration.unwrap_or_else(|| {
             let timings = self.queue.iter().filter(|timing| timing.id.center == substitute.center);
-            timings.filter_map(|timing| timing.duration).fold(poll_duration, Duration::min)
+            let shortest_duration = timings.filter_map(|timing| timing.duration).min();
+            shortest_duration.unwrap_or(poll_duration).min(INITIAL_REQUEST_DURATION)
         });
         let excess_count = late_count.saturating_sub(self.get_fault_count(substitute.center));
         (2 * duration + SCHEDULING_ALLOWANCE) * CONGESTION_BACKOFF_FACTOR.pow(excess_count.min(3) as u32)
@@ -119,7 +120,7 @@ impl SourceRotation {
     }
 
     pub fn record_poll(&mut self, source: SourceId, duration: Duration) {
-        self.get_timing(source).poll_duration = duration.min(INITIAL_REQUEST_DURATION);
+        self.get_timing(source).poll_duration = duration;
     }
 
     /// Takes the duration of a request whose answer had the full size of a chunk.

@@ -83,7 +83,7 @@ impl Replicator {
             return Ok(());
         }
         self.sources.find_source(id).expect("the source had a request").record_progress();
-        self.stripes.record_peer_chunk(now, codec::get_encoded_size(&chunk.records));
+        self.stripes.record_peer_chunk(now, frontier.get_end(), codec::get_encoded_size(&chunk.records));
         self.exchange.supplier = Some((id, now));
         if let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_appending()) {
             fetch.advance_frontier(frontier);

@@ -7,7 +7,7 @@
 use crate::chunk::CHUNK_BYTES;
 use std::time::Duration;
 
-/// A change of owner wastes the chunks in flight, so stripes are long.
+/// A change of owner leaves the link idle for some round trips, so stripes are long.
 pub const STRIPE_DURATION: Duration = Duration::from_secs(10);
 /// Exceeds the time for which the owner's window can delay a chunk.
 const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -21,6 +21,8 @@ pub(super) struct StripeSchedule {
     /// A size that the log lacks, and since when. Records from peers move that time forward.
     awaited: Option<(u64, Duration)>,
     takeover_timeout: Duration,
+    /// No request starts this shortly before the end of a stripe, because the next owner would repeat it.
+    drain_duration: Duration,
     /// The time for a full chunk at the rate of the last request over the WAN.
     chunk_duration: Duration,
 }
@@ -32,6 +34,7 @@ impl StripeSchedule {
             stripe_end: Duration::MAX,
             awaited: None,
             takeover_timeout: MIN_TAKEOVER_TIMEOUT,
+            drain_duration: Duration::ZERO,
             chunk_duration: MAX_CHUNK_DURATION,
         }
     }
@@ -54,17 +57,25 @@ impl StripeSchedule {
     /// Records that a log of `size` entries needs `target_size`. Returns the time from which it may use the WAN, if
     /// `predecessor_count` peers come first, or the end of the stripe.
     pub fn await_size(&mut self, now: Duration, size: u64, target_size: u64, predecessor_count: usize) -> Duration {
-        self.awaited.take_if(|(awaited_size, _)| *awaited_size <= size);
-        let (_, since) = self.awaited.get_or_insert((target_size, now));
-        self.stripe_end.min(*since + self.takeover_timeout * predecessor_count as u32)
+        let (awaited_size, since) = self.awaited.get_or_insert((target_size, now));
+        if *awaited_size <= size {
+            // No peer has supplied it, so a takeover continues.
+            *awaited_size = target_size;
+        }
+        let start_time = *since + self.takeover_timeout * predecessor_count as u32;
+        if start_time.max(now) + self.drain_duration < self.stripe_end { start_time } else { self.stripe_end }
     }
 
     pub fn record_remote_chunk(&mut self, chunk_bytes: usize, duration: Duration) {
+        self.drain_duration =
+            if chunk_bytes > CHUNK_BYTES / 2 { duration.min(STRIPE_DURATION / 10) } else { Duration::ZERO };
         self.takeover_timeout = MIN_TAKEOVER_TIMEOUT.max(2 * duration);
         self.chunk_duration = MAX_CHUNK_DURATION.min(duration.mul_f64(CHUNK_BYTES as f64 / chunk_bytes.max(1) as f64));
     }
 
-    pub fn record_peer_chunk(&mut self, now: Duration, chunk_bytes: usize) {
+    /// `size` is that of the log with the chunk.
+    pub fn record_peer_chunk(&mut self, now: Duration, size: u64, chunk_bytes: usize) {
+        self.awaited.take_if(|(awaited_size, _)| *awaited_size <= size);
         if let Some((_, since)) = &mut self.awaited {
             *since = now.min(*since + 2 * self.chunk_duration.mul_f64(chunk_bytes as f64 / CHUNK_BYTES as f64));
         }
