@@ -26,6 +26,8 @@ struct SourceTiming {
     id: SourceId,
     /// When its unanswered request was sent.
     requested_at: Option<Duration>,
+    /// The window at that time.
+    window_chunk_count: usize,
     /// Of its recent requests. It follows a rise at once, and at most halves per request.
     duration: Option<Duration>,
     /// The assumed duration until a request to its center is measured.
@@ -52,6 +54,7 @@ impl SourceRotation {
             self.queue.push(SourceTiming {
                 id,
                 requested_at: None,
+                window_chunk_count: 0,
                 duration: None,
                 poll_duration: INITIAL_REQUEST_DURATION,
                 turn_request_count: 0,
@@ -98,8 +101,10 @@ impl SourceRotation {
     }
 
     pub fn start_request(&mut self, now: Duration, source: SourceId) {
+        let window_chunk_count = self.window_chunk_count;
         let timing = self.get_timing(source);
         timing.requested_at = Some(now);
+        timing.window_chunk_count = window_chunk_count;
         timing.turn_request_count += 1;
         if timing.turn_request_count == MAX_TURN_REQUEST_COUNT {
             self.end_turn(source);
@@ -114,7 +119,9 @@ impl SourceRotation {
         let earlier_duration = timing.duration.map(|earlier| if is_answered { earlier / 2 } else { earlier });
         timing.duration = earlier_duration.max(Some(duration));
         if duration > TARGET_REQUEST_DURATION {
-            self.window_chunk_count = (self.window_chunk_count - 1).max(1);
+            // Each late answer of one window gives the same result, so together they shrink it only once.
+            let fitting_count = timing.window_chunk_count as f64 * TARGET_REQUEST_DURATION.div_duration_f64(duration);
+            self.window_chunk_count = (fitting_count as usize).clamp(1, self.window_chunk_count);
         }
         Some(duration)
     }
