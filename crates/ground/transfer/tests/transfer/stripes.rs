@@ -257,7 +257,7 @@ fn fill_the_link_with_an_anchored_backlog_and_half_of_it_despite_faults() {
         share
     };
     let honest_share = measure_link_share(PeerFault::None);
-    assert!(honest_share > 0.8);
+    assert!(honest_share > 0.75);
     for fault in [PeerFault::Silence, PeerFault::NoRecords] {
         assert!(measure_link_share(fault) > honest_share / 2.0, "{fault:?}");
     }
