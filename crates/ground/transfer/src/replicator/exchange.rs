@@ -48,7 +48,8 @@ impl Replicator {
         if now < takeover_at {
             self.schedule_step(takeover_at);
         }
-        now >= takeover_at
+        let may_be_first_honest = predecessor_count <= self.rotation.get_fault_count(self.config.own_center);
+        now >= takeover_at || (may_be_first_honest && self.probe.is_running(now))
     }
 
     pub(super) fn handle_peer_chunk(

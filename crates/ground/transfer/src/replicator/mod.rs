@@ -38,7 +38,7 @@ use orbital_merkle::{CompactRange, MerkleError};
 use orbital_protocol::*;
 use sources::Sources;
 use std::{sync::Arc, time::Duration};
-use stripes::StripeSchedule;
+use stripes::{BacklogProbe, StripeSchedule};
 
 /// The pause after a local error, and after a fetch for which the sources had too few copies.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -110,6 +110,7 @@ pub struct Replicator {
     rotation: SourceRotation,
     mirrors: MirrorMonitor,
     stripes: StripeSchedule,
+    probe: BacklogProbe,
     exchange: PeerExchange,
     fetch: Option<Fetch>,
     /// When the fetch needs a step although no reply has arrived.
@@ -137,6 +138,7 @@ impl Replicator {
             catch_up_target: None,
             defers_repair: false,
             stripes: StripeSchedule::new(),
+            probe: BacklogProbe::default(),
             exchange: PeerExchange::default(),
             fetch: None,
             step_at: None,

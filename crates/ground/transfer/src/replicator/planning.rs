@@ -38,7 +38,7 @@ impl Replicator {
     fn plan_fetch(&mut self, now: Duration, view: &dyn LogView) -> Result<(), MerkleError> {
         if self.is_following() {
             self.match_anchors(view)?;
-            self.match_receipts(view)?;
+            self.match_receipts(now, view)?;
         }
         if !self.is_following() {
             self.is_settled = true;
@@ -89,7 +89,7 @@ impl Replicator {
     }
 
     /// Compares the sources' receipts with the log, as far as it reaches.
-    fn match_receipts(&mut self, view: &dyn LogView) -> Result<(), MerkleError> {
+    fn match_receipts(&mut self, now: Duration, view: &dyn LogView) -> Result<(), MerkleError> {
         let summaries = self.sources.list.iter_mut().filter_map(|source| source.summary.as_mut());
         let size = view.get_size();
         let reached =
@@ -105,6 +105,8 @@ impl Replicator {
             }
         }
         self.sources.match_claims(self.certified_size);
+        let offered_size = self.sources.find_largest_receipt().map_or(0, |receipt| receipt.checkpoint.size);
+        self.probe.record_sizes(now, size, offered_size);
         Ok(())
     }
 
@@ -119,8 +121,10 @@ impl Replicator {
                 return None;
             }
         }
-        let receipts = self.sources.list.iter().filter_map(|source| source.summary.as_ref()?.receipt.as_ref());
-        let receipt = receipts.max_by_key(|receipt| receipt.checkpoint.size).filter(|_| self.may_have_tail())?;
+        if !self.may_have_tail() {
+            return None;
+        }
+        let receipt = self.sources.find_largest_receipt()?;
         Some((FetchGoal::Receipt(receipt.clone()), receipt.checkpoint))
     }
 

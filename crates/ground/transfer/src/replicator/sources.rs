@@ -1,8 +1,8 @@
 //! What each source has claimed, and when it is asked again.
 
 use crate::{LogRequest, LogSummary, SourceId};
-use orbital_protocol::{NodeId, compute_quorum_size};
-use std::time::Duration;
+use orbital_protocol::{NodeId, Receipt, compute_quorum_size};
+use std::{sync::Arc, time::Duration};
 
 /// One validator of a growing log is polled per interval, in turn. Two that withhold receipts add two intervals of lag.
 const ORIGIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -124,6 +124,11 @@ impl Sources {
 
     pub fn is_idle(&self, id: SourceId) -> bool {
         self.list.iter().any(|source| source.id == id && source.is_idle())
+    }
+
+    pub fn find_largest_receipt(&self) -> Option<&Arc<Receipt>> {
+        let receipts = self.list.iter().filter_map(|source| source.summary.as_ref()?.receipt.as_ref());
+        receipts.max_by_key(|receipt| receipt.checkpoint.size)
     }
 
     pub fn has_request(&self, request: &LogRequest) -> bool {

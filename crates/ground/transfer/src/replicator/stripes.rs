@@ -3,9 +3,12 @@
 //! Time is divided into stripes, which the validators of a center own in turn. The owner fetches over the WAN, and its
 //! peers copy from it. Whatever two faulty owners do, five stripes of seven remain. Within a stripe, the next owners
 //! fetch too, one by one, if their peers deliver less than half of what the WAN gave them.
+//!
+//! An owner that is only a little too slow looks like a full link. So when a backlog begins, the next owners try the WAN
+//! once. If that ends the backlog, they try again at the next one.
 
 use crate::chunk::CHUNK_BYTES;
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 /// A change of owner leaves the link idle for some round trips, so stripes are long.
 pub const STRIPE_DURATION: Duration = Duration::from_secs(10);
@@ -13,6 +16,39 @@ pub const STRIPE_DURATION: Duration = Duration::from_secs(10);
 const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Assumed until the WAN is measured, and for answers that are too small to measure it.
 const MAX_CHUNK_DURATION: Duration = Duration::from_secs(5);
+/// A probe starts when entries have been missing for this time, and lasts as long.
+const PROBE_DURATION: Duration = Duration::from_secs(3);
+
+/// Detects the beginning of a backlog.
+#[derive(Default)]
+pub(super) struct BacklogProbe {
+    /// Certified sizes that the log lacks, each with the time at which it became known. Old ones are dropped.
+    missing_sizes: VecDeque<(u64, Duration)>,
+    /// Whether the log has been up to date since the last probe started.
+    is_armed: bool,
+    probe_end: Duration,
+}
+
+impl BacklogProbe {
+    /// Takes the size of the log, and the largest certified size that a source offers.
+    pub fn record_sizes(&mut self, now: Duration, size: u64, offered_size: u64) {
+        while let Some((_, known_at)) = self.missing_sizes.pop_front_if(|(missing_size, _)| *missing_size <= size) {
+            self.is_armed |= now < known_at + PROBE_DURATION / 2;
+        }
+        while self.missing_sizes.pop_front_if(|(_, known_at)| now >= *known_at + PROBE_DURATION).is_some() {
+            if std::mem::take(&mut self.is_armed) {
+                self.probe_end = now + PROBE_DURATION;
+            }
+        }
+        if offered_size > self.missing_sizes.back().map_or(size, |(missing_size, _)| *missing_size) {
+            self.missing_sizes.push_back((offered_size, now));
+        }
+    }
+
+    pub fn is_running(&self, now: Duration) -> bool {
+        now < self.probe_end
+    }
+}
 
 pub(super) struct StripeSchedule {
     /// Counts the stripes on the clock that the center's validators share.

@@ -18,6 +18,8 @@ enum PeerFault {
     Silence,
     /// They answer polls, and neither fetch nor share records.
     NoRecords,
+    /// They share records at 60% of the rate at which the log grows.
+    LateRecords,
     AlteredRecords,
     ForgedSignatures,
     /// They offer another branch, under a receipt that only they have signed.
@@ -197,6 +199,8 @@ impl MirrorCenter {
 
     fn falsify_chunk(&self, CertifiedChunk { mut certificate, mut chunk }: CertifiedChunk) -> LogResponse {
         match self.fault {
+            PeerFault::LateRecords if chunk.request.from_index < self.origin_log.get_size() * 6 / 10 => {}
+            PeerFault::LateRecords => return LogResponse::Unavailable,
             PeerFault::AlteredRecords => chunk.records[0].time = MissionTime(1),
             PeerFault::ForgedSignatures => chunk.records[0].signed.signature.0[0] ^= 1,
             PeerFault::OwnBranch => {
@@ -237,7 +241,7 @@ fn send_a_growing_log_over_the_link_once() {
 #[test]
 fn follow_a_growing_log_despite_two_faulty_validators_on_each_side() {
     use PeerFault::*;
-    for fault in [Silence, NoRecords, AlteredRecords, ForgedSignatures, OwnBranch] {
+    for fault in [Silence, NoRecords, LateRecords, AlteredRecords, ForgedSignatures, OwnBranch] {
         let (largest_lag, copy_count) = follow_growing_log(fault);
         assert!(largest_lag < Duration::from_secs(5) && copy_count < 2.5, "{fault:?}");
     }
