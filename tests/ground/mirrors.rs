@@ -4,8 +4,10 @@ use super::{audit::*, center::*, epochs::*, load::*, maintenance::*};
 use orbital_client::{ClientError, EntryLocation, Refusal};
 use orbital_cluster::ProcessId;
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
+use orbital_net::{Endpoint, Service};
 use orbital_protocol::*;
 use orbital_storage::{Directory, EntryLog, LogOptions, LogRecord};
+use orbital_transfer::{LogRequest, LogResponse};
 use orbital_validator::{get_log_directory, get_mirror_directory};
 use std::{fs, path::PathBuf};
 
@@ -56,6 +58,26 @@ async fn mirror_both_epochs_through_kills_and_a_change_of_validators() {
         let records = read_log_records(&get_log_directory(&get_data_path(&center, 1), log)).unwrap();
         wait_for_mirrored_records(&center, log, &records).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sync_a_mirror_before_it_reports_its_size_to_the_center() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    let _gateway = TestGateway::start(&center);
+    start_mirror(&mut center, |_| {});
+    let address = center.cluster.get_address(MIRROR).unwrap();
+    let keys = center.get_secret_keys(KeyOwner::Validator(LOG, ValidatorId(2)));
+    let endpoint = Endpoint::new(&keys, center.fleet.context.genesis_hash);
+    let request_size = async || {
+        let mut connection = endpoint.connect_address(address, None, Service::CatchUp).await.ok()?;
+        connection.writer.write_message(&(LOG, LogRequest::Summary)).await.ok()?;
+        let LogResponse::Summary(summary) = connection.reader.read_message().await.ok()? else { return None };
+        Some(summary.size)
+    };
+    let records = commit_records(&center, 3, 100).await;
+    wait_until("the mirror reports the entries", async || request_size().await == Some(300)).await;
+    center.supervisor.kill_process(MIRROR);
+    assert!(read_log_records(&get_mirror_log_path(&center, LOG)) == Some(records));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
