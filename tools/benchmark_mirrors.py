@@ -50,29 +50,25 @@ def measure_egress_mbit_s(interface: str, end_s: float) -> float:
     return round((int(counter_path.read_text()) - initial_bytes) * 8e-6 / (time.time() - start_s), 1)
 
 
-def summarize_mirror(samples: list[dict[str, Any]], center: int) -> dict[str, Any]:
-    """Follows the fifth best of the seven copies. The rate is that until its lag is first known."""
+def summarize_mirror(samples: list[dict[str, Any]], center: int, has_backlog: bool) -> dict[str, Any]:
+    """Follows the fifth best of the seven copies. Its first known lag is the time that it took for its backlog."""
     lags_ms: list[int] = []
-    backlog_sizes: list[tuple[float, int]] = []
+    backlog_count = 0
     for sample in samples:
         copies = [copy for status in sample["validators"] for copy in status["mirrors"]]
         other_centers = {copy["log"]["center"] for copy in copies} - {center}
         mirrored_center = max(other_centers, key=lambda other: (other < center, other), default=None)
         copies = [copy for copy in copies if copy["log"]["center"] == mirrored_center]
         known_lags_ms = sorted(copy["lag_ms"] for copy in copies if copy["lag_ms"] is not None)
-        sizes = sorted((copy["size"] for copy in copies if copy["size"] > 0), reverse=True)
+        sizes = sorted((copy["size"] for copy in copies), reverse=True)
         if len(known_lags_ms) >= 5:
             lags_ms.append(known_lags_ms[4])
-        elif len(sizes) >= 5 and not lags_ms:
-            backlog_sizes.append((sample["unix_s"], sizes[4]))
-    summary: dict[str, Any] = {}
-    if lags_ms:
-        summary["lag_ms"] = {"p50": statistics.median_low(lags_ms), "max": max(lags_ms)}
-    if len(backlog_sizes) > 1:
-        duration_s = backlog_sizes[-1][0] - backlog_sizes[0][0]
-        summary["catch_up_s"] = round(duration_s, 1)
-        summary["catch_up_entries_per_s"] = round((backlog_sizes[-1][1] - backlog_sizes[0][1]) / duration_s)
-    return summary
+            backlog_count = sizes[4] if len(lags_ms) == 1 else backlog_count
+    if not lags_ms:
+        return {}
+    if has_backlog:
+        return {"backlog_count": backlog_count, "catch_up_ms": lags_ms[0]}
+    return {"lag_ms": {"p50": statistics.median_low(lags_ms), "max": max(lags_ms)}}
 
 
 def measure_center(arguments: argparse.Namespace, cluster: Path, end_s: float) -> dict[str, Any]:
@@ -95,7 +91,8 @@ def measure_center(arguments: argparse.Namespace, cluster: Path, end_s: float) -
         finally:
             watcher.terminate()
     samples = [json.loads(line) for line in samples_path.read_text().split("\n")[:-1]]
-    result = {"center": arguments.center, "egress_mbit_s": egress_mbit_s, **summarize_mirror(samples, arguments.center)}
+    mirror = summarize_mirror(samples, arguments.center, has_backlog=arguments.delay_s > 0)
+    result = {"center": arguments.center, "egress_mbit_s": egress_mbit_s, **mirror}
     if generator:
         generator.wait()
         report = json.loads(report_path.read_text())

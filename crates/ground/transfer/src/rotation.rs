@@ -10,8 +10,9 @@ use std::time::Duration;
 
 /// TCP restarts slowly on an idle connection, so turns are long.
 const MAX_TURN_REQUEST_COUNT: u32 = 16;
-/// The longest duration that is assumed for a source that has not been measured.
-const INITIAL_REQUEST_DURATION: Duration = Duration::from_millis(500);
+const INITIAL_POLL_DURATION: Duration = Duration::from_millis(150);
+/// An idle TCP connection over the WAN needs about this many round trips for a chunk.
+const SLOW_START_ROUND_TRIP_COUNT: u32 = 7;
 /// Added to each timeout, for the scheduling of threads at both ends.
 const SCHEDULING_ALLOWANCE: Duration = Duration::from_millis(20);
 /// If more sources are late than can be faulty, the network is the cause, and each further one gets this much longer.
@@ -30,7 +31,7 @@ struct SourceTiming {
     window_chunk_count: usize,
     /// Of its recent requests. It follows a rise at once, and at most halves per request.
     duration: Option<Duration>,
-    /// The assumed duration until a request to its center is measured.
+    /// Of its last poll, which is about a round trip.
     poll_duration: Duration,
     turn_request_count: u32,
     suspended_until: Duration,
@@ -56,7 +57,7 @@ impl SourceRotation {
                 requested_at: None,
                 window_chunk_count: 0,
                 duration: None,
-                poll_duration: INITIAL_REQUEST_DURATION,
+                poll_duration: INITIAL_POLL_DURATION,
                 turn_request_count: 0,
                 suspended_until,
             });
@@ -78,26 +79,31 @@ impl SourceRotation {
     /// Returns whether the source is suspended, or has left a request unanswered beyond its own timeout.
     pub fn is_suspended(&self, now: Duration, source: SourceId) -> bool {
         let timing = &self.queue[self.find_index(source)];
-        let is_overdue = |requested_at| now >= requested_at + self.compute_timeout(source, 1);
+        let is_overdue = |requested_at| now >= requested_at + self.compute_chunk_timeout(source, 1);
         now < timing.suspended_until || timing.requested_at.is_some_and(is_overdue)
     }
 
-    /// Selects one of the idle `candidates`. One that is unmeasured comes first, since it may be the only honest one.
+    /// Selects one of the idle `candidates`.
     pub fn select_source(&self, now: Duration, candidates: &[SourceId]) -> Option<SourceId> {
         let timings = self.queue.iter().filter(|timing| candidates.contains(&timing.id));
-        Some(timings.min_by_key(|timing| (now < timing.suspended_until, timing.duration.is_some()))?.id)
+        Some(timings.min_by_key(|timing| now < timing.suspended_until)?.id)
     }
 
-    /// Returns how long the last of `late_count` sources may take for a request before `substitute` gets it too.
-    pub fn compute_timeout(&self, substitute: SourceId, late_count: usize) -> Duration {
+    /// Returns how long the last of `late_count` sources of `center` may take for a small answer before another is asked.
+    pub fn compute_page_timeout(&self, center: NodeId, late_count: usize) -> Duration {
+        let shortest_duration = self.list_durations(center).first().copied();
+        self.compute_timeout(shortest_duration.unwrap_or(INITIAL_POLL_DURATION), center, late_count)
+    }
+
+    /// Returns how long the last of `late_count` sources may take for a chunk before `substitute` is asked too.
+    pub fn compute_chunk_timeout(&self, substitute: SourceId, late_count: usize) -> Duration {
         let SourceTiming { duration, poll_duration, .. } = self.queue[self.find_index(substitute)];
-        let duration = duration.unwrap_or_else(|| {
-            let timings = self.queue.iter().filter(|timing| timing.id.center == substitute.center);
-            let shortest_duration = timings.filter_map(|timing| timing.duration).min();
-            shortest_duration.unwrap_or(poll_duration).min(INITIAL_REQUEST_DURATION)
-        });
-        let excess_count = late_count.saturating_sub(self.get_fault_count(substitute.center));
-        (2 * duration + SCHEDULING_ALLOWANCE) * CONGESTION_BACKOFF_FACTOR.pow(excess_count.min(3) as u32)
+        let center = substitute.center;
+        // The substitute may have been measured before the link became busy.
+        let honest_duration = self.list_durations(center).into_iter().nth_back(self.get_fault_count(center));
+        let duration = duration.unwrap_or(poll_duration).max(honest_duration.unwrap_or_default());
+        let timeout = self.compute_timeout(duration, center, late_count);
+        if center == self.own_center { timeout } else { timeout.max(SLOW_START_ROUND_TRIP_COUNT * poll_duration) }
     }
 
     pub fn start_request(&mut self, now: Duration, source: SourceId) {
@@ -143,17 +149,23 @@ impl SourceRotation {
         self.queue[index..].rotate_left(1);
     }
 
-    /// The suspension is measured in the median timeout of the center, which faulty sources cannot shorten.
     pub fn suspend_source(&mut self, now: Duration, source: SourceId) {
-        let timings = self.queue.iter().filter(|timing| timing.id.center == source.center);
-        let mut timeouts: Vec<_> = timings
-            .filter(|timing| timing.duration.is_some() || timing.id == source)
-            .map(|timing| self.compute_timeout(timing.id, 1))
-            .collect();
-        timeouts.sort();
-        let timeout = timeouts[(timeouts.len() / 2).max(self.get_fault_count(source.center)).min(timeouts.len() - 1)];
+        let timeout = self.compute_chunk_timeout(source, 1);
         self.get_timing(source).suspended_until = now + MAX_SUSPENSION.min(SUSPENSION_TIMEOUT_COUNT * timeout);
         self.end_turn(source);
+    }
+
+    fn compute_timeout(&self, duration: Duration, center: NodeId, late_count: usize) -> Duration {
+        let excess_count = late_count.saturating_sub(self.get_fault_count(center));
+        (2 * duration + SCHEDULING_ALLOWANCE) * CONGESTION_BACKOFF_FACTOR.pow(excess_count.min(3) as u32)
+    }
+
+    /// Lists the measured durations of the sources of `center`, shortest first.
+    fn list_durations(&self, center: NodeId) -> Vec<Duration> {
+        let timings = self.queue.iter().filter(|timing| timing.id.center == center);
+        let mut durations: Vec<_> = timings.filter_map(|timing| timing.duration).collect();
+        durations.sort();
+        durations
     }
 
     fn find_index(&self, source: SourceId) -> usize {

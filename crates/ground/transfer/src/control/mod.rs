@@ -249,8 +249,7 @@ impl ControlFollower {
         sources.retain(|source| !self.exchanges.contains_key(source));
         let Some(source) = self.rotation.select_source(now, &sources) else { return };
         let late_count = self.exchanges.len() - self.list_peer_waits().count() + 1;
-        let timeouts = sources.iter().map(|substitute| self.rotation.compute_timeout(*substitute, late_count));
-        let turn_end = now + timeouts.min().expect("a source was selected");
+        let turn_end = now + self.rotation.compute_page_timeout(center, late_count);
         self.rotation.start_request(now, source);
         self.rotation.end_turn(source);
         // The second half of the turn is for the proofs.

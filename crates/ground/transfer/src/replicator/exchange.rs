@@ -28,16 +28,16 @@ pub(super) struct PeerExchange {
 }
 
 impl Replicator {
-    /// Asks peers for the records of a fetch that needs the WAN. Returns whether the fetch may request records itself.
-    pub(super) fn advance_exchange(&mut self, now: Duration) -> bool {
-        let Some(fetch) = self.fetch.as_ref().filter(|fetch| fetch.certificate.is_some()) else { return true };
+    /// Asks peers for the records of a fetch that needs the WAN. Returns how many chunks the fetch may request at once.
+    pub(super) fn advance_exchange(&mut self, now: Duration) -> usize {
+        let Some(fetch) = self.fetch.as_ref().filter(|fetch| fetch.certificate.is_some()) else { return usize::MAX };
         let size = fetch.frontier.get_end();
         let target_size = fetch.target.size;
         let is_remote_holder =
             |source: &Source| source.id.center != self.config.own_center && source.get_size() >= target_size;
         let needs_wan = self.sources.list.iter().any(is_remote_holder) && !self.is_held_by_honest_peer(target_size);
         if !needs_wan || !self.may_follow_peers(size) || self.list_peers().next().is_none() {
-            return true;
+            return usize::MAX;
         }
         self.poll_peers(now, size);
         let own_rank = self.compute_rank(self.config.own_number);
@@ -49,7 +49,13 @@ impl Replicator {
             self.schedule_step(takeover_at);
         }
         let may_be_first_honest = predecessor_count <= self.rotation.get_fault_count(self.config.own_center);
-        now >= takeover_at || (may_be_first_honest && self.probe.is_running(now))
+        let is_probing = predecessor_count > 0 && may_be_first_honest && self.probe.is_running(now);
+        match now >= takeover_at || is_probing {
+            false => 0,
+            true if predecessor_count == 0 || self.stripes.is_ahead_of_peers() => usize::MAX,
+            // The link may be full.
+            true => 1,
+        }
     }
 
     pub(super) fn handle_peer_chunk(

@@ -157,6 +157,10 @@ impl Fetch {
         (open_indexes, Some(Attempt::new(request, expected_indexes)))
     }
 
+    pub fn is_searching(&self) -> bool {
+        self.search.is_some()
+    }
+
     pub fn is_appending(&self) -> bool {
         matches!(self.goal, FetchGoal::Anchor | FetchGoal::Receipt(_))
     }

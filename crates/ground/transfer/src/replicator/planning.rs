@@ -26,8 +26,8 @@ impl Replicator {
             }
         }
         self.verify_copies(now, view);
-        let may_request_records = self.advance_exchange(now);
-        self.request_data(now, may_request_records);
+        let max_chunk_count = self.advance_exchange(now);
+        self.request_data(now, max_chunk_count);
         Ok(())
     }
 

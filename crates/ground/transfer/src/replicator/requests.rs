@@ -5,8 +5,8 @@ use super::{
     fetch::{Attempt, ChunkSize, Fetch, FetchGoal},
     sources::Source,
 };
-use crate::{LogRequest, LogResponse, SourceFault, SourceId, SourceReply, TransferError};
-use orbital_protocol::{LogView, codec};
+use crate::{SourceFault, SourceId, SourceReply, TransferError};
+use orbital_protocol::LogView;
 use std::time::Duration;
 
 enum Assignment {
@@ -28,13 +28,11 @@ impl Replicator {
         reply: Option<SourceReply>,
         duration: Duration,
     ) -> Result<(), TransferError> {
-        if let Some(SourceReply { response: LogResponse::Records(chunk), .. }) = &reply
-            && id.center != self.config.own_center
-        {
-            self.stripes.record_remote_chunk(codec::get_encoded_size(&chunk.records), duration);
-        }
         let Some(fetch) = &mut self.fetch else { return reply.map(drop).ok_or(SourceFault::Unavailable.into()) };
         let (size, write) = fetch.handle_reply(view, id, reply)?;
+        if size.is_some() && id.center != self.config.own_center {
+            self.stripes.record_remote_chunk(duration, size == Some(ChunkSize::Full));
+        }
         match size {
             Some(ChunkSize::Full) => self.rotation.record_full_chunk(duration),
             Some(ChunkSize::Short) => self.rotation.suspend_source(now, id),
@@ -57,6 +55,7 @@ impl Replicator {
                 Ok(write) => {
                     if fetch.frontier.get_end() > start_index {
                         self.sources.find_source(id).expect("the source had a request").record_progress();
+                        self.stripes.record_own_chunk();
                     }
                     overtaken_sources.into_iter().for_each(|source| self.rotation.suspend_source(now, source));
                     self.finish_step(write);
@@ -69,21 +68,28 @@ impl Replicator {
         }
     }
 
-    /// Repeats the requests that are late or have failed, and fills the window.
-    pub(super) fn request_data(&mut self, now: Duration, may_request_records: bool) {
-        let Some(fetch) = &self.fetch else { return };
-        let (open_indexes, _) = fetch.plan_attempts(self.rotation.get_window_chunk_count());
+    /// Repeats the requests that have failed, and the first one if it is late. Then it fills the window, up to
+    /// `max_chunk_count`.
+    pub(super) fn request_data(&mut self, now: Duration, max_chunk_count: usize) {
+        let Some(fetch) = self.fetch.as_ref().filter(|fetch| max_chunk_count > 0 || fetch.is_searching()) else {
+            return;
+        };
+        let window_chunk_count = self.rotation.get_window_chunk_count().min(max_chunk_count);
+        let (open_indexes, _) = fetch.plan_attempts(window_chunk_count);
         for &index in &open_indexes {
-            match self.assign_attempt(now, &self.get_fetch().attempts[index]) {
+            let attempt = &self.get_fetch().attempts[index];
+            let is_first = index == open_indexes[0];
+            if !is_first && !attempt.unanswered_sources.is_empty() {
+                continue;
+            }
+            match self.assign_attempt(now, attempt) {
                 Assignment::Source(source) => self.send_attempt(now, index, source),
                 Assignment::Hedge(time) => self.schedule_step(time),
-                Assignment::Exhausted if index == open_indexes[0] => return self.end_attempt(now, index),
+                Assignment::Exhausted if is_first => return self.end_attempt(now, index),
                 Assignment::Busy | Assignment::Exhausted => {}
             }
         }
-        while let (_, Some(attempt)) = self.get_fetch().plan_attempts(self.rotation.get_window_chunk_count())
-            && (may_request_records || !matches!(attempt.request, LogRequest::Records(_)))
-        {
+        while let (_, Some(attempt)) = self.get_fetch().plan_attempts(window_chunk_count) {
             let index = self.get_fetch().attempts.len();
             match self.assign_attempt(now, &attempt) {
                 Assignment::Source(source) => {
@@ -121,7 +127,9 @@ impl Replicator {
         }
         let mut candidates: Vec<_> = holders.iter().filter(|source| source.is_idle()).map(|source| source.id).collect();
         let compute_due_time = |source: &SourceId| match attempt.unanswered_sources.last() {
-            Some((_, sent_at)) => *sent_at + self.rotation.compute_timeout(*source, attempt.unanswered_sources.len()),
+            Some((_, sent_at)) => {
+                *sent_at + self.rotation.compute_chunk_timeout(*source, attempt.unanswered_sources.len())
+            }
             None => now,
         };
         let Some(due_time) = candidates.iter().map(compute_due_time).min() else { return Assignment::Busy };

@@ -2,7 +2,7 @@
 //!
 //! Time is divided into stripes, which the validators of a center own in turn. The owner fetches over the WAN, and its
 //! peers copy from it. Whatever two faulty owners do, five stripes of seven remain. Within a stripe, the next owners
-//! fetch too, one by one, if their peers deliver less than half of what the WAN gave them.
+//! fetch too, one by one, if their peers deliver almost nothing.
 //!
 //! An owner that is only a little too slow looks like a full link. So when a backlog begins, the next owners try the WAN
 //! once. If that ends the backlog, they try again at the next one.
@@ -11,11 +11,16 @@ use crate::chunk::CHUNK_BYTES;
 use std::{collections::VecDeque, time::Duration};
 
 /// A change of owner leaves the link idle for some round trips, so stripes are long.
-pub const STRIPE_DURATION: Duration = Duration::from_secs(10);
+pub const STRIPE_DURATION: Duration = Duration::from_secs(20);
 /// Exceeds the time for which the owner's window can delay a chunk.
-const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// Assumed until the WAN is measured, and for answers that are too small to measure it.
-const MAX_CHUNK_DURATION: Duration = Duration::from_secs(5);
+const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(2_500);
+/// The second successor waits only this much longer, so that two faulty owners cause less than 5 s of lag.
+const SECOND_TAKEOVER_DELAY: Duration = Duration::from_secs(1);
+/// A full chunk from a peer postpones the takeover by this time.
+const CHUNK_CREDIT: Duration = Duration::from_secs(10);
+/// A validator that has fetched this many chunks in a row before any peer is the one that supplies the center.
+const LEADING_CHUNK_COUNT: u32 = 2;
+const MAX_DRAIN_DURATION: Duration = Duration::from_millis(500);
 /// A probe starts when entries have been missing for this time, and lasts as long.
 const PROBE_DURATION: Duration = Duration::from_secs(3);
 
@@ -59,8 +64,8 @@ pub(super) struct StripeSchedule {
     takeover_timeout: Duration,
     /// No request starts this shortly before the end of a stripe, because the next owner would repeat it.
     drain_duration: Duration,
-    /// The time for a full chunk at the rate of the last request over the WAN.
-    chunk_duration: Duration,
+    /// The chunks that this validator has fetched since a peer last supplied one.
+    own_chunk_count: u32,
 }
 
 impl StripeSchedule {
@@ -71,7 +76,7 @@ impl StripeSchedule {
             awaited: None,
             takeover_timeout: MIN_TAKEOVER_TIMEOUT,
             drain_duration: Duration::ZERO,
-            chunk_duration: MAX_CHUNK_DURATION,
+            own_chunk_count: 0,
         }
     }
 
@@ -81,6 +86,7 @@ impl StripeSchedule {
         if self.stripe_number != shared_ms / stripe_ms {
             self.stripe_number = shared_ms / stripe_ms;
             self.awaited = None;
+            self.own_chunk_count = 0;
         }
         self.stripe_end = now + Duration::from_millis(stripe_ms - shared_ms % stripe_ms);
     }
@@ -98,22 +104,33 @@ impl StripeSchedule {
             // No peer has supplied it, so a takeover continues.
             *awaited_size = target_size;
         }
-        let start_time = *since + self.takeover_timeout * predecessor_count as u32;
+        let start_time = *since
+            + match predecessor_count as u32 {
+                count @ (0 | 1) => self.takeover_timeout * count,
+                count => self.takeover_timeout * (count - 1) + SECOND_TAKEOVER_DELAY,
+            };
         if start_time.max(now) + self.drain_duration < self.stripe_end { start_time } else { self.stripe_end }
     }
 
-    pub fn record_remote_chunk(&mut self, chunk_bytes: usize, duration: Duration) {
-        self.drain_duration =
-            if chunk_bytes > CHUNK_BYTES / 2 { duration.min(STRIPE_DURATION / 10) } else { Duration::ZERO };
+    pub fn record_remote_chunk(&mut self, duration: Duration, is_full: bool) {
+        self.drain_duration = if is_full { duration.min(MAX_DRAIN_DURATION) } else { Duration::ZERO };
         self.takeover_timeout = MIN_TAKEOVER_TIMEOUT.max(2 * duration);
-        self.chunk_duration = MAX_CHUNK_DURATION.min(duration.mul_f64(CHUNK_BYTES as f64 / chunk_bytes.max(1) as f64));
+    }
+
+    pub fn record_own_chunk(&mut self) {
+        self.own_chunk_count = LEADING_CHUNK_COUNT.min(self.own_chunk_count + 1);
+    }
+
+    pub fn is_ahead_of_peers(&self) -> bool {
+        self.own_chunk_count == LEADING_CHUNK_COUNT
     }
 
     /// `size` is that of the log with the chunk.
     pub fn record_peer_chunk(&mut self, now: Duration, size: u64, chunk_bytes: usize) {
         self.awaited.take_if(|(awaited_size, _)| *awaited_size <= size);
+        self.own_chunk_count = 0;
         if let Some((_, since)) = &mut self.awaited {
-            *since = now.min(*since + 2 * self.chunk_duration.mul_f64(chunk_bytes as f64 / CHUNK_BYTES as f64));
+            *since = now.min(*since + CHUNK_CREDIT.mul_f64(chunk_bytes as f64 / CHUNK_BYTES as f64));
         }
     }
 }

@@ -110,7 +110,9 @@ impl MirrorCenter {
         let end = self.now + duration;
         while self.now < end {
             self.now += STEP;
-            self.validators.iter_mut().for_each(|validator| validator.replicator.set_shared_time(self.now, self.now));
+            self.validators
+                .iter_mut()
+                .for_each(|validator| validator.replicator.set_shared_time(self.now, self.now + STRIPE_DURATION / 2));
             while let Some(entry) = self.replies.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 let ((_, index, source), reply) = entry.remove_entry();
                 let validator = &mut self.validators[index];
@@ -216,12 +218,12 @@ impl MirrorCenter {
     }
 }
 
-/// Logs 7 Mbit/s for three stripes behind 20 Mbit/s. Returns the largest lag, and the result of `finish_transfer`.
+/// Logs 7 Mbit/s during parts of three stripes behind 20 Mbit/s. Returns the largest lag, and the result of `finish_transfer`.
 fn follow_growing_log(fault: PeerFault) -> (Duration, f64) {
     let mut center = MirrorCenter::new(20.0, fault);
     let interval = Duration::from_millis(100);
     let mut largest_lag = Duration::ZERO;
-    while center.now < 3 * STRIPE_DURATION {
+    while center.now < STRIPE_DURATION * 7 / 4 {
         center.extend_origin_log(4);
         center.run_for(interval);
         let missing_count = center.origin_log.get_size() - center.get_smallest_size();
