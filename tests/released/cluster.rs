@@ -13,6 +13,8 @@ const SPEED: u64 = 20;
 const RESUME_TIME_MS: u64 = 38_800_000;
 const TIMEOUT: Duration = Duration::from_secs(300);
 const QUEUED_TELECOMMAND: &[u8] = b"\x10\x10\xc0\x00\x00\x00\x07";
+/// The order that the mission gate of version 2 made of `QUEUED_TELECOMMAND`.
+const QUEUED_COMMAND_ID: &str = "47f732f97357fc6facee494c462e579f46e0dd47f0503dbe6cf267e57f8d3cd7";
 const QUEUED_TELEMETRY: &[u8] = b"\x08\x01\xc0\x00\x00\x00\x08";
 
 /// Moves every address in the configuration files to a port that is free now.
@@ -111,6 +113,11 @@ fn continue_cluster(version: u8) {
         for operator in ["operator-1", "operator-2"] {
             run_client(&format!("command confirm {} --as {operator}", get_id(name)));
         }
+    }
+    if version == 2 {
+        std::fs::write(data.get_path("commands/queued"), QUEUED_COMMAND_ID).unwrap();
+        wait_for_stage("queued", "held");
+        run_client(&format!("command confirm {QUEUED_COMMAND_ID} --as operator-2"));
     }
     let executed = ["routine", "burn", "second-burn", "unlogged-outcome", "unapproved", "timed-load", "new"];
     executed.iter().for_each(|name| wait_for_stage(name, "executed"));
