@@ -13,8 +13,8 @@ const PASS_BUDGET_BYTES: usize = 140_000;
 /// Votes and outcomes grow with the fleet, so the budget is at least this many bytes per satellite.
 const BUDGET_BYTES_PER_SATELLITE: usize = 4_000;
 /// Blocks that the peer lacks are sent up to this percentage of the budget. With the votes and the peer's commands after
-/// them, a pass of 31 satellites stays below 200 kB.
-const BLOCK_LIMIT_PERCENT: usize = 120;
+/// them, 99% of the passes of 31 satellites stay near or below 200 kB.
+const BLOCK_LIMIT_PERCENT: usize = 110;
 /// A longer contact gets a new budget this often.
 const BUDGET_INTERVAL_MS: u64 = 900_000;
 

@@ -102,6 +102,11 @@ impl SendQueue {
         self.items.retain(|((_, rank), _)| is_retained(*rank));
     }
 
+    /// Keeps only the first round of the items of `rank`.
+    pub fn remove_later_rounds(&mut self, rank: Rank) {
+        self.items.retain(|((round, item_rank), _)| *round == 0 || *item_rank != rank);
+    }
+
     /// Returns about how many bytes the items have that are not carriage.
     pub fn count_direct_bytes(&self) -> usize {
         let get_size = |item: &Item| match item {

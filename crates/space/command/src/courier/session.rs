@@ -326,6 +326,10 @@ impl Courier {
         let is_repetition_due = |received_at| self.is_repetition_due(peer, session, received_at);
         items.extend(self.list_report_items(now, peer, session.kind, &session.known, is_repetition_due));
         session.queue.set_items(items);
+        // A proof only lets the peer delete an outcome, so no command waits for it.
+        if session.remaining_pass_bytes == 0 {
+            session.queue.remove_later_rounds(Rank::DirectProof);
+        }
         session.remove_items_beyond_budget();
         if session.kind == SessionKind::OneWayPass {
             self.infer_blob_requests(peer, session);
