@@ -1,5 +1,6 @@
 //! Dialing and accepting connections, and the handshake inside TLS.
 
+use crate::frame::{BufferedSocket, prepare_socket};
 use crate::{FrameReader, FrameWriter, MAX_FRAME_BYTES, NetError, PeerKey, decode_message, tls};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{Hash, SecretKeys};
@@ -125,8 +126,7 @@ impl Endpoint {
         service: Service,
     ) -> Result<Connection, NetError> {
         limit_handshake(async {
-            let socket = TcpStream::connect(address).await?;
-            socket.set_nodelay(true)?;
+            let socket = prepare_socket(TcpStream::connect(address).await?)?;
             let server_name = preferred_key.and_then(|key| tls::format_server_name(&key).try_into().ok());
             let server_name = server_name.unwrap_or(ServerName::from(address.ip()));
             let (peer_key, mut reader, mut writer) =
@@ -148,7 +148,7 @@ impl Endpoint {
         authorize_peer: impl FnOnce(&PeerKey, Service) -> Result<Role, String>,
     ) -> Result<(Connection, Role), NetError> {
         limit_handshake(async {
-            socket.set_nodelay(true)?;
+            let socket = prepare_socket(socket)?;
             let (peer_key, mut reader, mut writer) = split_stream(self.acceptor.accept(socket).await?.into())?;
             let admission = self.parse_hello(&reader.read_frame().await?).and_then(|service| {
                 Ok((service, authorize_peer(&peer_key, service).map_err(|reason| NetError::Refused { reason })?))
@@ -233,7 +233,7 @@ pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-fn split_stream(stream: TlsStream<TcpStream>) -> Result<(PeerKey, FrameReader, FrameWriter), NetError> {
+fn split_stream(stream: TlsStream<BufferedSocket>) -> Result<(PeerKey, FrameReader, FrameWriter), NetError> {
     let peer_key = tls::get_peer_key(stream.get_ref().1)?;
     let (read_half, write_half) = tokio::io::split(stream);
     Ok((peer_key, FrameReader::new(read_half, MAX_HANDSHAKE_FRAME_BYTES), FrameWriter::new(write_half)))

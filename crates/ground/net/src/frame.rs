@@ -4,7 +4,7 @@ use crate::NetError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes, BytesMut};
 use std::os::fd::AsFd;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
@@ -17,6 +17,15 @@ const MIN_READ_BYTES: usize = 16 << 10;
 const MAX_READ_BYTES: usize = 1 << 20;
 /// Smaller frames are copied together, so that they share TLS records and system calls.
 const COALESCE_BYTES: usize = 64 << 10;
+const SOCKET_BUFFER_BYTES: usize = 64 << 10;
+
+/// rustls reads 4 KiB at a time. Without a buffer below it, each read is a system call.
+pub(crate) type BufferedSocket = BufReader<TcpStream>;
+
+pub(crate) fn prepare_socket(socket: TcpStream) -> std::io::Result<BufferedSocket> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
+}
 
 /// An encoded message with its length prefix. Cloning is cheap, so a broadcast encodes once.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,13 +59,13 @@ pub fn decode_message<T: BorshDeserialize>(payload: &[u8]) -> Result<T, NetError
 
 /// The receiving half of a connection.
 pub struct FrameReader {
-    stream: ReadHalf<TlsStream<TcpStream>>,
+    stream: ReadHalf<TlsStream<BufferedSocket>>,
     buffer: BytesMut,
     max_frame_bytes: usize,
 }
 
 impl FrameReader {
-    pub(crate) fn new(stream: ReadHalf<TlsStream<TcpStream>>, max_frame_bytes: usize) -> Self {
+    pub(crate) fn new(stream: ReadHalf<TlsStream<BufferedSocket>>, max_frame_bytes: usize) -> Self {
         Self { stream, buffer: BytesMut::new(), max_frame_bytes }
     }
 
@@ -109,7 +118,7 @@ impl FrameReader {
 /// Registers the socket of both halves with the current runtime's I/O driver, through a duplicate descriptor.
 pub(crate) fn register_socket(reader: FrameReader, writer: FrameWriter) -> std::io::Result<(FrameReader, FrameWriter)> {
     let mut stream = reader.stream.unsplit(writer.stream);
-    let socket = stream.get_mut().0;
+    let socket = stream.get_mut().0.get_mut();
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     let (read_half, write_half) = tokio::io::split(stream);
     Ok((FrameReader { stream: read_half, ..reader }, FrameWriter::new(write_half)))
@@ -117,12 +126,12 @@ pub(crate) fn register_socket(reader: FrameReader, writer: FrameWriter) -> std::
 
 /// The sending half of a connection. Its methods are not cancellation safe; [`crate::FrameSender`] is.
 pub struct FrameWriter {
-    stream: WriteHalf<TlsStream<TcpStream>>,
+    stream: WriteHalf<TlsStream<BufferedSocket>>,
     buffer: Vec<u8>,
 }
 
 impl FrameWriter {
-    pub(crate) fn new(stream: WriteHalf<TlsStream<TcpStream>>) -> Self {
+    pub(crate) fn new(stream: WriteHalf<TlsStream<BufferedSocket>>) -> Self {
         Self { stream, buffer: Vec::new() }
     }
 
