@@ -67,7 +67,7 @@ pub struct SubmitLimits {
     /// Encoded size.
     pub max_bytes: usize,
     /// While validators refuse submissions as overloaded, new ones are refused if they would wait longer than this to
-    /// be sent. During an outage only the other two bounds apply.
+    /// be sent. During an outage, and below 8 pending submissions, only the other two bounds apply.
     pub max_overload_delay: Duration,
 }
 

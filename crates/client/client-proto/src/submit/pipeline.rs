@@ -13,6 +13,8 @@ const INITIAL_WINDOW: f64 = 64.0;
 const MAX_WINDOW: f64 = 1024.0;
 /// How long after its last refusal a center counts as overloaded.
 const OVERLOAD_PERIOD: Duration = Duration::from_secs(5);
+/// With fewer pending submissions, a long wait is a stall of the center, and a refusal would shed no load.
+const MIN_OVERLOADED_COUNT: usize = 8;
 /// Bounds the bytes on one connection that have no answer. One submission always fits.
 const MAX_WINDOW_BYTES: usize = 1 << 20;
 
@@ -124,6 +126,7 @@ impl Pipeline {
             now.saturating_sub(oldest.queue_time).mul_f64(growth_factor.max(1.0))
         };
         self.last_overload_time.is_some_and(|time| now < time + OVERLOAD_PERIOD)
+            && self.get_pending_count() >= MIN_OVERLOADED_COUNT
             && self.queued.front().is_some_and(|oldest| predict_wait(oldest) > self.limits.max_overload_delay)
     }
 

@@ -227,6 +227,26 @@ async fn refuse_beyond_the_queue_bound_without_logging() {
 }
 
 #[tokio::test]
+async fn accept_few_submissions_during_stall_after_overload() {
+    let fleet = MockFleet::start_fleet();
+    fleet.set_behavior(1..=7, refuse_submissions(Refusal::Overloaded));
+    let client = fleet.create_client(OPERATOR);
+    let limits = SubmitLimits { max_overload_delay: Duration::from_millis(1), ..SubmitLimits::default() };
+    let submitter = client.open_submitter_with_limits(CENTER, limits);
+    let mut receipts = vec![submitter.submit_entries(create_entries([0]))];
+    while client.get_session().get_statistics().overload_count == 0 {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    for tag in 1..4 {
+        receipts.push(submitter.submit_entries(create_entries([tag])));
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
+    try_join_all(receipts).await.unwrap();
+    assert_eq!(fleet.list_entries(LOG), create_entries(0..4));
+}
+
+#[tokio::test]
 async fn pass_sustained_overload_on_to_the_caller() {
     let fleet = MockFleet::start_fleet();
     fleet.set_behavior(1..=7, refuse_submissions(Refusal::Overloaded));
