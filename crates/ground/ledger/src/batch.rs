@@ -117,7 +117,7 @@ impl Borrow<SignedSubmission> for SharedSubmission {
 
 impl PartialEq for SharedSubmission {
     fn eq(&self, other: &Self) -> bool {
-        self.get_hash() == other.get_hash()
+        Arc::ptr_eq(&self.0, &other.0) || self.get_hash() == other.get_hash()
     }
 }
 

@@ -38,7 +38,8 @@ pub trait LedgerLog {
         size
     }
 
-    /// Returns work that makes a later [`Self::append_batch`] of these submissions at `first_index` cheaper.
+    /// Returns work that makes a later [`Self::append_batch`] of these submissions at `first_index` cheaper. A
+    /// repeated call returns `None`.
     fn prepare_batch(
         &mut self,
         _first_index: u64,

@@ -8,7 +8,7 @@ use crate::{
     tip::Tip,
     verification::{JOB_WEIGHT, Purpose, split_by_weight},
 };
-use orbital_bft::{Block, BlockId, Effect as ConsensusEffect};
+use orbital_bft::{Block, BlockId, Effect as ConsensusEffect, Record};
 use orbital_protocol::{SignedSubmission, ValidatorId};
 use std::sync::Arc;
 
@@ -43,8 +43,11 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
                     self.send_deferred_shares();
                 }
                 ConsensusEffect::Append(record) => {
-                    if let orbital_bft::Record::Lock(lock) = &record {
-                        self.record_lock(lock.vote.block.height);
+                    match &record {
+                        Record::Lock(lock) => self.record_lock(lock.vote.block.height),
+                        // A block that arrives after its certificate is stored without a validation.
+                        Record::Block(block) => self.prepare_append(block.parent, &block.payload),
+                        Record::View(_) | Record::Commit(_) => {}
                     }
                     self.effects.push_back(Effect::AppendWal(record));
                 }
@@ -101,7 +104,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         }
     }
 
-    /// Hashes a large block's leaves in a job while the validators vote.
+    /// Hashes a large block's leaves in a job before it commits. Otherwise the append hashes them, which makes a
+    /// lagging validator slower than the quorum that it has to catch up with. See `journal/ground-throughput.md`.
     fn prepare_append(&mut self, parent: BlockId, batch: &Batch) {
         let first_index = self.log.get_batch_start(parent.position, batch.time);
         if batch.get_weight() < MIN_PREPARED_WEIGHT {

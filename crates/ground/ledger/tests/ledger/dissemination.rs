@@ -26,6 +26,19 @@ fn send_payload_from_origin_only() {
 }
 
 #[test]
+fn prepare_append_of_block_that_arrives_after_its_certificate() {
+    let mut network = Network::start(1);
+    let lagging_id = ValidatorId(7);
+    network.filter = Box::new(move |_, recipient, message| match message {
+        Message::Disseminate(_) if recipient == lagging_id => None,
+        message => Some(message),
+    });
+    assert!(is_committed(&network.submit_and_run(ValidatorId(3), create_large_submission(&network, 0))));
+    network.check_logs();
+    assert_eq!(network.ledgers[&lagging_id].get_log().get_prepared_index(), Some(0));
+}
+
+#[test]
 fn keep_acknowledged_payload_through_power_loss_without_origin_and_leader() {
     for seed in 0..20 {
         let mut network = Network::start(seed);

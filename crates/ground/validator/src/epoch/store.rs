@@ -14,8 +14,8 @@ use std::{
 
 const LOG_WRITE_BYTES: u64 = 256 << 10;
 const LOG_SYNC_BYTES: u64 = 16 << 20;
-/// Twice the blocks in flight.
-const MAX_PROPOSED_BATCH_COUNT: usize = 16;
+/// As many uncommitted blocks as consensus buffers at a lagging validator.
+const MAX_PROPOSED_BATCH_COUNT: usize = 64;
 
 /// A batch that may commit. A job or the append prepares it, whichever comes first.
 struct ProposedBatch {
@@ -26,6 +26,10 @@ struct ProposedBatch {
 }
 
 impl ProposedBatch {
+    fn has_content(&self, first_index: u64, time: MissionTime, submissions: &[SharedSubmission]) -> bool {
+        self.first_index == first_index && self.time == time && self.submissions == submissions
+    }
+
     fn get_prepared(&self) -> &PreparedBatch {
         self.prepared.get_or_init(|| PreparedBatch::new(self.first_index, self.time, &self.submissions))
     }
@@ -76,6 +80,9 @@ impl LedgerLog for StoredLog {
         time: MissionTime,
         submissions: &[SharedSubmission],
     ) -> Option<Preparation> {
+        if self.proposed_batches.iter().any(|batch| batch.has_content(first_index, time, submissions)) {
+            return None;
+        }
         let batch =
             Arc::new(ProposedBatch { first_index, time, submissions: submissions.to_vec(), prepared: OnceLock::new() });
         self.proposed_batches.push_front(batch.clone());
@@ -90,9 +97,9 @@ impl LedgerLog for StoredLog {
         time: MissionTime,
         submissions: &[SharedSubmission],
     ) -> Result<AppendedBatch, SourceError> {
-        let expected = (self.writer.get_size(), time, submissions);
-        let mut batches = self.proposed_batches.iter();
-        let appended = match batches.find(|batch| (batch.first_index, batch.time, &batch.submissions[..]) == expected) {
+        let first_index = self.writer.get_size();
+        let proposed = self.proposed_batches.iter().find(|batch| batch.has_content(first_index, time, submissions));
+        let appended = match proposed {
             Some(batch) => self.writer.append_prepared(batch.get_prepared(), &[])?,
             None => self.writer.append_batch(time, submissions, &[])?,
         };
