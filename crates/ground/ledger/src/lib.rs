@@ -25,7 +25,6 @@ mod ledger;
 mod log;
 mod mempool;
 mod message;
-mod pacing;
 mod processing;
 mod progress;
 mod receipts;

@@ -115,7 +115,6 @@ pub struct Ledger<Log, ReplyAddress> {
     tip: Option<Tip>,
     block_jobs: BTreeMap<BlockId, ordering::BlockJobs>,
     rejected_blocks: RejectedBlocks,
-    pacer: crate::pacing::BlockPacer,
     /// When this validator learned that the root has replaced its set.
     closing_since: Option<Duration>,
     /// A proposed closing block that waits for that news.
@@ -188,7 +187,6 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             tip: None,
             block_jobs: BTreeMap::new(),
             rejected_blocks: RejectedBlocks::default(),
-            pacer: Default::default(),
             closing_since: None,
             deferred_closing: None,
             durable_size,

@@ -78,12 +78,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             } else if self.closing_since.is_some() {
                 vec![SharedSubmission::new(SignedSubmission::create_closing(self.log_id))]
             } else {
-                let is_parent_certified = slot.parent.height <= self.replica.get_status().highest_committed.height;
-                let in_flight_weight: usize = slot.ancestors.iter().map(|block| block.payload.get_weight()).sum();
-                let is_due = in_flight_weight <= crate::pacing::MAX_PACED_WEIGHT
-                    && self.pacer.is_block_due(self.now, is_parent_certified);
-                let in_flight_count = if is_due { 0 } else { slot.ancestors.len() };
-                let min_weight = LOADED_BATCH_WEIGHT * in_flight_count.min(MAX_WEIGHT_STEP_COUNT);
+                let min_weight = LOADED_BATCH_WEIGHT * slot.ancestors.len().min(MAX_WEIGHT_STEP_COUNT);
                 self.mempool.select_submissions(self.now, min_weight, |client| tip.get_next_sequence(&self.log, client))
             };
             if submissions.is_empty() {
@@ -98,7 +93,6 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             let Ok(id) = self.replica.propose(self.now, batch.clone(), position) else { return };
             tip.apply_batch(id, &batch);
             self.proposal_times.insert(id.height, self.now);
-            self.pacer.record_proposal(self.now, id.height, batch.get_weight());
             self.prepare_append(slot.parent, &batch);
             self.drain_replica();
         }

@@ -136,7 +136,6 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     }
 
     pub(super) fn record_lock(&mut self, height: u64) {
-        self.pacer.record_lock(self.now, height);
         let unlocked = self.sent_proposals.iter_mut().rev().take_while(|sent| sent.unlocked_since.is_some());
         unlocked.filter(|sent| sent.proposal.id.height <= height).for_each(|sent| sent.unlocked_since = None);
     }

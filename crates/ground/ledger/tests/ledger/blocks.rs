@@ -218,7 +218,7 @@ fn refuse_child_of_block_with_maximum_sequence_number() {
 }
 
 #[test]
-fn pipeline_small_blocks_by_measured_round_trip() {
+fn keep_one_small_block_in_flight() {
     let mut network = Network::start(1);
     network.max_delay_us = 200;
     let (sender, commit_votes) = std::sync::mpsc::channel();
@@ -232,12 +232,12 @@ fn pipeline_small_blocks_by_measured_round_trip() {
     });
     let mut sequences = 0..;
     // With one block in flight, 200 ms hold at most 33 blocks at a delay of 2 ms.
-    for (delay_ms, expected_counts) in [(2, 70..110), (6, 8..14)] {
+    for (delay_ms, expected_counts) in [(2, 27..34), (6, 8..12)] {
         network.links.iter_mut().for_each(|link| link.extra_delay = Duration::from_millis(delay_ms));
-        for sequence in sequences.by_ref().take(130) {
+        for sequence in sequences.by_ref().take(3) {
             network.submit_and_run(LEADER, network.create_submission(CLIENTS[0], sequence, 8));
         }
-        assert_eq!(commit_votes.try_iter().count(), 130);
+        assert_eq!(commit_votes.try_iter().count(), 3);
         for sequence in sequences.by_ref().take(100) {
             network.submit_at(LEADER, network.create_submission(CLIENTS[0], sequence, 8));
             network.run_for(Duration::from_millis(2));
