@@ -146,8 +146,8 @@ impl Resumption<'_> {
         get_branch(self.gateway.get_final_state(), get_log(HONEST_CENTER_INDEX)) == HONEST_BRANCH
     }
 
-    /// An active dispute can be closed. A tail can be decided if the locks of a quorum are prefixes of one branch, which
-    /// a claim or more than `f` of those locks name.
+    /// An active dispute can be closed. A tail can be decided if the locks of a quorum are prefixes of one branch that
+    /// extends the log, and that a claim or more than `f` of those locks name.
     fn has_decidable_dispute(&self) -> bool {
         let log = get_log(FORKED_CENTER_INDEX);
         let state = &self.gateway.get_final_state().chain.logs[&log];
@@ -161,10 +161,14 @@ impl Resumption<'_> {
         };
         let replicas = self.satellites.iter().map(|satellite| &satellite.replica);
         let locks = Vec::from_iter(replicas.filter(|replica| !lacks_lock(replica, log)).map(find_locked_branch));
+        if locks.iter().filter(|lock| lock.is_empty()).count() >= QUORUM_SIZE {
+            return true;
+        }
         FORKED_BRANCHES.into_iter().any(|branch| {
             let supports_branch = |lock: &&&str| branch.starts_with(**lock);
             let mut claims = state.dispute.get_claims().iter();
-            locks.iter().filter(supports_branch).count() >= QUORUM_SIZE
+            branch.starts_with(find_branch(&state.get_checkpoint(log)))
+                && locks.iter().filter(supports_branch).count() >= QUORUM_SIZE
                 && (claims.any(|claim| find_branch(&claim.statement.checkpoint) == branch)
                     || locks.iter().filter(|lock| **lock == branch).count() > SATELLITE_COUNT - QUORUM_SIZE)
         })
