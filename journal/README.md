@@ -87,5 +87,6 @@ were not measured with it.
 | | [first-use](first-use.md) | Obstacles met when using the product from its documentation alone |
 | | [orphan-reads](orphan-reads.md) | Why a quorum cannot deny an entry after a fork |
 | | [safety-review](safety-review.md) | Two changed fault tests, the root's voting rules with rejoins, and why a ground block takes two syncs |
+| | [witness-model-check](witness-model-check.md) | Witness votes on the production replicas, and five defects in new views, reports and readmission |
 | | [ground-review](ground-review.md) | How one client or two validators could stall dissemination |
 | | [design-review](design-review.md) | Crate boundaries, duplicated logic and names: what changed and what stayed |
