@@ -2,6 +2,7 @@
 //!
 //! Each command is forecast at its submission and 2 and 4 hours later, from what the gateways know then. With
 //! `IMAGE_BYTES`, each satellite also gets a software load, and an hour later a burn with that load as its predecessor.
+//! Timed commands also test the probability of being on time.
 //! The error is relative to the whole wait from submission. A negative bias means that the forecast is early.
 
 use anyhow::Context;
@@ -55,7 +56,7 @@ fn main() -> anyhow::Result<()> {
         }
     }
     let (report, mut rows) = (simulation.finish_run()?, BTreeMap::<_, Vec<_>>::new());
-    for (delay_ms, index, forecast) in forecasts {
+    for &(delay_ms, index, forecast) in &forecasts {
         let (command, executed_s) = (&report.commands[index], execution_times.get(&index).copied());
         let results = match extra_orders.get(&index).map(|order| order.predecessor) {
             None => vec![
@@ -76,6 +77,14 @@ fn main() -> anyhow::Result<()> {
     );
     println!("| --- | --- | --- | --- | --- | --- | --- |");
     rows.iter().for_each(|((label, delay_ms), results)| print_row(label, *delay_ms, results));
+    for probabilities in [0.0..0.5, 0.5..0.9, 0.9..0.99, 0.99..f64::INFINITY] {
+        let selected = forecasts.iter().filter(|(_, index, forecast)| {
+            scenario.commands[*index].execute_time.is_some() && probabilities.contains(&forecast.on_time_probability)
+        });
+        let executed_count =
+            selected.clone().filter(|(_, index, _)| report.commands[*index].executed_s.is_some()).count();
+        println!("Probability from {}: {executed_count} of {} on time", probabilities.start, selected.count());
+    }
     Ok(())
 }
 
@@ -109,7 +118,7 @@ fn add_loads(scenario: &mut Scenario, image_bytes: usize) -> ExtraOrders {
     orders
 }
 
-/// Returns `None` for a command that is not logged, and for one of the scenario that is root-final already.
+/// Returns `None` for a command that is not logged, and for an untimed one of the scenario that is root-final already.
 fn forecast_command(
     simulation: &mut Simulation,
     scenario: &Scenario,
@@ -121,7 +130,10 @@ fn forecast_command(
     let predecessor = extra_orders.get(&index).and_then(|order| order.predecessor);
     let first_index = index - usize::from(predecessor.is_some_and(|id| !simulation.get_observer().was_executed(id)));
     let registry = &simulation.get_client_head(center).state.registry;
-    let health = &FleetHealth::from_reports(now, registry, &scenario.plan, &reports);
+    let plan = simulation.get_relay(center)?.get_plans().get_current_plan();
+    let execute_time = scenario.commands[index].execute_time;
+    let is_open = execute_time.is_some() && simulation.get_operators().list_outcomes(index).is_empty();
+    let health = &FleetHealth::from_reports(now, registry, plan, &reports);
     let read_progress = |index| {
         let entry = simulation.get_observer().get_command_entry(index)?;
         let progress = orbital_gateway::read_vote_progress(simulation.get_relay(center)?, now, entry.log, entry.index);
@@ -131,21 +143,22 @@ fn forecast_command(
     let inputs = votes.iter().map(|(index, progress)| {
         let input = ForecastInput {
             now,
-            plan: &scenario.plan,
+            plan,
             registry,
             center,
             target,
             logged_at: scenario.commands[*index].submit_time,
-            not_after: scenario.duration,
+            not_after: execute_time.unwrap_or(scenario.duration),
             progress,
             health,
         };
         let prerequisites = extra_orders.get(index).map(|order| Prerequisites::from_order(order, &reports));
         (input, Prerequisites { predecessor: (*index > first_index).then_some(0), ..prerequisites.unwrap_or_default() })
     });
-    compute_forecasts(&Vec::from_iter(inputs))
-        .pop()
-        .filter(|_| extra_orders.contains_key(&index) || !votes[0].1.is_final)
+    if !is_open && !extra_orders.contains_key(&index) && votes[0].1.is_final {
+        return None;
+    }
+    compute_forecasts(&Vec::from_iter(inputs)).pop()
 }
 
 /// Each result holds the time of submission, the actual time and the estimate.

@@ -12,8 +12,8 @@ use orbital_config::{UtcScale, format_duration};
 use orbital_contact_plan::{ContactPlan, PlanContext};
 use orbital_orders::{TimeArgument, parse_time};
 use orbital_planner::{
-    Booking, CastVotes, DEFAULT_MISS_PROBABILITY, ExpediteOptions, ExpediteReport, Fleet, WaitingCommand,
-    expedite_command,
+    Booking, CastVotes, DEFAULT_MISS_PROBABILITY, ExpediteOptions, ExpediteReport, Fleet, ForecastInput,
+    WaitingCommand, expedite_command,
 };
 use orbital_protocol::{CommandAction, CommandId, MissionTime, NodeId};
 use std::fmt::Write;
@@ -80,14 +80,12 @@ struct Request {
     plan: ContactPlan,
     opportunities: ContactPlan,
     command: WaitingCommand,
-    /// Applies without `--miss-probability`.
-    miss_probability: f64,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
         Some(id) => arguments.client.run_session(async |session| expedite_live_command(session, id, &arguments).await),
-        None => answer_request(&read_offline_request(&arguments)?, &arguments).map(drop),
+        None => answer_request(&read_offline_request(&arguments)?, None, &arguments).map(drop),
     }
 }
 
@@ -110,7 +108,6 @@ fn read_offline_request(arguments: &Arguments) -> anyhow::Result<Request> {
         center: center.context("no pass has a center; centers are the nodes from 1001")?,
         target: loader.get_context().names.parse_node(satellite).map_err(anyhow::Error::msg)?,
         votes: CastVotes::default(),
-        availability: 1.0,
     };
     if let Some(end) = plan.get_last_end().filter(|end| *end <= command.now) {
         bail!(
@@ -119,7 +116,7 @@ fn read_offline_request(arguments: &Arguments) -> anyhow::Result<Request> {
             format_time(loader.get_context(), end)
         );
     }
-    Ok(Request { loader, plan, opportunities, command, miss_probability: DEFAULT_MISS_PROBABILITY })
+    Ok(Request { loader, plan, opportunities, command })
 }
 
 async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments: &Arguments) -> anyhow::Result<()> {
@@ -133,16 +130,28 @@ async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments
     let (order, progress) = (&report.command.order, client.get_command_votes(&report).await?);
     let registry = &client.get_session().get_head().state.registry;
     let (clock_speed, center) = (session.profile.read_clock()?.get_speed(), report.location.log.center);
-    let health = client.get_fleet_health(&plan, now).await;
+    let mut health = client.get_fleet_health(&plan, now).await;
+    health.miss_probability = arguments.model.miss_probability.unwrap_or(health.miss_probability);
     for (node, node_health) in health.list_nodes() {
         if node_health.state.is_silent() || (node.is_center() && node_health.state == NodeState::Unknown) {
             eprintln!("warning: {}", format_node(&health, loader.get_context(), node));
         }
     }
     let command =
-        WaitingCommand::from_progress(registry, progress, &health, now, clock_speed, center, order.satellite)?;
-    let request = Request { loader, plan, opportunities, command, miss_probability: health.miss_probability };
-    let on_board = answer_request(&request, arguments)?;
+        WaitingCommand::from_progress(registry, progress.clone(), &health, now, clock_speed, center, order.satellite)?;
+    let request = Request { loader, plan, opportunities, command };
+    let forecast_input = ForecastInput {
+        now,
+        plan: &request.plan,
+        registry,
+        center,
+        target: order.satellite,
+        logged_at: report.logged_at,
+        not_after: order.get_start_deadline(),
+        progress: &progress,
+        health: &health,
+    };
+    let on_board = answer_request(&request, Some(&forecast_input), arguments)?;
     if on_board > order.get_start_deadline() {
         eprintln!("warning: command {id} arrives after its last start time even so, and then does not run");
     }
@@ -153,14 +162,23 @@ async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments
 }
 
 /// Prints and writes the bookings, and returns when the command is on board. Fails if that is never or too late.
-fn answer_request(request: &Request, arguments: &Arguments) -> anyhow::Result<MissionTime> {
-    let Request { loader, plan, opportunities, command, miss_probability } = request;
+fn answer_request(
+    request: &Request,
+    forecast_input: Option<&ForecastInput<'_>>,
+    arguments: &Arguments,
+) -> anyhow::Result<MissionTime> {
+    let Request { loader, plan, opportunities, command } = request;
+    let observed_miss_probability = forecast_input.map(|input| input.health.miss_probability);
     let context = loader.get_context();
     let options = ExpediteOptions {
         max_pass_count: arguments.max_passes,
         deadline: arguments.deadline.map(|time| resolve_time(time, context, command.now)).transpose()?,
         confidence: arguments.confidence,
-        miss_probability: arguments.model.miss_probability.unwrap_or(*miss_probability),
+        miss_probability: arguments
+            .model
+            .miss_probability
+            .or(observed_miss_probability)
+            .unwrap_or(DEFAULT_MISS_PROBABILITY),
         lead_ms: arguments.lead_s.saturating_mul(1000),
         slew_ms: arguments.slew.get_slew_ms(),
         allows_crosslinks: arguments.crosslinks,
@@ -171,7 +189,10 @@ fn answer_request(request: &Request, arguments: &Arguments) -> anyhow::Result<Mi
         format_time(context, command.now)
     );
     let spinner = start_spinner("choosing passes".to_owned());
-    let report = expedite_command(plan, opportunities, command, &options)?;
+    let mut report = expedite_command(plan, opportunities, command, &options)?;
+    if let Some(input) = forecast_input {
+        report.apply_forecast(input, opportunities);
+    }
     drop(spinner);
     let arrival = report.with_bookings.on_board.unwrap_or(MissionTime::MAX);
     if let Some(end) = opportunities.get_last_end().filter(|end| *end < arrival) {

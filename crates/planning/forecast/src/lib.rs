@@ -21,7 +21,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use std::collections::BTreeMap;
 
-/// Odd, so that one trial is the median.
+/// A prime, for [`draw_trials`]. One trial is the median.
 const TRIAL_COUNT: usize = 101;
 const LATE_TRIAL_INDEX: usize = 90;
 /// Bounds the work. A command that would take longer has no forecast.
@@ -277,10 +277,15 @@ impl ForecastInput<'_> {
 }
 
 /// Draws one event for each trial. The draws depend only on the arguments, so they do not change as time passes.
+///
+/// The trials take evenly spaced values in a random order, so the event occurs in its share of them to within one.
 fn draw_trials(start: MissionTime, nodes: [NodeId; 2], probability: f64) -> [bool; TRIAL_COUNT] {
     let mut random = ChaCha8Rng::seed_from_u64(start.0);
     random.set_stream(u64::from(nodes[0].0) << 16 | u64::from(nodes[1].0));
-    std::array::from_fn(|_| f64::from(random.random::<f32>()) < probability)
+    let stride = random.random_range(1..TRIAL_COUNT);
+    let offset = random.random_range(0..TRIAL_COUNT);
+    let event_count = (probability * TRIAL_COUNT as f64 + random.random::<f64>()) as usize;
+    std::array::from_fn(|trial| (trial * stride + offset) % TRIAL_COUNT < event_count)
 }
 
 #[cfg(test)]

@@ -29,6 +29,6 @@ pub use machine::{
     BookingAction, BookingChange, BookingReason, Decision, OpenCommand, Outage, Planner, PlannerInput, PlannerOptions,
 };
 pub use optimize::{OptimizeError, OptimizeOptions, OptimizeReport, optimize_plan};
-pub use orbital_forecast::DEFAULT_MISS_PROBABILITY;
+pub use orbital_forecast::{DEFAULT_MISS_PROBABILITY, ForecastInput};
 pub use pass::{Pass, Radio, list_passes};
 pub use waits::{WaitPercentiles, WaitReport};

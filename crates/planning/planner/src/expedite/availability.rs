@@ -4,19 +4,13 @@ use orbital_forecast::{Awaited, FleetHealth};
 use orbital_protocol::{NodeId, VoteProgress};
 use std::collections::BTreeSet;
 
-pub(super) struct Availability {
-    /// No pass of these nodes is counted on or booked.
-    pub excluded_nodes: BTreeSet<NodeId>,
-    /// The probability that none of the other nodes is in an outage.
-    pub probability: f64,
-}
-
-/// Excludes every node that is down, and the silent ones unless the command cannot do without them.
-pub(super) fn assess_availability(
+/// Returns the nodes of which no pass is counted on or booked: every node that is down, and the silent ones
+/// unless the command cannot do without them.
+pub(super) fn select_excluded_nodes(
     health: &FleetHealth,
     progress: &VoteProgress,
     target: NodeId,
-) -> Result<Availability, Awaited> {
+) -> Result<BTreeSet<NodeId>, Awaited> {
     let is_down = |node: &NodeId| {
         health.get_node(*node).state.is_down() || (*node != target && progress.silent_nodes.contains(node))
     };
@@ -40,14 +34,7 @@ pub(super) fn assess_availability(
     }
     let needs_suspect_satellites = !has_quorum_without(&is_suspect);
     let needs_suspect_stations = health.stations.keys().all(is_suspect);
-    let mut availability = Availability { excluded_nodes: BTreeSet::new(), probability: 1.0 };
-    for (node, node_health) in health.list_nodes() {
-        let is_needed = if node.is_center() { needs_suspect_stations } else { needs_suspect_satellites };
-        if is_down(&node) || (is_suspect(&node) && !is_needed) {
-            availability.excluded_nodes.insert(node);
-        } else {
-            availability.probability *= 1.0 - node_health.outage_probability;
-        }
-    }
-    Ok(availability)
+    let is_needed = |node: &NodeId| if node.is_center() { needs_suspect_stations } else { needs_suspect_satellites };
+    let nodes = health.list_nodes().map(|(node, _)| node);
+    Ok(nodes.filter(|node| is_down(node) || (is_suspect(node) && !is_needed(node))).collect())
 }

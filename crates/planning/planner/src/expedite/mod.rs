@@ -11,9 +11,9 @@ use crate::fleet::{Fleet, TRANSFER_MARGIN_MS};
 use crate::flood::{Arrival, CastVotes};
 use crate::pass::{Pass, select_contacts};
 use crate::{BookingRules, DEFAULT_MISS_PROBABILITY};
-use availability::{Availability, assess_availability};
+use availability::select_excluded_nodes;
 use orbital_contact_plan::ContactPlan;
-use orbital_forecast::{Awaited, FleetHealth};
+use orbital_forecast::{Awaited, FleetHealth, ForecastInput, compute_forecast};
 use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};
 use rayon::prelude::*;
 use search::{HORIZON_MS, Search, Selection, remove_candidate};
@@ -63,8 +63,6 @@ pub struct WaitingCommand {
     pub center: NodeId,
     pub target: NodeId,
     pub votes: CastVotes,
-    /// The probability that no silent node on which the delivery relies is in an outage.
-    pub availability: f64,
 }
 
 impl WaitingCommand {
@@ -80,8 +78,7 @@ impl WaitingCommand {
         center: NodeId,
         target: NodeId,
     ) -> Result<Self, ExpediteError> {
-        let Availability { excluded_nodes, probability } =
-            assess_availability(health, &progress, target).map_err(ExpediteError::Unreachable)?;
+        let excluded_nodes = select_excluded_nodes(health, &progress, target).map_err(ExpediteError::Unreachable)?;
         let nodes = registry.committee.members.iter().map(|member| member.id).chain(registry.centers.keys().copied());
         let mut fleet =
             Fleet::from_nodes(&nodes.collect(), registry.committee.has_witness_votes(), registry.parameters.has_wan);
@@ -92,7 +89,7 @@ impl WaitingCommand {
         let VoteProgress { witness_voters, prepare_voters, commit_voters, is_prepared, is_final, .. } = progress;
         let votes =
             CastVotes { pending_proposer, witness_voters, prepare_voters, commit_voters, is_prepared, is_final };
-        Ok(Self { fleet, now, center, target, votes, availability: probability })
+        Ok(Self { fleet, now, center, target, votes })
     }
 }
 
@@ -182,6 +179,18 @@ impl ExpediteReport {
         plan.merge_plan(&select_contacts(opportunities, self.bookings.iter().map(|booking| booking.pass)))
     }
 
+    /// Takes the probabilities and the late cases of a logged command from its forecast, which allows for outages. They
+    /// are then those that its status shows without the bookings and with them.
+    pub fn apply_forecast(&mut self, input: &ForecastInput<'_>, opportunities: &ContactPlan) {
+        let extended = self.extend_plan(input.plan, opportunities);
+        let not_after = self.deadline.unwrap_or(MissionTime::ZERO);
+        for (plan, estimate) in [(input.plan, &mut self.without_bookings), (&extended, &mut self.with_bookings)] {
+            let forecast = compute_forecast(&ForecastInput { plan, not_after, ..*input });
+            estimate.late_on_board = forecast.uplinked.late;
+            estimate.deadline_probability = forecast.on_time_probability;
+        }
+    }
+
     /// Returns whether the command is on board by the deadline if no pass is missed.
     pub fn meets_deadline(&self) -> bool {
         self.with_bookings.on_board.is_some_and(|time| Some(time) <= self.deadline)
@@ -205,8 +214,7 @@ fn create_report(search: &Search<'_>, selection: &Selection) -> ExpediteReport {
             root_final: add_transfer_time(root_final),
             on_board: add_transfer_time(on_board),
             late_on_board: add_transfer_time(trials[trials.len() * 9 / 10].on_board),
-            deadline_probability: search.command.availability * trials.partition_point(is_timely) as f64
-                / trials.len() as f64,
+            deadline_probability: trials.partition_point(is_timely) as f64 / trials.len() as f64,
         }
     };
     let compute_mean_wait_ms = |selection: &Selection| {

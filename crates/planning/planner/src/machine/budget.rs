@@ -81,7 +81,8 @@ impl Budget {
     }
 
     fn compute_rate(&self, account: Account) -> f64 {
-        self.counts.count_passes(account, self.period.clone()) / self.period.end.get_ms_since(self.period.start) as f64
+        self.counts.count_passes(account, self.period.clone())
+            / self.period.end.get_ms_since(self.period.start).max(HOUR_MS) as f64
     }
 
     fn count_passes(&self, account: Account, period: Range<MissionTime>) -> f64 {

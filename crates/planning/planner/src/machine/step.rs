@@ -9,6 +9,7 @@ use super::wait_cost::{IdealWaits, WaitCost};
 use super::{BookingReason, DAY_MS, HOUR_MS, PlannerInput, PlannerOptions};
 use crate::constraints::{BookingRules, Constraints};
 use crate::pass::{Pass, list_passes, list_two_way_passes};
+use crate::retiming::match_opportunities;
 use crate::search::{Exchange, Problem, Schedule};
 use crate::{DEFAULT_MISS_PROBABILITY, Fleet};
 use itertools::Itertools;
@@ -87,7 +88,7 @@ impl<'a> Step<'a> {
             budget,
             draft: Draft::new(&passes),
             pinned: input.pinned.iter().copied().collect(),
-            excluded: input.excluded.iter().copied().collect(),
+            excluded: match_opportunities(input.excluded, opportunities).into_iter().flatten().collect(),
             one_way_passes: passes.into_iter().filter(|pass| two_way_passes.binary_search(pass).is_err()).collect(),
         }
     }

@@ -1,6 +1,6 @@
 use super::*;
 use itertools::Itertools;
-use orbital_forecast::{Awaited, FleetHealth, NodeHealth, NodeState};
+use orbital_forecast::{Awaited, FleetHealth, ForecastInput, NodeHealth, NodeState};
 use orbital_planner::{
     CastVotes, ExpediteError, ExpediteOptions, ExpediteReport, Fleet, Pass, WaitingCommand, expedite_command,
     list_passes,
@@ -18,14 +18,7 @@ struct Problem {
 impl Problem {
     fn new(plan: ContactPlan, opportunities: ContactPlan, now: MissionTime) -> Self {
         let fleet = Fleet::from_nodes(&(&plan.collect_nodes() | &opportunities.collect_nodes()), true, true);
-        let command = WaitingCommand {
-            fleet,
-            now,
-            center: CENTER,
-            target: TARGET,
-            votes: CastVotes::default(),
-            availability: 1.0,
-        };
+        let command = WaitingCommand { fleet, now, center: CENTER, target: TARGET, votes: CastVotes::default() };
         Self { plan, opportunities, command }
     }
 
@@ -230,7 +223,20 @@ fn expedite_with_health(nodes: &[u16], state: NodeState) -> Result<ExpediteRepor
         WaitingCommand::from_progress(&genesis.registry, Default::default(), &health, now, 1.0, CENTER, TARGET)?;
     let options =
         ExpediteOptions { deadline: Some(MissionTime(6 * HOUR_MS)), miss_probability: 0.0, ..Default::default() };
-    expedite_command(&plan, &opportunities, &command, &options)
+    let mut report = expedite_command(&plan, &opportunities, &command, &options)?;
+    let input = ForecastInput {
+        now,
+        plan: &plan,
+        registry: &genesis.registry,
+        center: CENTER,
+        target: TARGET,
+        logged_at: now,
+        not_after: MissionTime::MAX,
+        progress: &Default::default(),
+        health: &health,
+    };
+    report.apply_forecast(&input, &opportunities);
+    Ok(report)
 }
 
 #[test]
@@ -238,7 +244,9 @@ fn replace_planned_passes_of_silent_station() {
     assert_eq!(expedite_with_health(&[], NodeState::Down).unwrap().bookings, []);
     for state in [NodeState::Silent, NodeState::Down, NodeState::Unreachable] {
         let report = expedite_with_health(&[CENTER.0], state).unwrap();
-        assert_eq!((report.without_bookings.on_board, report.without_bookings.deadline_probability), (None, 0.0));
+        let expected = if state.is_down() { 0.0 } else { 0.75 };
+        assert_eq!(report.without_bookings.on_board, None);
+        assert!((report.without_bookings.deadline_probability - expected).abs() < 0.01, "{report:?}");
         assert!(report.meets_deadline() && report.bookings.len() >= 3, "{report:?}");
     }
 }
@@ -246,7 +254,7 @@ fn replace_planned_passes_of_silent_station() {
 #[test]
 fn lower_probability_for_silent_target_and_refuse_without_way() {
     let report = expedite_with_health(&[TARGET.0], NodeState::Silent).unwrap();
-    assert_eq!(report.with_bookings.deadline_probability, 0.75);
+    assert!((report.with_bookings.deadline_probability - 0.75).abs() < 0.01, "{report:?}");
     let quorum = Awaited::Quorum { available_count: 2, quorum_size: 3 };
     for (nodes, expected) in [(&[TARGET.0][..], Awaited::Target), (&[1, 2], quorum), (&[1001, 1002], Awaited::Station)]
     {

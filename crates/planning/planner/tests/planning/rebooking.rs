@@ -117,11 +117,15 @@ fn obey_declared_outages_and_pinned_and_excluded_passes() {
     fleet.outages = vec![outage];
     fleet.pinned = list_passes(&fleet.plan).into_iter().filter(|pass| !outage.affects_pass(pass)).step_by(3).collect();
     fleet.excluded = list_passes(&fleet.opportunities.subtract_plan(&fleet.plan)).into_iter().step_by(2).collect();
+    fleet.opportunities = delay_contacts(&fleet.opportunities);
     fleet.run_until(convert_hours(2));
     let passes = list_passes(&fleet.plan);
     assert!(!list_bookings(&fleet, BookingReason::Rebooking).is_empty() && !has_busy_radio(&fleet.plan));
     assert!(fleet.pinned.iter().all(|pass| passes.contains(pass)));
-    assert!(!passes.iter().any(|pass| outage.affects_pass(pass) || fleet.excluded.contains(pass)));
+    let is_excluded = |pass: &Pass| {
+        fleet.excluded.iter().any(|old| *pass == Pass { start: old.start.add_ms(2000), end: pass.end, ..*old })
+    };
+    assert!(!passes.iter().any(|pass| outage.affects_pass(pass) || is_excluded(pass)));
 }
 
 #[test]
