@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Measure in simulation what the fast path, an optimized schedule and extra passes each gain.
+"""Measure in simulation what witness votes, an optimized schedule, rebooking and extra passes each gain.
 
 A problem is a directory with opportunities.ionrc and baseline.ionrc for 96 hours, or `generated[:OPTION...]` for
 `orbital plan generate`, as in `generated:--inclination-deg=98:--planes=4`. Each run has 300 burns in the first 80 hours.
-The exit status is 1 if a run has a violation.
+With faults, 5% of the passes are missed, a station hears nothing for 12 hours, a center restarts each day, and two
+satellites fail after 6 hours. The exit status is 1 if a run has a violation.
 """
 
 import argparse
@@ -16,6 +17,7 @@ import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -29,7 +31,16 @@ MISS_PROBABILITY = 0.05
 EPOCH = "2030-01-01T00:00:00Z"
 
 Command = tuple[int, int, int]  # submit_s, center, satellite
+Pass = tuple[float, float, int, int]  # start_s, end_s, satellite, peer
 Waits = list[tuple[float, float]]  # Per command, the hours until the root proof and until it is on board.
+
+
+@dataclass(frozen=True)
+class Stage:
+    name: str
+    plan: Path
+    finality: str = "witness"
+    has_planner: bool = False
 
 
 def run_orbital(binary: Path, *arguments: object) -> str:
@@ -88,23 +99,60 @@ def simulate_scenario(binary: Path, scenario: Path, commands: list[Command], opt
     return [(convert_time(row["root_final_s"], item), convert_time(row["accepted_s"], item)) for row, item in rows]
 
 
-def simulate_plan(
-    binary: Path, plan: Path, options: list[str], miss_probability: float, seed: int
-) -> tuple[Waits, float]:
+def write_passes(path: Path, passes: set[Pass]) -> Path:
+    path.write_text(
+        "".join(
+            f"a contact +{start_s} +{end_s} {sender} {receiver} 2000\n"
+            for start_s, end_s, satellite, peer in sorted(passes)
+            for sender, receiver in ((satellite, peer), (peer, satellite))
+        )
+    )
+    return path
+
+
+def read_passes(path: Path) -> set[Pass]:
+    return {(start_s, end_s, min(nodes), max(nodes)) for start_s, end_s, *nodes in read_contacts(path)}
+
+
+def format_fault(kind: str, nodes: list[int], start_s: int, end_s: int) -> str:
+    return f'[[fault]]\nkind = "{kind}"\nnodes = {nodes}\nstart_s = {start_s}\nend_s = {end_s}\n'
+
+
+def draw_faults(opportunities: Path, rng: random.Random) -> tuple[set[Pass], list[int], str]:
+    """Return the opportunities that fail if booked, the satellites that fail, and the scenario's fault tables."""
+    satellite_count, center_count = count_nodes(opportunities)
+    centers = range(FIRST_CENTER, FIRST_CENTER + center_count)
+    silent_center = rng.choice(centers)
+    silence_start_s = rng.randrange(12 * HOUR_S, 48 * HOUR_S)
+    failing = {
+        item
+        for item in sorted(read_passes(opportunities))
+        if rng.random() < MISS_PROBABILITY
+        or (item[3] == silent_center and 0 <= item[0] - silence_start_s < 12 * HOUR_S)
+    }
+    down_satellites = rng.sample(range(1, satellite_count + 1), 2)
+    tables = format_fault("satellite-down", down_satellites, 6 * HOUR_S, DURATION_S)
+    for start_s in range(10 * HOUR_S, LAST_SUBMIT_S, 24 * HOUR_S):
+        tables += format_fault("center-down", [rng.choice(centers)], start_s, start_s + 120)
+    return failing, down_satellites, tables
+
+
+def simulate_stage(binary: Path, stage: Stage, opportunities: Path, has_faults: bool, seed: int) -> tuple[Waits, float]:
     """Return the simulated waits, and the p99 hours of the two-phase floor."""
     rng = random.Random(seed)
-    commands = draw_commands(plan, rng)
-    passes = sorted({(start_s, end_s, min(nodes), max(nodes)) for start_s, end_s, *nodes in read_contacts(plan)})
-    with tempfile.TemporaryDirectory() as directory:
-        lines = (
-            f"a contact +{start_s} +{end_s} {first} {second} 2000\na contact +{start_s} +{end_s} {second} {first} 2000\n"
-            for start_s, end_s, first, second in passes
-            if rng.random() >= miss_probability
-        )
-        (actual := Path(directory, "actual.ionrc")).write_text("".join(lines))
-        scenario = write_scenario(Path(directory), plan, actual, commands, DURATION_S, seed)
+    commands = draw_commands(stage.plan, rng)
+    failing, down_satellites, tables = draw_faults(opportunities, rng) if has_faults else (set(), [], "")
+    commands = [command for command in commands if command[2] not in down_satellites]
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        actual = write_passes(directory / "actual.ionrc", read_passes(stage.plan) - failing)
+        if stage.has_planner:
+            available = write_passes(directory / "available.ionrc", read_passes(opportunities) - failing)
+            tables += f'[planner]\nopportunities = "{opportunities.resolve()}"\nactual = "{available}"\n'
+        scenario = write_scenario(directory, stage.plan, actual, commands, DURATION_S, seed)
+        scenario.write_text(scenario.read_text() + tables)
         floor_h = evaluate_scenario(scenario)["floor"]["p99_s"] / HOUR_S
-        return simulate_scenario(binary, scenario, commands, options), floor_h
+        return simulate_scenario(binary, scenario, commands, [f"--set=finality={stage.finality}"]), floor_h
 
 
 def simulate_expediting(binary: Path, plan: Path, opportunities: Path, command: Command) -> tuple[Waits, int, float]:
@@ -126,23 +174,26 @@ def format_waits(waits: Waits) -> str:
     return " | ".join(f"{get_percentile(column, 0.5):.2f} / {get_percentile(column, 0.99):.2f}" for column in columns)
 
 
-def measure_schedules(arguments: argparse.Namespace, pool: ThreadPoolExecutor, baseline: Path, optimized: Path) -> None:
+def measure_schedules(arguments: argparse.Namespace, pool: ThreadPoolExecutor, problem: Path, optimized: Path) -> None:
     stages = [
-        ("baseline, two phases", baseline, ["--set=fast_quorum=off"]),
-        ("baseline", baseline, []),
-        ("optimized", optimized, []),
+        Stage("baseline, two phases", problem / "baseline.ionrc", finality="two-phase"),
+        Stage("baseline", problem / "baseline.ionrc"),
+        Stage("optimized", optimized),
+        Stage("rebooked", optimized, has_planner=True),
     ]
-    for miss_probability in (0.0, MISS_PROBABILITY):
+    for has_faults in (False, True):
         floors_h: list[float] = []
-        for name, plan, options in stages:
-            simulate_seed = partial(simulate_plan, arguments.binary, plan, options, miss_probability)
+        for stage in stages:
+            simulate_seed = partial(
+                simulate_stage, arguments.binary, stage, problem / "opportunities.ionrc", has_faults
+            )
             runs = list(pool.map(simulate_seed, range(1, arguments.seed_count + 1)))
             floors_h = floors_h or [floor_h for _, floor_h in runs]
             p99s_h = [get_percentile([wait_h for wait_h, _ in waits], 0.99) for waits, _ in runs]
             ratios = [p99_h / floor_h for p99_h, floor_h in zip(p99s_h, floors_h, strict=True)]
             all_waits = format_waits([wait for waits, _ in runs for wait in waits])
             note = f"ratio {statistics.median(ratios):.3f}; by seed " + " ".join(f"{ratio:.3f}" for ratio in ratios)
-            print(f"| {name}, {miss_probability:.0%} missed | {all_waits} | {note} |", flush=True)
+            print(f"| {stage.name}{', with faults' if has_faults else ''} | {all_waits} | {note} |", flush=True)
 
 
 def measure_expediting(
@@ -173,7 +224,7 @@ def measure_problem(arguments: argparse.Namespace, name: str, directory: Path) -
     )
     with ThreadPoolExecutor(arguments.job_count) as pool:
         if arguments.seed_count:
-            measure_schedules(arguments, pool, baseline, optimized)
+            measure_schedules(arguments, pool, problem, optimized)
         for plan in (baseline, optimized) if arguments.expedited_count else ():
             measure_expediting(arguments, pool, plan, opportunities)
 
