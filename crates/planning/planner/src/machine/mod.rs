@@ -29,7 +29,7 @@ use history::History;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::{MissionTime, NodeId};
 use std::collections::BTreeSet;
-use step::Step;
+use step::{Goal, Step};
 
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
@@ -93,7 +93,7 @@ impl Planner {
             step.extend_plan();
             step.avoid_down_nodes();
             step.meet_deadlines();
-            step.shorten_waits(&self.last_search.take().map(|last| last.down_nodes).unwrap_or_default());
+            step.run_search(step.get_rebooking_period(), self.choose_goal(&triggers, &step.down_nodes));
         }
         let decision = step.draft.create_decision();
         let down_nodes = step.down_nodes;
@@ -115,9 +115,20 @@ impl Planner {
         }
     }
 
+    fn choose_goal(&self, triggers: &Triggers, down_nodes: &BTreeSet<NodeId>) -> Goal {
+        match &self.last_search {
+            Some(last) if last.down_nodes.difference(down_nodes).any(|node| node.is_center()) => Goal::Rebalancing,
+            Some(last) if last.triggers == *triggers && last.down_nodes == *down_nodes => Goal::Review,
+            _ => Goal::Rebooking,
+        }
+    }
+
     fn is_search_due(&self, now: MissionTime, triggers: &Triggers) -> bool {
         let Some(last) = &self.last_search else { return true };
+        // Only the end of a lost pass can show that one of its nodes is down.
+        let has_lost_pass_ended = triggers.last_lost_pass.is_some_and(|pass| last.time < pass.end && pass.end <= now);
         last.triggers != *triggers
+            || has_lost_pass_ended
             || !(last.time..last.time.add_ms(REVIEW_INTERVAL_MS)).contains(&now)
             || last.down_nodes.iter().any(|&node| self.history.is_heard_after(node, last.time))
     }

@@ -8,6 +8,7 @@ use orbital_protocol::{MissionTime, NodeId};
 
 const MAX_STATION_PROBE_INTERVAL_MS: u64 = HOUR_MS;
 const MAX_SATELLITE_PROBE_INTERVAL_MS: u64 = 6 * HOUR_MS;
+const MAX_CHANCE_MISS_COUNT: usize = 3;
 
 impl Step<'_> {
     pub fn is_in_declared_outage(&self, pass: &Pass) -> bool {
@@ -43,6 +44,9 @@ impl Step<'_> {
             if self.health.get_node(node).state == NodeState::Down
                 && let Some(probe) = self.find_probe(node)
             {
+                for pass in Vec::from_iter(self.draft.list_conflicts(probe, self.options.rules.slew_ms)) {
+                    self.draft.cancel_pass(pass, BookingReason::Probe);
+                }
                 self.draft.book_pass(probe, BookingReason::Probe);
             }
         }
@@ -66,7 +70,13 @@ impl Step<'_> {
         let max_interval_ms =
             if node.is_center() { MAX_STATION_PROBE_INTERVAL_MS } else { MAX_SATELLITE_PROBE_INTERVAL_MS };
         let due_time = last.add_ms((last.get_ms_since(first) / 2).min(max_interval_ms));
-        let is_free = |pass: &Pass| self.draft.list_conflicts(*pass, self.options.rules.slew_ms).next().is_none();
+        // Two or three misses in a row are often chance, so the probe of a command's target may displace another pass.
+        let may_displace = attempt_times.len() <= MAX_CHANCE_MISS_COUNT
+            && self.input.commands.iter().any(|command| command.target == node);
+        let is_displaceable = |other: Pass| {
+            may_displace && self.is_cancellable(&other) && !self.is_urgent(&other) && !self.has_down_node(&other)
+        };
+        let is_free = |pass: &Pass| self.draft.list_conflicts(*pass, self.options.rules.slew_ms).all(is_displaceable);
         let candidates =
             self.list_bookable_passes(due_time.max(period.start)..period.end).filter(is_attempt).filter(is_free);
         // A pass between two nodes that are down is the last resort.

@@ -22,9 +22,9 @@ use std::ops::Range;
 
 /// A move scans every pass of the period. A search of a large fleet makes fewer moves per pass, so that the product of
 /// its changeable and its scanned passes counts as at most this.
-const MAX_SEARCH_SIZE: f64 = 1e6;
+const MAX_SEARCH_SIZE: f64 = 5e5;
 /// A booking or cancellation must gain this much. A lower cost changes twice as many passes, and shortens no wait.
-const CHANGE_COST: f64 = 0.6;
+const CHANGE_COST: f64 = 0.5;
 /// [`Objective::crowding_cost`] times the number of satellites.
 const CROWDING_COST: f64 = 3.0;
 
@@ -53,6 +53,9 @@ pub(super) enum Goal {
     Renewal,
     /// Meets deadlines, with at most this many bookings beside the budget.
     Deadlines(usize),
+    /// A short search that runs at intervals.
+    Review,
+    /// A longer and hotter search, after news.
     Rebooking,
     /// Rebooking after a station has returned. Changes are cheap, so that it regains its share of the passes.
     Rebalancing,
@@ -131,14 +134,6 @@ impl<'a> Step<'a> {
         later.iter().copied().take_while(move |pass| pass.start < starts.end).filter(|pass| self.is_bookable(pass))
     }
 
-    pub fn shorten_waits(&mut self, earlier_down_nodes: &BTreeSet<NodeId>) {
-        let has_station_returned = earlier_down_nodes.difference(&self.down_nodes).any(|node| node.is_center());
-        self.run_search(
-            self.get_rebooking_period(),
-            if has_station_returned { Goal::Rebalancing } else { Goal::Rebooking },
-        );
-    }
-
     /// Anneals the passes that start in `starts`, and applies the result to the draft if it is better.
     pub fn run_search(&mut self, starts: Range<MissionTime>, goal: Goal) {
         let Some(last) = self.opportunities.last().filter(|last| last.start >= starts.start) else { return };
@@ -166,8 +161,12 @@ impl<'a> Step<'a> {
                 annealer.run_moves(move_count, [0.2, 0.02]);
                 BookingReason::Deadline
             }
+            Goal::Review => {
+                annealer.run_moves(move_count / 2, [0.3, 0.03]);
+                BookingReason::Rebooking
+            }
             Goal::Rebooking | Goal::Rebalancing => {
-                annealer.run_moves(move_count, [0.3, 0.03]);
+                annealer.run_moves(3 * move_count, [0.5, 0.05]);
                 BookingReason::Rebooking
             }
         };
@@ -271,8 +270,8 @@ impl<'a> Step<'a> {
             Goal::Deadlines(max_booking_count) => {
                 Objective { waits: None, change_cost: 1.0, max_booking_count, ..objective }
             }
-            Goal::Rebooking | Goal::Rebalancing => {
-                let change_cost = if goal == Goal::Rebooking { CHANGE_COST } else { CHANGE_COST / 8.0 };
+            Goal::Review | Goal::Rebooking | Goal::Rebalancing => {
+                let change_cost = if goal == Goal::Rebalancing { CHANGE_COST / 8.0 } else { CHANGE_COST };
                 Objective { limits: self.create_rebooking_limits(starts.end), change_cost, ..objective }
             }
         }
