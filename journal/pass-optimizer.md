@@ -63,3 +63,24 @@ The benchmark submits only in the first 80 hours. `--last-submit-s 288000` moves
 
 It is not the default, because it takes those passes from the last hours, which an operator also flies. Even within the
 benchmark, the inclined fleet's p99 wait until on board rises from 5.04 to 6.13 h.
+
+## One sweep of 21
+
+Witness votes removed the cold start and the term for a second quorum. Two terms were added. The *trip* is a coverage of nearly
+all satellites, because any can be the target. *Crowding* counts the pairs of passes within 90 minutes at one station; six more
+coverages, one without each station, would have tripled the cost of a move. p99 hours of the model, one chain of 25 s each:
+
+| Terms | Inclined: planned / misses / station lost / on board | Polar | Ground-only |
+|---|---|---|---|
+| As planned only | 1.75 / 2.58 / 3.34 / 5.96 | 1.94 / 2.69 / 4.16 / 6.50 | 2.74 / 3.65 / 4.40 / 7.91 |
+| Plus misses | 1.76 / 2.23 / 3.44 / 4.75 | 1.97 / 2.53 / 4.12 / 5.33 | |
+| Plus the trip | 1.77 / 2.17 / 3.00 / 4.55 | 1.97 / 2.43 / 4.19 / 5.13 | 2.73 / 3.13 / - / 6.99 |
+| Plus crowding (**chosen**) | 1.79 / 2.18 / 2.59 / 4.89 | 1.94 / 2.44 / 3.36 / 5.11 | 2.77 / 3.16 / 3.78 / 7.18 |
+| Four times the crowding | 1.80 / 2.22 / 2.51 / 4.59 | 2.02 / 2.50 / 3.38 / 5.21 | 2.74 / 3.16 / 3.76 / 7.62 |
+
+At first the ground-only fleet got its baseline back. Without a station, the last commands outlasted the plan, and that infinite
+p99 outweighed the rest of the score. The figure now counts the first three quarters of the submissions.
+
+New elements shift every pass by about a second, so no booking was an opportunity any more, and the search started from nothing: it
+moved 137 of the next day's 187 ground passes on a fleet of real orbits. Bookings are now matched by overlap, and a move is refused
+once 7% of the first day has changed: 13 of 193.

@@ -5,9 +5,8 @@ use crate::search::Exchange;
 
 /// The weight of a command's waits. 1 is the weight of all submissions between two passes.
 const WAIT_WEIGHT: f64 = 3.0;
-/// A wait above this multiple of the ideal one has a further cost with this slope, which pays for a backup pass.
-const LONG_PROOF_RATIO: f64 = 1.2;
-const LONG_ON_BOARD_RATIO: f64 = 1.05;
+/// Above this multiple of its ideal value, the wait until on board has a further cost that pays for a backup pass.
+const LONG_WAIT_RATIO: f64 = 1.08;
 const LONG_WAIT_COST: f64 = 150.0;
 /// The cost of a missed deadline, so that a pass is worth booking for 0.2% of probability.
 const LATE_COST: f64 = 500.0;
@@ -131,9 +130,10 @@ impl CommandCost {
     }
 
     fn compute_delivery_cost(&self, command: &CommandModel, proof_ms: u32) -> f64 {
-        let compute_cost = |time_ms: u32, ideal_ms: f64, long_ratio: f64| {
-            let ratio = (f64::from(time_ms) - command.logged_ms) / ideal_ms;
-            WAIT_WEIGHT * compute_wait_cost(ratio) + LONG_WAIT_COST * (ratio - long_ratio).max(0.0)
+        let compute_ratio = |time_ms: u32, ideal_ms: f64| (f64::from(time_ms) - command.logged_ms) / ideal_ms;
+        let compute_uplink_cost = |time_ms: u32| {
+            let ratio = compute_ratio(time_ms, self.ideal.on_board_ms);
+            WAIT_WEIGHT * compute_wait_cost(ratio) + LONG_WAIT_COST * (ratio - LONG_WAIT_RATIO).max(0.0)
         };
         let mut uplinks = self.uplinks[command.target].iter().filter(|uplink| uplink.end_ms > proof_ms).peekable();
         let mut on_board_cost = 0.0;
@@ -148,9 +148,7 @@ impl CommandCost {
                 (_, None) => self.miss_probability,
                 (_, Some(_)) => self.miss_probability * (2.0 - self.miss_probability),
             };
-            on_board_cost += open_probability
-                * (1.0 - failure_probability)
-                * compute_cost(time_ms, self.ideal.on_board_ms, LONG_ON_BOARD_RATIO);
+            on_board_cost += open_probability * (1.0 - failure_probability) * compute_uplink_cost(time_ms);
             open_probability *= failure_probability;
             if command.deadline_ms.is_some_and(|deadline_ms| time_ms <= deadline_ms) {
                 late_probability = open_probability;
@@ -158,7 +156,7 @@ impl CommandCost {
         }
         let mut cost = LATE_COST * late_probability;
         if self.terms == CommandTerms::Waits {
-            cost += compute_cost(proof_ms, self.ideal.proof_ms, LONG_PROOF_RATIO) + on_board_cost;
+            cost += WAIT_WEIGHT * compute_wait_cost(compute_ratio(proof_ms, self.ideal.proof_ms)) + on_board_cost;
         }
         cost
     }

@@ -1,0 +1,62 @@
+# Rebooking by the exact wait
+
+## Problem
+
+An optimized plan has no slack. With 5% of the passes missed, 12 hours of weather at one station, a daily restart and two dead
+satellites, its p99 wait for a proof rises from 1.8 to 2.9 h on the inclined fleet, and from 1.9 to 3.5 h on the polar one. A greedy
+prototype booked one pass per failure. In a best-case model, on other seeds than those below, it reached 0.29, 0.28 and 0.36 of the
+baseline's two-phase floor on the inclined, polar and ground-only fleets.
+
+## The objective
+
+| Option | Verdict |
+|---|---|
+| One rule per kind of failure | Not built. It cannot weigh a target's uplink against a vote, or move a crosslink with its relay. |
+| The optimizer's coverage | Not built. It counts the votes within one target wait, and after a failure the commands that matter are already past it. |
+| Replays of sampled commands | Not built. Each move would cost hundreds of replays. |
+| **The integral of the eighth power of the wait** | Between two exchanges a wait falls linearly, so one scan with two indexes gives it exactly, for the proof and for every target. |
+
+The same annealer has three uses: the next hours within the budget, a deadline beside it, and an empty day for a renewal. Renewed days
+have a p99 of 1.81, 1.99 and 2.71 h, against 1.78, 1.93 and 2.64 h from `optimize`.
+
+## What each part gains
+
+A model with instant transfers flew the machine under the faults above, for 8 seeds of 300 burns. Each row changes one setting of
+the first version. A cell is the ratio, and the p99 hours until on board. Differences below 0.01 and 0.2 h are noise.
+
+| Setting | Inclined | Polar | Ground-only | Changes in 96 h, polar |
+|---|---|---|---|---|
+| First version | 0.268, 4.39 | 0.260, 5.53 | 0.286, 6.49 | 699 |
+| Open commands unknown | 0.276, 5.38 | 0.261, 6.22 | 0.295, 7.88 | 477 |
+| Crosslinks fixed | 0.287, 4.78 | 0.279, 5.85 | the same | 694 |
+| A third of the moves | 0.272, 4.51 | 0.269, 5.45 | 0.289, 6.49 | 713 |
+| A third of the temperature | 0.265, 4.61 | 0.280, 5.59 | 0.293, 6.47 | 722 |
+| A change costs 1 pass, not 0.4 | 0.273, 4.72 | 0.260, 5.59 | 0.291, 6.42 | 465 |
+| A change costs 0.15 | 0.278, 4.69 | 0.262, 5.40 | 0.284, 6.32 | 1,311 |
+| A quarter of the price for spare passes | 0.273, 4.49 | 0.267, 5.62 | 0.289, 6.49 | 869 |
+| Two thirds of the period | 0.264, 4.34 | 0.269, 5.59 | 0.289, 6.29 | 580 |
+| No second term for a quorum of 22 | 0.270, 4.44 | 0.259, 5.54 | 0.289, 6.53 | 719 |
+| Four times the weight of open commands' uplinks | 0.281, 4.23 | 0.272, 5.44 | 0.293, 5.92 | 1,038 |
+
+- **Open commands gain most.** No gateway reports a missed crosslink, but a command that stays open shows it.
+- **Wrong guess: a spare vote would protect against late misses.** The next search replaces a miss anyway, so that term was removed.
+- **Crosslinks are worth 0.02**, although a satellite must first learn of one in an earlier pass. The objective drops a crosslink
+  without such a pass, and the simulator drops one that either satellite lacks.
+
+## The polar tail
+
+In the simulator, the polar fleet still had 0.301 and 5.8 h on seeds 1 to 5. We listed each late command with its target's passes. Most had
+one missed uplink and an unused opportunity soon after: a backup gained a tenth of a cost of about 3, less than a booking cost. Others were
+for a satellite that two chance misses had marked as down, and whose probe waited for a free antenna. A steep cost above the ideal wait,
+probes that displace a pass, and three times the moves after news gave 0.294 and 5.15 h in the model, for twice the changes. They were not measured apart, and
+were chosen on those five seeds.
+
+A steep cost for proofs too, with or without more crowding cost and a higher price, gave 0.299 to 0.322, with more changes. The remaining long waits are
+mostly commands of the hour before a polar station falls silent: two passes must fail before the station is blamed, and a crosslink cannot
+replace them in time.
+
+## State
+
+Whatever a decision needs is in the plan and the gateways' reports. An instance also remembers seven days of passes, because plan changes
+expire after two, and when and why it booked each pass. A successor therefore charges earlier urgent passes to the budget, and assumes
+that satellites know their crosslinks.
