@@ -101,3 +101,23 @@ This is no proof. The last two rows include a view change, which real processes 
 
 Wrong guess: disk syncs. On 8 cores the waits were 7.16 / 8.75 h on disk and 8.48 / 10.73 h in memory, while half the speed gave
 5.26 / 6.21 h. The run with 301 satellites was not repeated.
+
+## The same run at three speeds
+
+To separate the clock from the rest, one scenario with witness votes ran in the simulator and at three speeds, without a workload
+([the figures](../docs/performance.md#real-processes)). Each of its 120 burns was compared with itself in the simulator:
+
+| Speed | Burns within 2 min | Their mean excess | The same in wall time | Other burns | Their summed excess | The worst |
+|---|---|---|---|---|---|---|
+| 120 | 118 | 0.42 min | 0.21 s | 2 | 10 min | 6 min |
+| 300 | 77 | 1.29 min | 0.26 s | 43 | 300 min | 22 min |
+| 600 | 6 | not meaningful: 0.2 s is 2 min | | 114 | 1,376 min | 58 min |
+
+So there are two parts. About a quarter of a second of wall time is added to every burn. The rest grows faster than the speed,
+and is nearly gone at 120. Its steps have the size of the gaps between passes, so it is probably votes that miss the end of a pass;
+no vote was traced. Nor was the quarter second divided among anchoring, sequencing and the client's read. Whatever does not depend on
+the speed is under half a minute on average. The runs say nothing about load or a real WAN.
+
+The `combined` case with the planner service agrees (`walker`, one seed, speed 600). The passes that the service booked allow a p99 of
+1.95 h, against 1.93 h for the simulator's, and no booking broke a constraint. The measured p99 was 2.17 h: 0.312 of the baseline's
+two-phase floor, against 0.277. That is the excess of this speed, and it misses the target of 0.30. A run at 120 takes 48 minutes, and was not made.
