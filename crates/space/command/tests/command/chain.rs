@@ -171,7 +171,8 @@ fn fit_the_largest_bundle_in_one_link() {
 /// A changed digest means that stored records or logged links no longer open.
 #[test]
 fn encode_chain_and_courier_records_as_known() {
-    let mut ledger = Ledger::new();
+    let mut ledger =
+        Ledger::from_spec(&FleetSpec { finality: FinalityMode::Fast(FastQuorum::High), ..FleetSpec::new(4, 2) });
     let mut satellite = Satellite::start_boot(&ledger, 7, Arc::default());
     assert!(satellite.execute_bundle(ledger.log_order(&create_routine(1), &BOTH_OPERATORS)));
     assert!(satellite.execute_bundle(ledger.finalize_order(&create_burn(2))));

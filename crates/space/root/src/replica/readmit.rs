@@ -1,7 +1,7 @@
 //! Acts on a readmission while it is pending, since the root cannot finalize it before.
 
 use super::Replica;
-use crate::{CheckpointLock, Item, Position, RecoveryReport, safety::get_view_end};
+use crate::{CheckpointLock, Item, Position, RecoveryReport, lock::LockCheck, safety::get_view_end};
 use orbital_protocol::*;
 use std::sync::Arc;
 
@@ -91,7 +91,33 @@ impl Replica {
     pub(super) fn find_readmitted_base(&self) -> Option<BlockId> {
         let &Readmission { base, view, .. } = self.list_readmissions().last()?;
         let certified = self.get_certified(Phase::Prepare);
-        (certified.view <= base.view && base.view <= view && certified.height < base.height).then_some(base)
+        if certified.view > base.view || base.view > view || certified.height >= base.height {
+            return None;
+        }
+        if self.tree.contains_block(&base) { self.find_extendable_base(base) } else { Some(base) }
+    }
+
+    /// Returns `base`, unless more than `f` satellites report locks that refuse every child of it, which would stop the
+    /// root for good. It then returns the block above the certified one that keeps the most of the chain of `base`.
+    fn find_extendable_base(&self, base: BlockId) -> Option<BlockId> {
+        let check = LockCheck { tree: &self.tree, view: self.view, certified: self.get_justified_base() };
+        let reports = || self.lock_reports.values().map(|signed| &signed.report);
+        let adopted_locks = self.list_readmitted_locks();
+        let is_extendable = |block: &BlockId| {
+            let parent = self.tree.get_parent(&block.hash).expect("the tree contains each candidate");
+            let is_refusing = |lock| check.may_be_binding(lock) && !check.allows_parent(lock, parent);
+            let refusal_count = reports().filter(|report| report.locks.iter().any(is_refusing)).count();
+            // Governance has vouched only for `base`, so no other block may supersede an adopted lock.
+            refusal_count <= self.get_committee().get_fault_count()
+                && (*block == base || !adopted_locks.iter().any(is_refusing))
+        };
+        let ancestry = self.tree.list_ancestry(&base.hash).map(|node| node.id);
+        ancestry.take_while(|ancestor| ancestor.height > check.certified.id.height).find_map(|ancestor| {
+            let locked_blocks = reports().flat_map(|report| &report.locks).map(CheckpointLock::get_block);
+            let descendants = locked_blocks
+                .filter(|block| self.tree.contains_block(block) && self.tree.is_ancestor(&ancestor, block));
+            std::iter::once(ancestor).chain(descendants).find(is_extendable)
+        })
     }
 
     /// Returns whether the tip keeps the base of a readmission. A lock that conflicts with the base takes precedence.
