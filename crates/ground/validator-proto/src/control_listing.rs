@@ -15,7 +15,7 @@ pub(crate) struct ListingCache(Mutex<BTreeMap<u64, bool>>);
 
 /// Returns whether control copies hold `entry` of a log of `center`. Every gateway logs every report of a satellite at its
 /// own center, so only the outcomes of the center's own commands need a further copy.
-pub fn is_in_control_copies(entry: &Entry, center: NodeId) -> bool {
+fn is_in_control_copies(entry: &Entry, center: NodeId) -> bool {
     match entry.get_outcome() {
         Some(outcome) => outcome.center == center,
         None => entry.is_control() && !matches!(entry, Entry::ChainLink(_)),
@@ -54,5 +54,23 @@ impl<Reader: BranchReader> EpochView<Reader> {
             cache.pop_first();
         }
         Some(is_copied)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use borsh::BorshDeserialize;
+
+    fn create_zeroed<T: BorshDeserialize>() -> T {
+        T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
+    }
+
+    #[test]
+    fn copy_an_outcome_only_from_the_center_of_its_command_and_no_chain_link() {
+        let entries =
+            [Entry::Outcome(create_zeroed()), Entry::ChainLink(create_zeroed()), Entry::Delivery(create_zeroed())];
+        let list_verdicts = |center| entries.each_ref().map(|entry| is_in_control_copies(entry, NodeId(center)));
+        assert_eq!([0, 1001].map(list_verdicts), [[true, false, true], [false, false, true]]);
     }
 }

@@ -34,7 +34,6 @@ pub use clients::{
     AnswerEncoder, ClientRead, Query, ReadEffects, ReadJob, ReadResult, SubmissionAnswer, SubmissionReply,
 };
 pub use config::{NodeConfig, ValidatorKey};
-pub use control_listing::is_in_control_copies;
 pub use effects::{Clocks, CopyKind, Deadline, Effects, InputRejection, LogEffect, NodeFailure};
 pub use epoch::LEASE_DURATION;
 pub use job::{Job, JobKind, JobResult};
