@@ -1,8 +1,9 @@
 //! Decides which sources are asked for data, and how many at once.
 //!
-//! The sources take turns. A request is repeated to an idle source once it has lasted twice as long as that source's own
-//! requests do. So one honest holder suffices to bound what any other can delay. A source that is overtaken, or sends
-//! less than it should, gets no new work for eight such timeouts. No source can earn a lasting preference.
+//! The sources take turns. A request is repeated to an idle source once it has lasted twice as long as that source's
+//! own requests do, or as an honest source's. So one honest holder suffices to bound what any other can delay. A source
+//! that is overtaken, or sends less than it should, gets no new work for eight such timeouts. No source can earn a
+//! lasting preference.
 
 use crate::SourceId;
 use orbital_protocol::{NodeId, compute_quorum_size};

@@ -276,3 +276,26 @@ fn fetch_each_proof_once_per_center_and_at_most_three_times_beside_two_faulty_pe
     assert_eq!(honest_count, single_count);
     assert!(withheld_count.max(altered_count) <= 3 * single_count);
 }
+
+#[test]
+fn ignore_a_peers_ground_final_proof_of_an_anchored_entry() {
+    let mut origin = ControlNetwork::new(|_| {});
+    origin.append_commands(1);
+    let own_id = SourceId { center: NodeId(1002), number: ValidatorId(2) };
+    let mut follower = ControlFollower::new(origin.fleet.create_verifier(), origin.head.clone(), LOG, 0, own_id);
+    let outdated_response = origin.answer_request(LogRequest::Proofs(vec![9]));
+    origin.head = Arc::new(origin.fleet.finalize_log(&origin.head, &origin.log, LOG));
+    follower.handle_head(origin.head.clone());
+    let mut statuses = Vec::new();
+    for now in (0..100).map(|step| Duration::from_millis(100) * step) {
+        let effects = follower.poll_effects(now);
+        statuses.extend(effects.proofs.iter().map(|proof| proof.verdict.get_status()));
+        for (source, request) in effects.requests {
+            let response =
+                if source.center == LOG.center { origin.answer_request(request) } else { outdated_response.clone() };
+            let key = origin.fleet.create_signer(KeyOwner::Validator(LOG, source.number)).get_ed25519_key();
+            follower.handle_reply(now, source, Some(SourceReply { key, response }));
+        }
+    }
+    assert_eq!((statuses, follower.get_final_size()), (vec![EntryStatus::RootFinal], 10));
+}
