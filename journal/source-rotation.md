@@ -1,5 +1,7 @@
 # Judging the sources of a transfer
 
+[A timeout per substitute](wan-replication.md) has since replaced the turn's time budget.
+
 **Problem.** Each request went to the source whose last answer had been fastest. A faulty validator that sent one valid record
 per chunk always won, and destroying the center then lost 61,376 of 120,000 root-final entries. A second source was asked after
 a fixed second, so a link on which a chunk takes longer carried each chunk several times.
