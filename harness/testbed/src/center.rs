@@ -188,9 +188,11 @@ impl CenterClient {
             let mut start = EntryLocation { log: LogId { center, epoch }, index: 0 };
             while let entries @ [.., (last, _)] = &self.get_client().collect_control_entries(start).await?[..] {
                 start.index = last.index + 1;
-                for (_, ProvenEntry { entry, .. }) in entries {
+                for (_, ProvenEntry { entry, proof }) in entries {
                     if entry.status == EntryStatus::RootFinal {
-                        self.context.observer.lock().observe_control_entry(entry.log, entry.index, &entry.leaf);
+                        self.context.update_observer(|observer, now| {
+                            observer.observe_proven_control_entry(now, proof.get_checkpoint(), entry.index, &entry.leaf)
+                        });
                     }
                 }
             }

@@ -11,7 +11,7 @@ const DELIVERY_PASS_COUNT: usize = 3;
 
 #[derive(Clone, Default)]
 pub(super) struct FinalLogs {
-    /// By size, each anchor and the time at which a center first held it in a final head.
+    /// By size, each anchor and the time at which a center first held it in a final head, or a client in a proof.
     anchors: BTreeMap<LogId, BTreeMap<u64, (Checkpoint, MissionTime)>>,
     /// By center and time, when the center's entries up to that time were root-final.
     finality_times: BTreeMap<(NodeId, MissionTime), MissionTime>,
@@ -37,9 +37,12 @@ impl FinalLogs {
             self.registries.push((now, center, snapshot.state.registry.clone()));
         }
         for record in snapshot.state.chain.logs.keys().filter_map(|&log| snapshot.state.get_record(log)) {
-            let checkpoint = record.checkpoint;
-            self.anchors.entry(checkpoint.log).or_default().entry(checkpoint.size).or_insert((checkpoint, now));
+            self.insert_anchor(now, record.checkpoint);
         }
+    }
+
+    fn insert_anchor(&mut self, now: MissionTime, checkpoint: Checkpoint) {
+        self.anchors.entry(checkpoint.log).or_default().entry(checkpoint.size).or_insert((checkpoint, now));
     }
 
     /// Lists each kind of outcome of `command` that `satellite` signed, with the time at which it was root-final.
@@ -62,6 +65,14 @@ impl Observer {
     pub fn list_anchors(&self, log: LogId) -> impl Iterator<Item = &Checkpoint> {
         let anchors = self.final_logs.anchors.get(&log).into_iter().flat_map(BTreeMap::values);
         anchors.rev().map(|(checkpoint, _)| checkpoint)
+    }
+
+    /// Records a control entry that a client has verified as root-final under `anchor`, which no head may hold yet.
+    pub fn observe_proven_control_entry(&mut self, now: MissionTime, anchor: Checkpoint, index: u64, leaf: &Leaf) {
+        if self.list_anchors(anchor.log).next().is_none_or(|newest| newest.size <= index) {
+            self.final_logs.insert_anchor(now, anchor);
+        }
+        self.observe_control_entry(anchor.log, index, leaf);
     }
 
     /// Records a control entry of the anchored branch of `log`. It is ignored unless an observed head covers `index`.
