@@ -55,6 +55,7 @@ Three of 2,800 simulator seeds stopped for good after a readmission. Its base wa
 another branch. No child of the base could cover or dispute their locks, and proposers extended nothing else. After such a loss, nobody can tell
 whether the base was final or the other branch was witnessed. Letting one report move the base would let one faulty node revert a final block, so it takes more than
 `f`. All three seeds then resume. With fewer refusals and further satellites silent, governance must still draft again.
+A later reading found that reports from before a wipe were counted too, so that a wholly wiped fleet could again drop a reported final block. They are now ignored.
 
 ## The bytes of a pass
 

@@ -101,7 +101,8 @@ impl Replica {
     /// root for good. It then returns the block above the certified one that keeps the most of the chain of `base`.
     fn find_extendable_base(&self, base: BlockId) -> Option<BlockId> {
         let check = LockCheck { tree: &self.tree, view: self.view, certified: self.get_justified_base() };
-        let reports = || self.lock_reports.values().map(|signed| &signed.report);
+        let reports =
+            || self.lock_reports.values().filter(|signed| !self.is_from_lost_disk(signed)).map(|signed| &signed.report);
         let adopted_locks = self.list_readmitted_locks();
         let is_extendable = |block: &BlockId| {
             let parent = self.tree.get_parent(&block.hash).expect("the tree contains each candidate");
@@ -117,6 +118,14 @@ impl Replica {
             let descendants = locked_blocks
                 .filter(|block| self.tree.contains_block(block) && self.tree.is_ancestor(&ancestor, block));
             std::iter::once(ancestor).chain(descendants).find(is_extendable)
+        })
+    }
+
+    /// Such a report lists locks that its signer no longer holds.
+    fn is_from_lost_disk(&self, signed: &crate::SignedLockReport) -> bool {
+        self.list_readmissions().any(|readmission| {
+            signed.report.version.view <= readmission.view
+                && readmission.requests.iter().any(|request| request.satellite == signed.signer)
         })
     }
 

@@ -495,6 +495,23 @@ mod rejoin_and_committee {
     }
 
     #[test]
+    fn keep_a_readmitted_base_against_reports_from_lost_disks() {
+        let mut replica = FORGE.start_voter(StoredState::Lost);
+        let shared = build_anchor(&FORGE.get_genesis_block(), 1, "a");
+        let locked = build_anchor(&shared, 1, "aa");
+        deliver_blocks(&mut replica, &[&shared, &build_anchor(&shared, 1, "aaa")]);
+        let reports = [replica.create_recovery_report()];
+        let plan = plan_readmission(&FORGE.fleet.create_verifier(), replica.get_snapshot(), &reports).unwrap();
+        deliver(&mut replica, Message::Item(sign_actions(plan.create_actions())));
+        deliver_blocks(&mut replica, &[&locked]);
+        // The replica is satellite 1, which the readmission names.
+        for reporter in [1, 2] {
+            deliver(&mut replica, sign_lock_report(reporter, 1, vec![create_lock(&locked)]));
+        }
+        assert!(!accepts_chain(&replica, &[&FORGE.build_block(&locked, 2, Vec::new())]));
+    }
+
+    #[test]
     fn leave_a_readmitted_base_that_more_than_a_third_refuse() {
         let mut replica = FORGE.start_voter(StoredState::Lost);
         let shared = build_anchor(&FORGE.get_genesis_block(), 1, "a");
