@@ -145,6 +145,14 @@ impl GateClock {
     }
 
     fn is_correction(&self, stepped_ms: i128) -> bool {
+        // Satellites can share a faulty time source, so they cannot move a time on which all gateways agree.
+        let mut gateway_reports =
+            self.reports.iter().filter(|(peer, report)| peer.is_center() && report.is_fresh).peekable();
+        if gateway_reports.peek().is_some()
+            && gateway_reports.all(|(_, report)| self.is_within_margin(report.boot_time_ms, self.boot_time_ms))
+        {
+            return false;
+        }
         match self.peer_boot_time_ms {
             Some(peer_ms) => peer_ms.abs_diff(stepped_ms) < peer_ms.abs_diff(self.boot_time_ms),
             None => !self.is_plausible && self.compute_peer_boot_time_ms(stepped_ms).is_some(),

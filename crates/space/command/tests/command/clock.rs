@@ -31,6 +31,24 @@ fn execute_on_time_through_step_of_clock() {
 }
 
 #[test]
+fn refuse_nothing_when_clocks_of_all_satellites_step_against_gateway() {
+    let mut satellite = TestSatellite::new();
+    let timed = satellite.uplink_order(&create_timed_burn(1, from_hours(3), None));
+    satellite.open_ground_pass();
+    satellite.clock_offset_ms = YEAR_MS;
+    for offset_ms in [YEAR_MS, 0] {
+        for neighbor in [NodeId(2), NodeId(3)] {
+            let mut briefing = satellite.create_briefing();
+            briefing.time = satellite.now.add_ms(offset_ms.unsigned_abs());
+            satellite.receive_briefing(neighbor, briefing, true);
+        }
+        satellite.run_gate_until(satellite.now.add_ms(60_000));
+    }
+    satellite.run_gate_until(from_hours(3));
+    assert_eq!(satellite.executed, [timed]);
+}
+
+#[test]
 fn recover_from_start_with_wrong_clock() {
     for offset_ms in [YEAR_MS, 4 * HOUR_MS, -4 * HOUR_MS] {
         for has_second_restart in [false, true] {
