@@ -6,7 +6,7 @@
 use crate::radio::LinkIdentity;
 use orbital_link::{Endpoint, Event, FrameError, Transmit, modem::Carrier};
 use orbital_protocol::*;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Beyond this count the least recently heard link is dropped. Each buffers at most one message.
 const MAX_LINK_COUNT: usize = 8;
@@ -24,6 +24,8 @@ pub(crate) struct CatchUpLinks {
     /// The most recently heard is last.
     links: VecDeque<CatchUpLink>,
     carrier_rates: BTreeMap<NodeId, u32>,
+    /// The peers that have used their registered key while the present carrier was up.
+    authenticated_peers: BTreeSet<NodeId>,
 }
 
 impl CatchUpLinks {
@@ -39,6 +41,9 @@ impl CatchUpLinks {
             Some(rate) => self.carrier_rates.insert(peer, rate),
             None => self.carrier_rates.remove(&peer),
         };
+        if rate.is_none() {
+            self.authenticated_peers.remove(&peer);
+        }
         for link in self.links.iter_mut().filter(|link| link.peer == peer) {
             link.endpoint.handle_carrier(peer, rate);
         }
@@ -46,6 +51,15 @@ impl CatchUpLinks {
 
     pub fn remove_links(&mut self, peer: NodeId) {
         self.links.retain(|link| link.peer != peer);
+        self.authenticated_peers.remove(&peer);
+    }
+
+    /// After losses, `peer` also tries its other keys. An answer to one of those would end its session with this node.
+    pub fn record_authentication(&mut self, peer: NodeId) {
+        self.remove_links(peer);
+        if self.carrier_rates.contains_key(&peer) {
+            self.authenticated_peers.insert(peer);
+        }
     }
 
     /// Handles a frame that no registered key decrypts. `sender_key` is the key that it announces.
@@ -64,6 +78,9 @@ impl CatchUpLinks {
                     return result;
                 }
             }
+        }
+        if self.authenticated_peers.contains(&peer) {
+            return Err(FrameError::InvalidTag);
         }
         let peer_key = sender_key.ok_or(FrameError::InvalidTag)?;
         let mut endpoint = identity.create_endpoint();

@@ -176,7 +176,7 @@ impl Radio {
         let result = self.endpoint.handle_datagram(now, peer, datagram);
         let Some(links) = &mut self.catch_up_links else { return result };
         match result {
-            Ok(()) => links.remove_links(peer),
+            Ok(()) => links.record_authentication(peer),
             Err(FrameError::UnknownPeer | FrameError::InvalidTag) => {
                 let registered_key = self.peer_keys.get(&peer).copied().flatten();
                 let sender_key = EncryptedFrame::parse(datagram)?.sender_key.filter(|key| Some(*key) != registered_key);
