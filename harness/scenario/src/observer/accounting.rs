@@ -115,7 +115,12 @@ impl Observer {
         let skew_ends = skews.map(|(fault, offset_ms)| {
             start.add_ms(offset_ms.unsigned_abs()).min(fault.get_end().unwrap_or(MissionTime::MAX))
         });
-        let start = skew_ends.fold(start, MissionTime::max);
+        let decision = record.decisions.iter().find(|(_, kind)| kind.is_terminal());
+        let pass_ends = self.list_usable_passes(satellite).iter().map(|pass| pass.end);
+        let disputed_ends = pass_ends.filter(|&end| {
+            end > start && decision.is_some_and(|(time, _)| end < *time) && !self.can_know_time(satellite, end)
+        });
+        let start = skew_ends.chain(disputed_ends).fold(start, MissionTime::max);
         let rejoin_count = usize::from(self.disk_losses.iter().any(|loss| loss.satellite == satellite));
         (0..TERMINAL_ROUND_TRIP_COUNT + rejoin_count)
             .try_fold(start, |time, _| self.find_round_trip_end(satellite, Some(center), time))

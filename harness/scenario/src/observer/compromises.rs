@@ -2,7 +2,7 @@
 
 use super::Observer;
 use crate::FaultKind;
-use orbital_protocol::{LogId, MissionTime, NodeId};
+use orbital_protocol::{LogId, MissionTime, NodeId, Registry};
 
 impl Observer {
     /// Tests whether more than two validators of `log` are faulty by `time`. An epoch that opens after a fault has new keys.
@@ -17,8 +17,15 @@ impl Observer {
 
     /// Returns the newest log of `center` that any center knew at `time`.
     pub(super) fn find_current_log(&self, center: NodeId, time: MissionTime) -> LogId {
-        let registry = self.final_logs.registries.iter().rfind(|(final_time, ..)| *final_time <= time);
-        registry.and_then(|(.., registry)| registry.get_current_log(center)).unwrap_or(LogId { center, epoch: 0 })
+        self.find_registry(time)
+            .and_then(|registry| registry.get_current_log(center))
+            .unwrap_or(LogId { center, epoch: 0 })
+    }
+
+    /// Returns the registry of the newest head that any center had adopted by `time`.
+    pub(super) fn find_registry(&self, time: MissionTime) -> Option<&Registry> {
+        let (.., registry) = self.final_logs.registries.iter().rfind(|(final_time, ..)| *final_time <= time)?;
+        Some(registry)
     }
 
     /// Tests whether `node` has been Byzantine at some time up to `time`. No fault ends with a change of its key.

@@ -101,7 +101,14 @@ impl Observer {
                     && !passes.iter().any(|pass| pass.center == center && pass.start >= end)
             })
         };
+        // One gateway against the satellite's clock and a neighbor's could be the faulty one.
+        let is_outvoted =
+            passes.iter().all(|pass| {
+                pass.center == passes[0].center
+                    && self.scenario.compute_conditions(pass.start).get_clock_offset_ms(satellite) != 0
+            }) && self.list_contacts(satellite, oldest_time, time).any(|contact| self.may_report_wrong_time(contact));
         offset_ms.unsigned_abs() > self.get_transit_ms()
+            && !is_outvoted
             && !passes.is_empty()
             && !self.scenario.fleet.get_centers().any(has_confirmed_error)
     }

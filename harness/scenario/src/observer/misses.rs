@@ -100,14 +100,19 @@ impl Observer {
             _ => self.find_root_final_time(index),
         };
         let order = &receipt.command.order;
-        // A center sends nothing that has expired by its clock.
+        // A center sends nothing that has expired by its clock, and nothing to a retired satellite.
         let mut passes = release_time.into_iter().flat_map(|time| self.list_delivery_passes(satellite, center, time));
         let pass = passes.find(|pass| {
             let is_expired = |state: &Conditions| {
                 let offset_ms = state.get_clock_offset_ms(center).max(state.get_clock_offset_ms(pass.center));
                 pass.end.0.saturating_add_signed(offset_ms) > order.not_after.0
             };
-            !self.list_conditions(pass.start, pass.end).iter().any(is_expired)
+            // The gate needs the witnessed block, which validators cannot give to a gateway.
+            let may_lack_block = kind != CommandKind::Routine
+                && self.get_command_entry(index).is_some_and(|entry| self.lacks_anchor(pass.center, entry, pass.start));
+            !may_lack_block
+                && !self.list_conditions(pass.start, pass.end).iter().any(is_expired)
+                && self.find_registry(pass.end).is_none_or(|registry| registry.committee.get_keys(satellite).is_some())
         });
         let mut pass_end = pass.map(|pass| pass.end);
         // A fork voids the receipts of its epoch.
@@ -198,7 +203,7 @@ impl Observer {
 
     /// Tests whether the peers that `satellite` remembers agree with its correct clock: at least half of them, and of the
     /// gateways among several. Once it has believed a wrong clock, that takes a gateway and more than half.
-    fn can_know_time(&self, satellite: NodeId, time: MissionTime) -> bool {
+    pub(super) fn can_know_time(&self, satellite: NodeId, time: MissionTime) -> bool {
         let boot_time = self.find_boot_time(satellite, time);
         // By peer, the end of its last contact and whether it told the correct time.
         let mut reports = BTreeMap::new();
@@ -233,7 +238,7 @@ impl Observer {
         is_correct(&self.scenario.compute_conditions(time)) && peer_margin > 0 && compute_margin(&gateway_votes) > 0
     }
 
-    fn may_report_wrong_time(&self, contact: &Contact) -> bool {
+    pub(super) fn may_report_wrong_time(&self, contact: &Contact) -> bool {
         let peer = contact.sender;
         self.list_conditions(contact.start, contact.end).iter().any(|state| {
             state.is_node_online(peer) && (state.is_node_byzantine(peer) || state.get_clock_offset_ms(peer) != 0)

@@ -21,7 +21,7 @@ pub use entries::EntryKey;
 use entries::TrackedEntry;
 use final_logs::FinalLogs;
 use heads::RootRecords;
-use orbital_protocol::{CommandId, MissionTime, NodeId, RootVerifier};
+use orbital_protocol::{CommandId, LogId, MissionTime, NodeId, RootVerifier};
 use passes::UsablePass;
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +43,8 @@ pub struct Observer {
     starts: BTreeSet<(NodeId, MissionTime)>,
     /// The periods in which no gateway reaches the validators that give a center's receipts.
     gateway_partitions: Vec<(NodeId, std::ops::RangeInclusive<MissionTime>)>,
+    /// By gateway and log, each change of the root-final size that the gateway can prove to a satellite.
+    gateway_anchors: BTreeMap<(NodeId, LogId), Vec<(MissionTime, u64)>>,
     disk_losses: Vec<DiskLoss>,
     has_monotonic_counters: bool,
     /// Mission time per wall time. It is 0 on virtual time, where processing takes no time.
@@ -71,6 +73,7 @@ impl Observer {
             final_logs: FinalLogs::default(),
             starts: BTreeSet::new(),
             gateway_partitions: Vec::new(),
+            gateway_anchors: BTreeMap::new(),
             disk_losses: Vec::new(),
             has_monotonic_counters: true,
             clock_speed: 0.0,

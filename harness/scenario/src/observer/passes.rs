@@ -1,9 +1,9 @@
 //! What the contact plan and the faults allowed a satellite to send and to learn.
 
-use super::Observer;
+use super::{EntryKey, Observer};
 use crate::{Conditions, VALIDATOR_COUNT};
 use orbital_contact_plan::Contact;
-use orbital_protocol::{MissionTime, NodeId, ValidatorId, compute_quorum_size};
+use orbital_protocol::{LogId, MissionTime, NodeId, ValidatorId, compute_quorum_size};
 
 /// A pass counts if each direction can deliver this much after losses.
 const MIN_PASS_BYTES: f64 = 32.0 * 1024.0;
@@ -30,6 +30,20 @@ impl Observer {
     /// Records that the network separates the quorum of `center` from every gateway from `start` to `end`.
     pub fn observe_gateway_partition(&mut self, center: NodeId, start: MissionTime, end: MissionTime) {
         self.gateway_partitions.push((center, start..=end));
+    }
+
+    /// Records the size of `log` in the newest final or witnessed block that `gateway` holds.
+    pub fn observe_gateway_anchor(&mut self, now: MissionTime, gateway: NodeId, log: LogId, size: u64) {
+        let sizes = self.gateway_anchors.entry((gateway, log)).or_default();
+        if sizes.last().is_none_or(|(_, last_size)| *last_size != size) {
+            sizes.push((now, size));
+        }
+    }
+
+    /// Tests whether `gateway` was observed to hold no final or witnessed block that covers `entry` at `time`.
+    pub(super) fn lacks_anchor(&self, gateway: NodeId, entry: EntryKey, time: MissionTime) -> bool {
+        let mut sizes = self.gateway_anchors.get(&(gateway, entry.log)).into_iter().flatten();
+        sizes.rfind(|(start, _)| *start <= time).is_some_and(|(_, size)| *size <= entry.index)
     }
 
     /// Tests whether a partition has kept what `center` logged at `logged_time` from every gateway until `time`.

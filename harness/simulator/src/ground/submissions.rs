@@ -246,9 +246,11 @@ impl Ground {
         let serving = self.list_validators(log).filter(|validator| {
             // A client accepts no receipt from validators that cannot prove the root's anchor.
             let is_serving = validator.get_epoch().is_some_and(|epoch| {
+                let lacks_certified_entries = !epoch.has_passed_disk_check()
+                    || epoch.prover.get_root_final_size() > epoch.active_branch.reader.get_size();
                 epoch.is_taking_submissions()
                     && epoch.holds_root_final_anchor()
-                    && (epoch.has_passed_disk_check() || !may_stop)
+                    && !(may_stop && lacks_certified_entries)
             });
             is_serving && validator.branch == id.branch && !validator.is_isolated
         });

@@ -104,8 +104,9 @@ impl RandomRun {
                     || self.find_retirement_time(command.satellite).is_some_and(|start| start <= time)
             }
             PredecessorFailed => {
-                let mut decisions = command.predecessor.into_iter().flat_map(|index| observer.list_decisions(index));
-                decisions.any(|(end, kind)| *end <= time && kind.is_terminal() && !kind.is_success())
+                let mut outcomes =
+                    command.predecessor.into_iter().flat_map(|index| simulation.get_operators().list_outcomes(index));
+                outcomes.any(|kind| kind.is_terminal() && !kind.is_success())
             }
             WrongIncarnation => has_lost_disk,
             _ => false,

@@ -114,6 +114,12 @@ impl Space {
         let Some(relay) = host.get_relay().filter(|_| host.is_honest()) else { return };
         if id.node.is_satellite() {
             self.disputes.record_chain(id.node, relay.get_replica());
+        } else {
+            let witnessed = relay.get_replica().get_witnessed_block();
+            for (&log, state) in &relay.get_root_state().chain.logs {
+                let size = witnessed.map_or(0, |block| block.get_anchored_size(log)).max(state.get_size());
+                context.observer.observe_gateway_anchor(context.now, id.node, log, size);
+            }
         }
         for event in events {
             tracing::debug!(now = %context.now, node = %id.node, ?event);
