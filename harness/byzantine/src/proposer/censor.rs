@@ -7,8 +7,8 @@ use orbital_root::{Item, Message};
 use orbital_satellite::{ExecutionResult, SatelliteEffects, SatelliteMachine, SatelliteNode};
 
 const CENSORED_CENTER: NodeId = NodeId::FIRST_CENTER;
-/// Bounds the polls while the replica's deadline stays in the past.
-const MIN_TIMEOUT_MS: u64 = 1_000;
+/// This node never polls the radio's catch-up links, so their deadline can stay in the past.
+const RETRY_DELAY_MS: u64 = 250;
 
 /// It votes and relays, so that its view stays alive, but never complains or relays a complaint. As the proposer it
 /// omits the first center. It relays each log's anchors only merged into one, to restart or hide their deadlines.
@@ -72,8 +72,8 @@ impl SatelliteMachine for CensoringSatellite {
         }
         let radio = self.node.get_radio_mut();
         let transmits = self.root.poll_transmits(now, radio, alter_message);
-        let replica_deadline = self.root.replica.get_deadline().max(now.add_ms(MIN_TIMEOUT_MS));
-        self.deadline = radio.get_deadline().unwrap_or(MissionTime::MAX).min(replica_deadline);
+        let deadline = radio.get_deadline().unwrap_or(MissionTime::MAX).min(self.root.replica.get_deadline());
+        self.deadline = if deadline > now { deadline } else { now.add_ms(RETRY_DELAY_MS) };
         SatelliteEffects { transmits, ..Default::default() }
     }
 
