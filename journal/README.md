@@ -82,6 +82,7 @@ were not measured with it.
 | | [campaigns](campaigns.md) | One approval for many orders, and what lowered the forecast's error |
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
 | | [observer](observer.md) | How the observer judges executions, and which mutant each scenario catches |
+| | [seed-excuses](seed-excuses.md) | What the checks still excuse, and what the stricter seeds found |
 | | [random-operators](random-operators.md) | Simulated operators, explanations instead of exemptions, and what wider seeds found |
 | | [real-process-runs](real-process-runs.md) | The same scenarios on real processes, and what they found |
 | | [promise-check](promise-check.md) | A separate recorder and checker of the guarantees, and its findings |
