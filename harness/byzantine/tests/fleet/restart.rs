@@ -353,27 +353,27 @@ fn end_software_load_whose_image_no_gateway_has() {
 
 #[test]
 fn let_no_cancellation_without_authority_delay_burn_after_restart() {
-    for submit_minute in (60..180).step_by(10) {
+    for (target, submit_minute) in (1..=4).flat_map(|number| [(NodeId(number), 60), (NodeId(number), 90)]) {
         let [expected_time_ms, time_ms] = [false, true].map(|has_copy| {
             let mut unrelated_operator = PrincipalId(0);
             let mut fleet = VirtualFleet::start_with(create_plan(12, |_| true), |spec| {
                 unrelated_operator = spec.add_principal("operator-3".into(), vec![Role::Operator]);
             });
             run_to_time(&mut fleet, submit_minute * MINUTE_MS);
-            let order = fleet.create_order(TARGET, BURN_APID);
+            let order = fleet.create_order(target, BURN_APID);
             let burn = fleet.submit_order(&order);
             let copy = fleet.log_order(&order.create_cancellation([1; 16]), &[unrelated_operator]);
             if has_copy {
                 fleet.ground.release_bundle(copy);
             }
             fleet.run_for(MINUTE_MS);
-            fleet.start_node(TARGET);
+            fleet.start_node(target);
             fleet.run_until(8, |fleet| fleet.count_executions(burn) == 1);
             list_execution_times(&fleet)[0]
         });
         assert!(
             time_ms < expected_time_ms + MINUTE_MS,
-            "submit_minute {submit_minute}: {time_ms} > {expected_time_ms}"
+            "target {target}, submit_minute {submit_minute}: {time_ms} > {expected_time_ms}"
         );
     }
 }
