@@ -51,7 +51,7 @@ def test_show_stopped_satellites_as_silent_with_effect_on_commands(private_deplo
 
     page.open_command(command_id)
     page.expect_text("#stage", "needs the votes of 3 satellites, and only 2")
-    page.expect_text("#missing-votes", "2 of the 3 prepare votes")
+    page.expect_text("#missing-votes", "2 of the 3 witness votes")
     rows = [row.split() for row in page.list_texts("#missing-votes tbody tr")]
     assert rows == [[satellite, "silent", "none", "expected"] for satellite in "34"]
     page.expect_text("#expediting", "it waits for a quorum of satellites")
