@@ -55,6 +55,13 @@ A steep cost for proofs too, with or without more crowding cost and a higher pri
 mostly commands of the hour before a polar station falls silent: two passes must fail before the station is blamed, and a crosslink cannot
 replace them in time.
 
+**The simulator did not confirm the ratio.** It gave 0.316 and 5.24 h, so the wait until on board met its goal of 5.5 h, and the ratio
+missed 0.30 by more than before. The p99 is the sixteenth longest wait, and a few failed passes decide it: eight other seeds gave 0.275 and
+5.53 h. Backups probably cost the proofs a little too: without faults, the three fleets have 0.313, 0.302 and 0.448 with no planner, and
+0.318, 0.312 and 0.459 with it. A lower `LONG_WAIT_COST`, compared over dozens of seeds, is the next thing to try.
+
+On two fleets that played no part in choosing the settings, one of real orbits and one at 70 degrees, the faults gave 0.252 and 0.247.
+
 ## State
 
 Whatever a decision needs is in the plan and the gateways' reports. An instance also remembers seven days of passes, because plan changes
