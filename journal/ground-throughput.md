@@ -73,6 +73,18 @@ The leader takes 0.39 to 0.41 cores. These runs do not resolve a difference in l
 The series that introduced it had shown a gain of 5 ms at p50, on an allocation where a receipt without it took 23 ms, so a slower network may lose that much.
 Commit `10e8ad4` has the pacer.
 
+## The result on one machine
+
+Three alternating runs of 4 to 9 s, on a slower allocation with a contended host. Every run passed the workload's checks.
+
+| Figure | `10e8ad4` | `231514ba` |
+|---|---|---|
+| `saturation`, thousand entries/s | 1,879, 2,055, 2,054 | 1,994, 2,080, 2,196 |
+| Its p99.9, ms | 1,308, 772, 413 | 292, 267, 278 |
+| `unbatched`, thousand entries/s | 87, 90, 96 | 84, 86, 93 |
+| `nominal`, p99 in ms | 8.8, 8.5, 8.1 | 8.6, 8.8, 9.3 |
+| `failover` with faults 3 s apart, longest stall in ms | 292, 294, 374 | 209, 135, 140 |
+
 ## Tried without a resolved gain
 
 Single runs unless there are two figures.
