@@ -88,6 +88,7 @@ were not measured with it.
 | | [promise-check](promise-check.md) | A separate recorder and checker of the guarantees, and its findings |
 | | [specification-review](specification-review.md) | The code against the specifications and libraries that it relies on |
 | | [first-use](first-use.md) | Obstacles met when using the product from its documentation alone |
+| | [witnessed-proofs](witnessed-proofs.md) | What readers keep of witnessed blocks, and the waits with witness votes |
 | | [orphan-reads](orphan-reads.md) | Why a quorum cannot deny an entry after a fork |
 | | [safety-review](safety-review.md) | Two changed fault tests, the root's voting rules with rejoins, and why a ground block takes two syncs |
 | | [witness-model-check](witness-model-check.md) | Witness votes on the production replicas, and five defects in new views, reports and readmission |
