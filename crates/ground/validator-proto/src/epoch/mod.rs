@@ -251,6 +251,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         effects.query_results.extend(output.query_results);
         if let Some(prover) = output.new_prover {
             self.edit_view().prover = prover;
+            // This stores the head, so that an audit after a kill can prove what readers were shown.
+            effects.log_effects.push((log, LogEffect::SyncLog));
             self.transfer.request_job();
         }
         if let Some(head) = output.matching_head {
