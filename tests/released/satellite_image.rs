@@ -24,7 +24,7 @@ impl MixedFleet {
         let plan: String = pairs.map(|pair| format!("a contact +0 +900000 {pair} 2000\n")).collect();
         std::fs::write(data.get_path("plan.ionrc"), plan).unwrap();
         data.run_orbital(&format!(
-            "cluster init --satellite-count 4 --center-count {center_count} --plan plan.ionrc --speed {SPEED}"
+            "cluster init --satellite-count 4 --center-count {center_count} --plan plan.ionrc --speed {SPEED} --finality two-phase"
         ));
         data.run_orbital("cluster up --only validator,gateway,emulator,satellite-1,satellite-2,satellite-3");
         let mut fleet = Self { target: None, data, executions: String::new() };
