@@ -90,3 +90,23 @@ Seeds that fail with each mutant, from seed 0 on:
 
 A scenario's rollback is 3 hours old, and G2 needs one of less than an hour. The patches of G1 and G2 name the gate's model check and a
 fleet test instead.
+
+## Seeds 0 to 10,019
+
+At ff9667d2, 9,975 pass and 35 fail. Seed 2490 leaves the fault model. Nine had no verdict after 130 s: 1708, 3628, 5817, 6792, 7261, 7325,
+8544, 9379 and 9780. Half of the seeds ran the defaults, and 1,094 enabled witness votes by governance. Honest satellites held claims
+in 829 seeds, a resolution in 757, an undecided tail in 308 and a ruling in 193.
+
+No excuse was added for these failures. The causes come from reading the faults and outcomes of some of the seeds, and none is confirmed.
+
+| Seeds | Failure | Suspected cause |
+|---|---|---|
+| 9990 | A cancelled command ran | All satellites started 133 days ahead, so the target ended its cancellation as `expired`. The command was later held, and the simulated operators confirmed it |
+| 3313 | A burn ran 1,419 s late | The gate followed a step that the only gateway shared. It kept that time after the correction, perhaps by the new rule on steps |
+| 5920, 9692 | P1: a validator of the next epoch reports a final submission as absent | Unknown. Both follow `hide-fork` |
+| 5848, 6202 | An outcome is not root-final when due | Unknown |
+| 1796 | A decidable dispute does not end | Unknown. The check knows only two of the documented obstacles |
+| 1255, 2878, 3644, 8843 | P5: accepted before the floor | Unknown. In 3644 no fault precedes it, so the floor may be wrong |
+| 5821, 6820, 8085, 8349, 8558, 9055 | An accepted command waits, and ends as `unauthorized` | A routine command of a forked epoch |
+| 2901, 4178, 5592, 5752, 6033, 6056, 6779, 9086, 9775, 10011 | A timed command is missed | Unknown |
+| 3286, 3426, 3676, 4095, 5137, 5978, 7126, 9425 | A command does not start at its first opportunity | Unknown |
