@@ -5,7 +5,7 @@ use crate::query::{Agreement, Query};
 use crate::{BranchBatch, Client, ClientError, ProvenEntry, VerifiedBatch};
 use orbital_merkle::CompactRange;
 use orbital_protocol::ledger::{EntryLocation, Refusal, Request};
-use orbital_protocol::{BatchProof, Leaf, LogId, PrincipalId, codec};
+use orbital_protocol::{BatchProof, EntryStatus, Leaf, LogId, PrincipalId, codec};
 use std::sync::Arc;
 
 impl Client {
@@ -40,7 +40,12 @@ impl Client {
         while let Some(offset) = selection.iter().rposition(|is_selected| *is_selected) {
             let location = EntryLocation { log, index: start_index + offset as u64 };
             let last_entry = self.get_entry(location, Some(leaves[offset].compute_hash())).await?.proof;
-            let first_offset = offset.min(last_entry.get_status_start_index().saturating_sub(start_index) as usize);
+            let mut status_start_index = last_entry.get_status_start_index();
+            if last_entry.verdict.get_status() != EntryStatus::RootFinal {
+                // The proof names the final head's anchor, and a witnessed one may be larger.
+                status_start_index = status_start_index.max(self.get_session().get_root_final_size(log));
+            }
+            let first_offset = offset.min(status_start_index.saturating_sub(start_index) as usize);
             let leaves =
                 (0..offset).map(|offset| (codec::encode(&leaves[offset]), offset >= first_offset && selection[offset]));
             let proof = BatchProof::new(last_entry, frontier.clone(), leaves);
