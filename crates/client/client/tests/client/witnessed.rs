@@ -48,16 +48,16 @@ async fn end_wait_with_witnessed_header_and_then_prove_against_head() {
 #[tokio::test]
 async fn split_batch_proofs_at_witnessed_anchor() {
     let fleet = MockFleet::start_fleet();
-    fleet.append_entries(LOG, 0, create_entries(0..3));
+    fleet.append_entries(LOG, 0, create_entries(0..2));
     witness_branch(&fleet, CENTER);
-    fleet.append_entries(LOG, 0, create_entries(3..5));
+    fleet.append_entries(LOG, 0, create_entries([2]));
     let client = fleet.create_client(OPERATOR);
     client.refresh_head(CENTER).await.unwrap();
     let batch = client.read_entries(create_location(0), 10).await.unwrap();
     let proofs = client.prove_batch(&batch, |_, _| true).await.unwrap();
     let entries = proofs.iter().flat_map(|proof| proof.verify(&FLEET.create_verifier()).unwrap());
     let is_root_final = Vec::from_iter(entries.map(|entry| entry.status == EntryStatus::RootFinal));
-    assert_eq!(is_root_final, [true, true, true, false, false]);
+    assert_eq!(is_root_final, [true, true, false]);
 }
 
 #[tokio::test]
