@@ -101,7 +101,7 @@ No excuse was added for these failures. The causes come from reading the faults 
 
 | Seeds | Failure | Suspected cause |
 |---|---|---|
-| 9990 | A cancelled command ran | All satellites started 133 days ahead, so the target ended its cancellation as `expired`. The command was later held, and the simulated operators confirmed it |
+| 9990 | A cancelled command ran | All satellites started 133 days ahead, so the target ended its cancellation as `expired`. The command was later held, and the simulated operators confirmed it. Fixed since: a cancellation that expires also ends its unseen command, and the seed passes |
 | 3313 | A burn ran 1,419 s late | The gate followed a step that the only gateway shared. It kept that time after the correction, perhaps because old reports of two neighbors outvoted the gateway |
 | 5920, 9692 | P1: a validator of the next epoch reports a final submission as absent | Unknown. Both follow `hide-fork` |
 | 5848, 6202 | An outcome is not root-final when due | Unknown |

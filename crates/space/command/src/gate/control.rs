@@ -54,7 +54,21 @@ impl Gate {
             _ => None,
         };
         let has_expired = self.clock.has_peer_time() && bounds.earliest > order.not_after;
-        kind.or(has_expired.then_some(OutcomeKind::Expired))
+        if kind.is_some() || !has_expired {
+            return kind;
+        }
+        // The target's window has ended too. Without a record, a corrected clock would let it run uncancelled.
+        if let Some(target) = order.compute_cancelled_id().filter(|target| !self.has_record(target)) {
+            let kind = self.select_unseen_target_outcome(command, order, OutcomeKind::Expired);
+            self.block_unseen_target(command, target, kind.unwrap_or(OutcomeKind::EffectUnknown));
+        }
+        Some(OutcomeKind::Expired)
+    }
+
+    /// The target has the same `not_after` as its cancellation, so it is blocked for its whole window.
+    fn block_unseen_target(&mut self, cancellation: CommandId, target: CommandId, kind: OutcomeKind) {
+        self.insert_record(target, self.state.records[&cancellation].clone());
+        self.finish_command(target, kind);
     }
 
     fn apply_cancellation(
@@ -76,9 +90,7 @@ impl Gate {
                 self.refuse_command(target, kind);
             } else {
                 let kind = self.select_unseen_target_outcome(command, order, kind)?;
-                // The target has the same `not_after` as its cancellation, so it is blocked for its whole window.
-                self.insert_record(target, self.state.records[&command].clone());
-                self.finish_command(target, kind);
+                self.block_unseen_target(command, target, kind);
             }
         }
         Some(match self.state.records[&target].stage {

@@ -109,3 +109,17 @@ fn ignore_cancellation_of_cancellation() {
     satellite.uplink_signed_order(&cancellation, &BOTH_OPERATORS[..1]);
     assert_eq!(satellite.list_outcomes(burn), [Accepted, Cancelled]);
 }
+
+#[test]
+fn never_run_command_whose_cancellation_expired_by_a_wrong_clock() {
+    let mut satellite = create_satellite();
+    let order = satellite.issue_order(create_burn(1));
+    satellite.restart_gate_at(from_hours(100));
+    satellite.open_ground_pass();
+    let cancellation = satellite.uplink_signed_order(&order.create_cancellation([0; 16]), &BOTH_OPERATORS[1..]);
+    assert_eq!(satellite.list_outcomes(cancellation), [Expired]);
+    satellite.restart_gate_at(from_hours(1));
+    satellite.open_ground_pass();
+    let command = satellite.uplink_order(&order);
+    assert_eq!((satellite.list_outcomes(command), satellite.executed.len()), (vec![Expired], 0));
+}
