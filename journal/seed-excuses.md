@@ -106,7 +106,7 @@ No excuse was added for these failures. The causes come from reading the faults 
 | 5920, 9692 | P1: a validator of the next epoch reports a final submission as absent | Unknown. Both follow `hide-fork` |
 | 5848, 6202 | An outcome is not root-final when due | Unknown |
 | 1796 | A decidable dispute does not end | Unknown. The check knows only two of the documented obstacles |
-| 1255, 2878, 3644, 8843 | P5: accepted before the floor | Unknown. In 3644 no fault precedes it, so the floor may be wrong |
+| 1255, 2878, 3644, 8843 | P5: accepted before the floor | Probably the harness: all four draw `EquivocatingGateways`, which hands anchors to satellites without a pass |
 | 5821, 6820, 8085, 8349, 8558, 9055 | An accepted command waits, and ends as `unauthorized` | A routine command of a forked epoch |
 | 2901, 4178, 5592, 5752, 6033, 6056, 6779, 9086, 9775, 10011 | A timed command is missed | Unknown |
 | 3286, 3426, 3676, 4095, 5137, 5978, 7126, 9425 | A command does not start at its first opportunity | Unknown |

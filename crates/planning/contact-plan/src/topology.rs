@@ -123,20 +123,6 @@ impl Topology {
         })
     }
 
-    /// Returns when `observer` can hold a final block that `origin` proposes at `start`: after two phases of
-    /// `quorum_size` votes or one phase of `fast_quorum_size` votes, whichever ends first.
-    pub fn compute_finality_time(
-        &self,
-        origin: NodeId,
-        observer: NodeId,
-        start: MissionTime,
-        quorum_size: usize,
-        fast_quorum_size: Option<usize>,
-    ) -> Option<MissionTime> {
-        let fast_time = fast_quorum_size.and_then(|size| self.compute_quorum_time(origin, observer, start, size, 1));
-        fast_time.into_iter().chain(self.compute_quorum_time(origin, observer, start, quorum_size, 2)).min()
-    }
-
     /// Computes [`Self::compute_quorum_time`] for every observer in one flood.
     pub fn compute_quorum_times(
         &self,

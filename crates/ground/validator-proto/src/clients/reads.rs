@@ -92,12 +92,18 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
     fn find_submission(&mut self, epoch: &EpochView<Reader>, client: PrincipalId, sequence: Option<u64>) -> Plan {
         self.require_complete_log(epoch)?;
         let (log, reader) = (epoch.log, epoch.active_branch.reader.clone());
+        // Another branch of an undecided tail may hold the submission, and may be root-final.
+        let absence = match epoch.get_root_log().is_tail_undecided() {
+            true => Err(Refusal::Unavailable),
+            false => Ok(Response::Location(None)),
+        };
         let Some(sequence) = sequence.or(reader.get_next_sequence(client).checked_sub(1)) else {
-            return Ok(Response::Location(None));
+            return Ok(absence?);
         };
         answer_in_job(move || {
             let record = reader.find_submission(client, sequence).map_err(describe_storage_failure)?;
-            Ok(Response::Location(record.map(|record| EntryLocation { log, index: record.first_index })))
+            let Some(record) = record else { return absence };
+            Ok(Response::Location(Some(EntryLocation { log, index: record.first_index })))
         })
     }
 
