@@ -16,7 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(180);
 /// Four satellites that are always in contact with every center, at 200 times wall time.
 pub struct TestFleet {
     supervisor: Supervisor,
-    cluster: Cluster,
+    pub cluster: Cluster,
     directory: TemporaryDirectory,
 }
 

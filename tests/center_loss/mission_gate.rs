@@ -230,6 +230,16 @@ fn finalize_every_digest_after_fork_and_show_both_branches() {
     wait_until("the first branch has grown", || {
         fleet.try_orbital(&format!("get {}", fork_index + get_packet_rate())).is_ok()
     });
+    // Otherwise the kill can erase the first branch, and there is no fork.
+    wait_until("the other two validators have stored a receipt of the first branch", || {
+        validators[5..].iter().all(|id| {
+            let state = orbital_validator::read_stored_state(&fleet.cluster.get_data_directory(*id), LOG);
+            state
+                .ok()
+                .flatten()
+                .is_some_and(|(_, receipts)| receipts.iter().any(|receipt| receipt.checkpoint.size > fork_index))
+        })
+    });
     fleet.kill_processes(&validators);
     validators[..5].iter().for_each(|id| fleet.copy_directory(*id, "snapshot", "data"));
     // The gate's receipts would prove the disks old.
